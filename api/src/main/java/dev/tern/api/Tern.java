@@ -1,0 +1,22 @@
+package dev.tern.api;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import java.util.function.Consumer;
+
+/** A way into a cluster. Generated references call through it. */
+public interface Tern {
+  /**
+   * Makes one call, retrying it by id within its deadline.
+   *
+   * <p>The listener runs on an event loop and must not block. It gets exactly one answer, except
+   * that the {@link Answer.Tentative} answer to an update is followed by a verdict.
+   */
+  void call(Request request, Consumer<Answer> listener);
+
+  /** Asks what became of the tentative update whose {@link Receipt#token} this is. */
+  void inquire(String receipt, Consumer<Answer> listener);
+
+  /** A new key that names this region as its birthplace, so using it needs no other region. */
+  String mintKey();
+}

@@ -1,0 +1,76 @@
+package dev.tern.api.spi;
+
+import dev.tern.api.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/** What a call comes to. Results are still encoded. A version counts the updates applied. */
+public sealed interface Answer {
+  /**
+   * Saved, or read from confirmed state.
+   *
+   * @param result null only for a receipt whose own client has already taken the result
+   * @param staleMs for a copy out of touch with its sequencer, since how long; otherwise 0
+   */
+  record Confirmed(long version, byte @Nullable [] result, long staleMs) implements Answer {
+    public Confirmed(long version, byte @Nullable [] result) {
+      this(version, result, 0);
+    }
+  }
+
+  /**
+   * Computed by a copy from a confirmed prefix and its region's tentative updates.
+   *
+   * @param version the confirmed version beneath the view
+   * @param result null if the update failed on this view, or a repeat found it already queued
+   * @param objection why the update failed on this view; the sequencer still has the last word
+   * @param epoch of the copy's shard; positions that an epoch never journaled are used again
+   * @param position of the view's last tentative update in the region's submission order, from 1
+   * @param receipt present for an update
+   */
+  record Tentative(
+      long version,
+      byte @Nullable [] result,
+      @Nullable String objection,
+      long epoch,
+      long position,
+      long staleMs,
+      @Nullable Receipt receipt)
+      implements Answer {
+    public Tentative withReceipt(Receipt issued) {
+      return new Tentative(version, result, objection, epoch, position, staleMs, issued);
+    }
+  }
+
+  /**
+   * Not applied, and never will be.
+   *
+   * @param lost the update's host died before journaling it; no actor objected to it
+   */
+  record Rejected(String reason, boolean lost) implements Answer {}
+
+  /** Not applied by this attempt. Safe to retry. */
+  record Refused(Cause cause, String reason) implements Answer {}
+
+  /** Cut short while its commit was on the way. A retry by the same id tells which way it went. */
+  record InDoubt(String reason) implements Answer {}
+
+  /** The request is wrong, and the reason says how to mend it. */
+  record Invalid(Flaw flaw, String reason) implements Answer {}
+
+  /** Why an attempt was refused. */
+  enum Cause {
+    NOT_OWNER,
+    OVERLOADED,
+    STORE_UNAVAILABLE,
+    REGION_UNREACHABLE,
+    REGION_LEAVING,
+    TIMED_OUT
+  }
+
+  /** What is wrong with a request. */
+  enum Flaw {
+    MALFORMED,
+    NOT_FOUND,
+    TOO_LARGE
+  }
+}

@@ -1,0 +1,125 @@
+package dev.tern.api.spi;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/** A growing buffer to encode into. Fixed-width numbers are big-endian, so they sort as keys. */
+public final class Output {
+  static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private byte[] bytes;
+  private int size;
+
+  public Output() {
+    this(64);
+  }
+
+  public Output(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  public Output writeByte(int value) {
+    reserve(1);
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  public Output writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
+
+  public Output writeInt(int value) {
+    reserve(4);
+    INT.set(bytes, size, value);
+    size += 4;
+    return this;
+  }
+
+  public Output writeLong(long value) {
+    reserve(8);
+    LONG.set(bytes, size, value);
+    size += 8;
+    return this;
+  }
+
+  /** Seven bits a byte: short for small values, ten bytes for negative ones. */
+  public Output writeVarLong(long value) {
+    reserve(10);
+    while ((value & ~0x7FL) != 0) {
+      bytes[size++] = (byte) (value | 0x80);
+      value >>>= 7;
+    }
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  /** Writes the bytes with no length. */
+  public Output writeRaw(byte[] source, int offset, int length) {
+    reserve(length);
+    System.arraycopy(source, offset, bytes, size, length);
+    size += length;
+    return this;
+  }
+
+  public Output writeRaw(byte[] source) {
+    return writeRaw(source, 0, source.length);
+  }
+
+  /** Writes a length and then the bytes. */
+  public Output writeBytes(byte[] source, int offset, int length) {
+    return writeVarLong(length).writeRaw(source, offset, length);
+  }
+
+  public Output writeBytes(byte[] source) {
+    return writeBytes(source, 0, source.length);
+  }
+
+  public Output writeString(String value) {
+    return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Writes a count and then each item. */
+  public <T> Output writeList(Collection<T> items, BiConsumer<T, Output> writer) {
+    writeVarLong(items.size());
+    for (T item : items) {
+      writer.accept(item, this);
+    }
+    return this;
+  }
+
+  /** Overwrites four bytes already written, such as a length that was not known yet. */
+  public void setInt(int position, int value) {
+    INT.set(bytes, position, value);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The backing array, valid up to {@link #size} and until the next write. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  /** Forgets all but the first {@code newSize} bytes. */
+  public Output truncate(int newSize) {
+    size = newSize;
+    return this;
+  }
+
+  private void reserve(int more) {
+    if (more > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
+    }
+  }
+}

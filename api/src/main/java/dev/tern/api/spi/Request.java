@@ -1,0 +1,28 @@
+package dev.tern.api.spi;
+
+import dev.tern.api.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call as its caller states it.
+ *
+ * @param view read only by queries of a multi-instance actor
+ * @param idempotencyKey names the call, so that a repeat by any caller is applied once
+ * @param ifVersion the version at which alone an update applies, or {@link #ANY_VERSION}
+ * @param moveHere asks that a single-instance actor first move to the caller's region
+ */
+public record Request(
+    ActorMethod method,
+    String key,
+    byte[] arguments,
+    View view,
+    @Nullable String idempotencyKey,
+    long ifVersion,
+    boolean moveHere) {
+  public static final long ANY_VERSION = -1;
+
+  /** A call with no options. */
+  public static Request of(ActorMethod method, String key, byte[] arguments) {
+    return new Request(method, key, arguments, View.TENTATIVE, null, ANY_VERSION, false);
+  }
+}

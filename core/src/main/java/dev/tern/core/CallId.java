@@ -1,0 +1,63 @@
+package dev.tern.core;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/**
+ * What makes a retry the same call. Ids are compared within one actor only.
+ *
+ * <p>A <em>numbered</em> id is a client and a sequence number that rises with each call to the
+ * actor. Its outcome is kept until the client's floor passes it. A <em>named</em> id is the 128-bit
+ * hash of an idempotency key, and its outcome is kept for a fixed time.
+ */
+public record CallId(boolean named, long client, long sequence) {
+  /** The id of a query, which needs none. */
+  public static final CallId NONE = numbered(0, 0);
+
+  public static CallId numbered(long client, long sequence) {
+    return new CallId(false, client, sequence);
+  }
+
+  public static CallId named(String idempotencyKey) {
+    try {
+      byte[] text = idempotencyKey.getBytes(StandardCharsets.UTF_8);
+      Input digest = new Input(MessageDigest.getInstance("SHA-256").digest(text));
+      return new CallId(true, digest.readLong(), digest.readLong());
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+
+  /** The id of a task's {@code ordinal}th update of one callee, the same each time the task runs. */
+  public CallId child(ActorId parent, int ordinal) {
+    long derived = mix(client + ordinal);
+    for (byte b : parent.bytes()) {
+      derived = mix(derived + b);
+    }
+    return new CallId(named, derived, sequence);
+  }
+
+  /** Seeds the random numbers that the call's method draws. */
+  public long seed() {
+    return mix(client) + sequence;
+  }
+
+  public static CallId read(Input in) {
+    return new CallId(in.readBoolean(), in.readLong(), in.readVarLong());
+  }
+
+  public void write(Output out) {
+    out.writeBoolean(named).writeLong(client).writeVarLong(sequence);
+  }
+
+  /** The SplitMix64 step. */
+  static long mix(long value) {
+    long z = value + 0x9E3779B97F4A7C15L;
+    z = (z ^ (z >>> 30)) * 0xBF58476D1CE4E5B9L;
+    z = (z ^ (z >>> 27)) * 0x94D049BB133111EBL;
+    return z ^ (z >>> 31);
+  }
+}

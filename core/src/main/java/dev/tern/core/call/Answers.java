@@ -1,0 +1,60 @@
+package dev.tern.core.call;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import org.jspecify.annotations.Nullable;
+
+/** The form of an answer on wire and disk. A tentative answer's receipt is not part of it. */
+public final class Answers {
+  private Answers() {}
+
+  public static void write(Answer answer, Output out) {
+    switch (answer) {
+      case Answer.Confirmed it -> {
+        out.writeByte(0).writeVarLong(it.version());
+        writeResult(it.result(), out);
+        out.writeVarLong(it.staleMs());
+      }
+      case Answer.Tentative it -> {
+        out.writeByte(1).writeVarLong(it.version());
+        writeResult(it.result(), out);
+        out.writeBoolean(it.objection() != null);
+        if (it.objection() != null) {
+          out.writeString(it.objection());
+        }
+        out.writeVarLong(it.epoch()).writeVarLong(it.position()).writeVarLong(it.staleMs());
+      }
+      case Answer.Rejected it -> out.writeByte(2).writeString(it.reason()).writeBoolean(it.lost());
+      case Answer.Refused it -> out.writeByte(3).writeByte(it.cause().ordinal()).writeString(it.reason());
+      case Answer.InDoubt it -> out.writeByte(4).writeString(it.reason());
+      case Answer.Invalid it -> out.writeByte(5).writeByte(it.flaw().ordinal()).writeString(it.reason());
+    }
+  }
+
+  public static Answer read(Input in) {
+    return switch (in.readByte()) {
+      case 0 -> new Answer.Confirmed(in.readVarLong(), readResult(in), in.readVarLong());
+      case 1 -> new Answer.Tentative(in.readVarLong(), readResult(in), in.readBoolean() ? in.readString() : null,
+          in.readVarLong(), in.readVarLong(), in.readVarLong(), null);
+      case 2 -> new Answer.Rejected(in.readString(), in.readBoolean());
+      case 3 -> new Answer.Refused(in.readEnum(Answer.Cause.values()), in.readString());
+      case 4 -> new Answer.InDoubt(in.readString());
+      case 5 -> new Answer.Invalid(in.readEnum(Answer.Flaw.values()), in.readString());
+      default -> throw new Malformed("unknown kind of answer");
+    };
+  }
+
+  private static void writeResult(byte @Nullable [] result, Output out) {
+    out.writeVarLong(result == null ? 0 : result.length + 1L);
+    if (result != null) {
+      out.writeRaw(result);
+    }
+  }
+
+  private static byte @Nullable [] readResult(Input in) {
+    int length = in.readVarInt();
+    return length == 0 ? null : in.readRaw(length - 1);
+  }
+}

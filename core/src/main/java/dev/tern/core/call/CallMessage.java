@@ -1,0 +1,117 @@
+package dev.tern.core.call;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Protocol;
+import java.util.List;
+
+/** The {@link Protocol#CALL} protocol. A caller sends to the owner of the actor's shard in its own region. */
+public sealed interface CallMessage extends Message {
+  /** A running host replies to every {@link Call} and {@link Inquiry} within this time. */
+  long REPLY_WITHIN_MS = 1700;
+
+  /**
+   * One attempt at a call.
+   *
+   * @param ticket names the attempt; the reply repeats it
+   * @param floor for a numbered id: the lowest sequence number of this client's calls to this actor
+   *     that it still cares about. Outcomes below it are forgotten, and calls below it never run.
+   *     Numbers should be consecutive while calls overlap, because queued ids are kept as ranges.
+   */
+  record Call(long ticket, ActorId actor, int method, CallId id, long floor, View view, long ifVersion, boolean moveHere, byte[] arguments)
+      implements CallMessage {
+    private static final View[] VIEWS = View.values();
+
+    public Call withTicket(long other) {
+      return new Call(other, actor, method, id, floor, view, ifVersion, moveHere, arguments);
+    }
+
+    public static Call readFields(Input in) {
+      long ticket = in.readVarLong();
+      ActorId actor = ActorId.read(in);
+      int method = in.readInt();
+      CallId id = CallId.read(in);
+      long floor = id.sequence() - in.readVarLong();
+      return new Call(ticket, actor, method, id, floor, in.readEnum(VIEWS), in.readVarLong() - 1, in.readBoolean(), in.readBytes());
+    }
+
+    public void writeFields(Output out) {
+      out.writeVarLong(ticket);
+      actor.write(out);
+      out.writeInt(method);
+      id.write(out);
+      out.writeVarLong(id.named() ? 0 : id.sequence() - floor).writeByte(view.ordinal());
+      out.writeVarLong(ifVersion + 1).writeBoolean(moveHere).writeBytes(arguments);
+    }
+  }
+
+  /**
+   * The answer to one attempt.
+   *
+   * @param issuedAtS for a tentative update, what its {@link UpdateReceipt} needs; otherwise 0
+   */
+  record Reply(long ticket, Answer answer, long issuedAtS) implements CallMessage {}
+
+  /**
+   * The end of an update of a multi-instance actor, pushed once to the connection that last sent,
+   * tracked or inquired about it. It may overtake the tentative reply, and may be repeated.
+   */
+  record Verdict(ActorId actor, CallId id, Answer answer) implements CallMessage {}
+
+  /**
+   * Asks for the verdicts of a client's numbered updates {@code from} to {@code to}, now or as they
+   * come. One that the copy has never heard of is rejected as lost. Not acknowledged, and one Track
+   * yields a bounded number of verdicts at once: send it again while the oldest update stays open.
+   *
+   * @param from no higher than the client's floor needs to be; it does not move the floor
+   * @param except sorted numbers in the range that have had no tentative answer and are being retried
+   */
+  record Track(ActorId actor, long client, long from, long to, List<Long> except) implements CallMessage {}
+
+  /** Asks what became of one update. If the reply is tentative, a {@link Verdict} follows. */
+  record Inquiry(long ticket, UpdateReceipt receipt) implements CallMessage {}
+
+  @Override
+  default Protocol protocol() {
+    return Protocol.CALL;
+  }
+
+  @Override
+  default void write(Output out) {
+    switch (this) {
+      case Call it -> it.writeFields(out.writeByte(0));
+      case Reply it -> {
+        Answers.write(it.answer(), out.writeByte(1).writeVarLong(it.ticket()));
+        out.writeVarLong(it.issuedAtS());
+      }
+      case Verdict it -> {
+        it.actor().write(out.writeByte(2));
+        it.id().write(out);
+        Answers.write(it.answer(), out);
+      }
+      case Track it -> {
+        it.actor().write(out.writeByte(3));
+        out.writeLong(it.client()).writeVarLong(it.from()).writeVarLong(it.to());
+        out.writeList(it.except(), (number, to) -> to.writeVarLong(number));
+      }
+      case Inquiry it -> it.receipt().write(out.writeByte(4).writeVarLong(it.ticket()));
+    }
+  }
+
+  static CallMessage read(Input in) {
+    return switch (in.readByte()) {
+      case 0 -> Call.readFields(in);
+      case 1 -> new Reply(in.readVarLong(), Answers.read(in), in.readVarLong());
+      case 2 -> new Verdict(ActorId.read(in), CallId.read(in), Answers.read(in));
+      case 3 -> new Track(ActorId.read(in), in.readLong(), in.readVarLong(), in.readVarLong(), in.readList(Input::readVarLong));
+      case 4 -> new Inquiry(in.readVarLong(), UpdateReceipt.read(in));
+      default -> throw new Malformed("unknown kind of call message");
+    };
+  }
+}

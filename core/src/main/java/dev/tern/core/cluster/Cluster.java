@@ -1,0 +1,19 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.port.Peer;
+import org.jspecify.annotations.Nullable;
+
+/** What a host knows of its own region and the others. */
+public interface Cluster extends Routes {
+  /** The host believed to own a shard in another region, or null if none is known. */
+  @Nullable Peer owner(int region, int shard);
+
+  /**
+   * For a shard that this host holds: how long ago its owner in another region last echoed a
+   * heartbeat. Under 700 ms on a healthy link; it keeps growing while either direction is cut.
+   */
+  long silenceMs(int region, int shard);
+
+  /** Whether this host has lost touch with its region, and so has probably been replaced. */
+  boolean isolated();
+}

@@ -1,0 +1,31 @@
+package dev.tern.core.cluster;
+
+/** The shards of one host, as membership directs them. */
+public interface Tenant {
+  /**
+   * Takes the shard and keeps it, fencing again if need be. Called again, harmlessly, with each later
+   * assignment that leaves the shard here. Only called once the region's id is known.
+   */
+  void acquire(int shard, long assignment);
+
+  /**
+   * Says that the shard is assigned here but its last owner is still letting go, so that calls for
+   * it wait a moment instead of being refused.
+   */
+  void expect(int shard);
+
+  /** Stops taking calls, and runs {@code released} once all that was accepted is committed or lost. */
+  void release(int shard, Runnable released);
+
+  /** Whether the shard is fenced and takes calls. */
+  boolean serves(int shard);
+
+  /** A running count of the work done for the shard, in calls or their like. */
+  long work(int shard);
+
+  /** While the region is leaving: whether the shard is sealed and its heir has all that it held. */
+  boolean emptied(int shard);
+
+  /** Whether this host's commits have stopped going through. */
+  boolean stalled();
+}

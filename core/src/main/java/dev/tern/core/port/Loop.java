@@ -1,0 +1,33 @@
+package dev.tern.core.port;
+
+import java.util.random.RandomGenerator;
+
+/** One thread's worth of turns, with its clocks and its chance. */
+public interface Loop {
+  /** A scheduled turn. */
+  interface Timer {
+    void cancel();
+  }
+
+  /** Monotonic time, from an arbitrary origin. */
+  long nanos();
+
+  /** The wall clock, which may step either way. Nothing but an actor's context may rely on it. */
+  long wallMs();
+
+  RandomGenerator random();
+
+  /** Runs the task once the messages now being read are handled. Any thread may call this. */
+  void execute(Runnable task);
+
+  /** Runs the task after the delay. Even with no delay, the network is read in between. */
+  Timer schedule(long delayNanos, Runnable task);
+
+  default long millis() {
+    return Math.floorDiv(nanos(), 1_000_000);
+  }
+
+  default Timer scheduleMs(long delayMs, Runnable task) {
+    return schedule(delayMs * 1_000_000, task);
+  }
+}

@@ -1,0 +1,12 @@
+package dev.tern.core.port;
+
+/** The other end of a conversation. */
+public interface Peer {
+  /**
+   * Queues a message, to leave with the others of this turn. It may be lost, and across a reconnect
+   * also overtaken; protocols must also bear duplicates.
+   *
+   * @return false if it was dropped at once, because the queue is full or the peer is known to be down
+   */
+  boolean send(Message message);
+}

@@ -1,0 +1,15 @@
+package dev.tern.core.port;
+
+/** The conversations that share a connection. Ordinals are on the wire: add only at the end. */
+public enum Protocol {
+  /** Between a caller and a host in its region. */
+  CALL,
+  /** Heartbeats and assignments. */
+  CLUSTER,
+  /** Between the owners of one shard in two regions. */
+  SHARD,
+  /** Between a host and a replica of a store group. */
+  STORE,
+  /** Between replicas. */
+  RAFT
+}

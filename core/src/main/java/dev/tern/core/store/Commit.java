@@ -1,0 +1,56 @@
+package dev.tern.core.store;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+
+/**
+ * The batches of many shards of one store group, packed once by the host and then carried, logged
+ * and replicated as they are. A shard appears at most once. A batch with no writes, whose sequence
+ * is 0, only checks its epoch.
+ */
+public record Commit(byte[] bytes) {
+  /** What a write does to its key. Ordinals are on disk. */
+  public enum Operation {
+    PUT,
+    /** Adds to the end of the value; a missing value counts as empty. */
+    APPEND,
+    DELETE
+  }
+
+  private static final Operation[] OPERATIONS = Operation.values();
+
+  /** Walks a commit without copying it. */
+  public interface Visitor {
+    /** Starts a batch, and returns whether to visit its writes. */
+    boolean batch(int shard, long epoch, long sequence);
+
+    /** One write, whose key and value lie in {@code bytes}. Later writes of a key win. */
+    void write(Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength);
+  }
+
+  /** Adds a write to a batch's writes. */
+  public static void addWrite(Output writes, Operation operation, byte[] key, byte[] value, int valueLength) {
+    writes.writeByte(operation.ordinal()).writeBytes(key).writeBytes(value, 0, valueLength);
+  }
+
+  /** Adds a batch to a commit's bytes. */
+  public static void addBatch(Output commit, int shard, long epoch, long sequence, Output writes) {
+    commit.writeVarLong(shard).writeVarLong(epoch).writeVarLong(sequence);
+    commit.writeBytes(writes.array(), 0, writes.size());
+  }
+
+  public void accept(Visitor visitor) {
+    Input in = new Input(bytes);
+    while (in.remaining() > 0) {
+      boolean wanted = visitor.batch(in.readVarInt(), in.readVarLong(), in.readVarLong());
+      Input writes = in.readSlice();
+      while (wanted && writes.remaining() > 0) {
+        Operation operation = writes.readEnum(OPERATIONS);
+        int keyLength = writes.readCount();
+        int keyAt = writes.skip(keyLength);
+        int valueLength = writes.readCount();
+        visitor.write(operation, bytes, keyAt, keyLength, writes.skip(valueLength), valueLength);
+      }
+    }
+  }
+}

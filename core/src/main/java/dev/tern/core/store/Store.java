@@ -1,0 +1,66 @@
+package dev.tern.core.store;
+
+import dev.tern.core.Limits;
+import dev.tern.core.port.Result;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * A region's store, as one loop sees it: for each shard an epoch and a sorted map of bytes.
+ *
+ * <p>Shards are numbered 0 to {@link #SYSTEM_SHARD}. Every callback runs exactly once, in bounded
+ * time. A failure says nothing about the outcome; the caller retries, and sets the pace. A shard's
+ * requests are normally carried out in the order made, but safety does not depend on that.
+ */
+public interface Store {
+  /** Holds the coordinator's own records. It belongs to group 0. */
+  int SYSTEM_SHARD = Limits.SHARDS;
+
+  /** In place of an epoch: the takeover rested on an older assignment than one already used. */
+  long DECLINED = 0;
+
+  /** A view of a shard that includes the epoch's batches up to {@code sequence}. */
+  record Mark(int shard, long epoch, long sequence) {}
+
+  record Entry(byte[] key, byte[] value) {}
+
+  /** Entries in unsigned key order, and whether the range may hold more after the last. */
+  record Page(List<Entry> entries, boolean more) {}
+
+  /** How many independently replicated groups there are. Fixed for the life of the region. */
+  int groups();
+
+  /** Each group holds one run of consecutive shards. */
+  static int groupOf(int shard, int groups) {
+    return shard == SYSTEM_SHARD ? 0 : shard * groups / Limits.SHARDS;
+  }
+
+  /**
+   * Durably raises the shard's epoch and answers with it, or with {@link #DECLINED} if a higher
+   * assignment has fenced it. No epoch is granted twice, and the first is 1.
+   */
+  void fence(int shard, long assignment, Consumer<Result<Long>> done);
+
+  /**
+   * Applies each batch of the commit atomically, if its epoch is the shard's and its sequence is the
+   * epoch's next, counting from 1. A repeated batch is skipped. A batch that comes too early is not
+   * applied and fails the commit. Answers, once all is durable, with the shards whose epoch was stale.
+   */
+  void commit(int group, Commit commit, Consumer<Result<int[]>> done);
+
+  /**
+   * For a commit with no writes: answers with the shards whose epoch was stale at some instant after
+   * this call began.
+   */
+  void check(int group, Commit commit, Consumer<Result<int[]>> done);
+
+  /** Reads a key at or after the mark. Fails if the view at hand is of a later epoch. */
+  void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done);
+
+  /**
+   * Reads the keys in {@code [from, to)}, as {@link #read} does, stopping after the entry that takes
+   * the page to {@code maxBytes}.
+   */
+  void scan(Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done);
+}
