@@ -25,8 +25,14 @@ public record Topology(long version, List<Region> regions) {
    * @param id counts from 1 and is never used again, even by a region of the same name
    * @param heir 0 while active
    * @param seeds hosts to ask for the region's assignment
+   * @param token drawn at random and saved in the region's own store before it asks to join, so that
+   *     it can tell its own entry from that of another incarnation of its name
    */
-  public record Region(int id, String name, Standing standing, int heir, List<Address> seeds) {}
+  public record Region(int id, String name, Standing standing, int heir, List<Address> seeds, long token) {
+    public Region(int id, String name, Standing standing, int heir, List<Address> seeds) {
+      this(id, name, standing, heir, seeds, 0);
+    }
+  }
 
   public @Nullable Region region(int id) {
     return id >= 1 && id <= regions.size() ? regions.get(id - 1) : null;
@@ -48,7 +54,7 @@ public record Topology(long version, List<Region> regions) {
   }
 
   private static Region readRegion(Input in) {
-    return new Region(in.readVarInt(), in.readString(), in.readEnum(Standing.values()), in.readVarInt(), in.readList(Address::read));
+    return new Region(in.readVarInt(), in.readString(), in.readEnum(Standing.values()), in.readVarInt(), in.readList(Address::read), in.readLong());
   }
 
   public void write(Output out) {
@@ -57,6 +63,6 @@ public record Topology(long version, List<Region> regions) {
 
   private static void writeRegion(Region region, Output out) {
     out.writeVarLong(region.id()).writeString(region.name()).writeByte(region.standing().ordinal());
-    out.writeVarLong(region.heir()).writeList(region.seeds(), Address::write);
+    out.writeVarLong(region.heir()).writeList(region.seeds(), Address::write).writeLong(region.token());
   }
 }

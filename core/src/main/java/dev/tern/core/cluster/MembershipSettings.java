@@ -1,0 +1,17 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.port.Address;
+import java.util.List;
+
+/**
+ * What a host must be told to find its place.
+ *
+ * @param self where this host's loop listens; its region is the region's name
+ * @param node the name of the process, shared by all its loops
+ * @param seeds hosts of this region to ask at start, such as loop 0 of a few nodes; may include {@code self}
+ */
+public record MembershipSettings(Address self, String node, String zone, List<Address> seeds) {
+  public MembershipSettings {
+    seeds = List.copyOf(seeds);
+  }
+}
