@@ -1,0 +1,63 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * How one replica of a group runs.
+ *
+ * @param name the same on every member: letters, digits, dashes and underscores
+ * @param folder holds this replica's log, snapshots and machine, and nothing else
+ * @param contacts whom to ask when the disk names no members
+ * @param founding whether the contacts found the group if all of them turn out to be empty
+ * @param electionTimeoutMs the silence after which a leader is replaced
+ * @param snapshotLogBytes how much the log grows between snapshots
+ */
+public record GroupSettings(
+    String name,
+    Path folder,
+    List<Address> contacts,
+    boolean founding,
+    int electionTimeoutMs,
+    long snapshotLogBytes) {
+  private static final int REGION_ELECTION_TIMEOUT_MS = 400;
+  private static final int WIDE_AREA_ELECTION_TIMEOUT_MS = 1500;
+  private static final long SNAPSHOT_LOG_BYTES = 128 << 20;
+
+  public GroupSettings {
+    if (!name.matches("[a-zA-Z][a-zA-Z0-9_-]*")) {
+      throw new IllegalArgumentException(
+          "name the group with letters, digits, dashes and underscores, not '" + name + "'");
+    }
+    if (contacts.isEmpty()) {
+      throw new IllegalArgumentException("give the group " + name + " at least one member");
+    }
+    contacts = List.copyOf(contacts);
+  }
+
+  /** One of a group's first members, on its first start or any later one, whatever its disk. */
+  public static GroupSettings founding(String name, Path folder, List<Address> founders) {
+    return new GroupSettings(
+        name, folder, founders, true, REGION_ELECTION_TIMEOUT_MS, SNAPSHOT_LOG_BYTES);
+  }
+
+  /** A replica that was, or will be, added by {@link Replica#changeMembers}. */
+  public static GroupSettings joining(String name, Path folder, List<Address> contacts) {
+    return new GroupSettings(
+        name, folder, contacts, false, REGION_ELECTION_TIMEOUT_MS, SNAPSHOT_LOG_BYTES);
+  }
+
+  /** For members that are hundreds of milliseconds apart. */
+  public GroupSettings wideArea() {
+    return withElectionTimeoutMs(WIDE_AREA_ELECTION_TIMEOUT_MS);
+  }
+
+  public GroupSettings withElectionTimeoutMs(int timeoutMs) {
+    return new GroupSettings(name, folder, contacts, founding, timeoutMs, snapshotLogBytes);
+  }
+
+  public GroupSettings withSnapshotLogBytes(long bytes) {
+    return new GroupSettings(name, folder, contacts, founding, electionTimeoutMs, bytes);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.api.spi.Input;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * The state that a group replicates. It need not fsync as it applies: after a crash, the log is
+ * replayed from whatever {@link #appliedIndex} survived.
+ *
+ * <p>All methods but {@link #save} are called one at a time, off the loop. A method that throws
+ * {@link Corrupt} has the replica discarded and copied afresh. After any other exception, such as a
+ * full disk, the machine is closed and opened again.
+ */
+public interface Machine extends AutoCloseable {
+  /** Opens the machine kept in a folder, or an empty one if the folder is empty. */
+  interface Opener {
+    Machine open(Path folder) throws IOException;
+  }
+
+  /**
+   * The index of the last entry that the state contains, stored atomically with it; 0 if none.
+   * Asked after opening and after {@link #load}. Entries up to it are not applied again.
+   */
+  long appliedIndex();
+
+  /**
+   * Applies a committed entry, deterministically. Indexes rise, with gaps.
+   *
+   * @param entry valid only during this call
+   * @return what the proposer is told
+   */
+  byte[] apply(long index, Input entry) throws IOException;
+
+  /**
+   * Ends a run of {@link #apply} calls, whose effects must now be visible to readers. None of their
+   * results, and no barrier that waits for them, is reported before this returns.
+   */
+  default void endBatch() throws IOException {}
+
+  /**
+   * Writes a snapshot into a folder that does not exist yet, as plain files with no subfolders.
+   * Runs on a background thread <em>while entries are being applied</em>: any consistent state that
+   * includes every batch ended before the call will do. The files must never change afterwards, so
+   * hard links to immutable files are welcome.
+   */
+  void save(Path folder) throws IOException;
+
+  /** Replaces the whole state with a snapshot, leaving the snapshot's files as they are. */
+  void load(Path folder) throws IOException;
+
+  @Override
+  void close();
+}

@@ -1,0 +1,69 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's member of a group. Call it on its loop; it calls back on that loop, exactly once and
+ * in a later turn. The methods that only report may be called from any thread.
+ */
+public interface Replica {
+  /** The largest entry. */
+  int MAX_ENTRY_BYTES = 64 << 20;
+
+  /**
+   * Appends an entry, and reports the machine's result once it is committed and applied here. Many
+   * may be in flight, and those that take effect do so in the order proposed. One that is refused
+   * or in doubt does not hold back the later ones.
+   *
+   * @param entry not to be changed afterwards
+   */
+  void propose(byte[] entry, Consumer<Outcome> callback);
+
+  /**
+   * Reports {@code Done} once this machine contains every entry committed before the call. A
+   * majority confirms the leadership each time, so no clock is trusted. Only the leader serves it.
+   */
+  void barrier(Consumer<Outcome> callback);
+
+  /** Who leads, as far as this replica knows. */
+  @Nullable Address leader();
+
+  boolean leads();
+
+  /** Whether it has caught up since it last opened. Until then, nothing may be read from it. */
+  boolean caughtUp();
+
+  /** The members, as far as this replica knows. */
+  List<Address> members();
+
+  Health health();
+
+  /** Runs the listener on the loop when the leader, the members or {@link #caughtUp} change. */
+  void onChange(Runnable listener);
+
+  /**
+   * On the leader, replaces the members. Newcomers, opened with {@link GroupSettings#joining},
+   * catch up before they count; if they take long it is refused, and asking again carries on.
+   */
+  void changeMembers(List<Address> members, Consumer<Outcome> callback);
+
+  /** On the leader, starts to hand leadership to a member, or to the most up to date if null. */
+  void transferLeadership(@Nullable Address successor);
+
+  /**
+   * An operator's word that a member will never return, so that a group with no leader stops
+   * waiting for it. Entries that survive only on that member are lost. One live replica is enough
+   * to tell.
+   */
+  void declareGone(Address member);
+
+  /** Has the machine's state discarded and rebuilt, because a reader found it damaged. */
+  void reportCorrupt(String problem);
+
+  /** Hands over leadership if it leads, then closes the machine. The loop must run until then. */
+  CompletableFuture<Void> stop();
+}
