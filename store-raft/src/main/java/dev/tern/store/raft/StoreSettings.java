@@ -1,0 +1,104 @@
+package dev.tern.store.raft;
+
+import dev.tern.core.Limits;
+import dev.tern.core.port.Address;
+import java.util.List;
+
+/**
+ * How one store node runs. The endpoint of any address given here is ignored.
+ *
+ * @param founders the region's first store nodes, the same list on every node for the life of the
+ *     region; a node that is not among them joins, and is given replicas as they are needed
+ * @param seeds more store nodes of the region to ask, for when the founders are gone
+ * @param groups how many groups share the region's shards; fixed for the life of the region
+ * @param directoryFounders the directory's first members: one store node of each founding region,
+ *     and at least three if there are as many. In a region that joins later, any store nodes of the
+ *     other regions.
+ * @param memoryBytes what all of this node's replicas may use, outside the Java heap
+ * @param replaceAfterMs how long a node may be silent before its replicas are made anew elsewhere
+ * @param snapshotLogBytes how much a group's log grows between snapshots
+ */
+public record StoreSettings(
+    Node self,
+    List<Node> founders,
+    List<Address> seeds,
+    int groups,
+    List<Address> directoryFounders,
+    long memoryBytes,
+    long replaceAfterMs,
+    long snapshotLogBytes,
+    WritePath writePath) {
+  /** The endpoint at which a node's replicas listen. */
+  public static final int ENDPOINT = 1000;
+
+  private static final long LEAST_MEMORY_BYTES = 32 << 20;
+
+  /** A store node. Its address identifies it, and its name is for people. */
+  public record Node(String name, String zone, Address address) {
+    public Node {
+      address = address.withEndpoint(ENDPOINT);
+    }
+  }
+
+  /** How a committed write reaches RocksDB. A replica may change it between runs. */
+  public enum WritePath {
+    /** Gathered in memory, and folded in later as sorted files. */
+    FOLDED,
+    /** Applied as it is committed. */
+    DIRECT
+  }
+
+  public StoreSettings {
+    if (founders.isEmpty()) {
+      throw new IllegalArgumentException("list the region's founding store nodes");
+    }
+    if (directoryFounders.isEmpty()) {
+      throw new IllegalArgumentException("list at least one store node that leads to the directory");
+    }
+    if (groups < 1 || groups > Limits.SHARDS) {
+      throw new IllegalArgumentException(
+          "a region has 1 to " + Limits.SHARDS + " store groups, not " + groups);
+    }
+    if (memoryBytes < LEAST_MEMORY_BYTES) {
+      throw new IllegalArgumentException("give the store at least 32 MiB, not " + memoryBytes);
+    }
+    founders = List.copyOf(founders);
+    seeds = atEndpoint(seeds);
+    directoryFounders = atEndpoint(directoryFounders);
+  }
+
+  public static StoreSettings defaults(
+      Node self, List<Node> founders, int groups, List<Address> directoryFounders, long memoryBytes) {
+    return new StoreSettings(
+        self, founders, List.of(), groups, directoryFounders, memoryBytes, 300_000, 256 << 20,
+        WritePath.FOLDED);
+  }
+
+  public StoreSettings withSeeds(List<Address> others) {
+    return new StoreSettings(
+        self, founders, others, groups, directoryFounders, memoryBytes, replaceAfterMs,
+        snapshotLogBytes, writePath);
+  }
+
+  public StoreSettings withReplaceAfterMs(long silenceMs) {
+    return new StoreSettings(
+        self, founders, seeds, groups, directoryFounders, memoryBytes, silenceMs, snapshotLogBytes,
+        writePath);
+  }
+
+  public StoreSettings withSnapshotLogBytes(long bytes) {
+    return new StoreSettings(
+        self, founders, seeds, groups, directoryFounders, memoryBytes, replaceAfterMs, bytes,
+        writePath);
+  }
+
+  public StoreSettings withWritePath(WritePath path) {
+    return new StoreSettings(
+        self, founders, seeds, groups, directoryFounders, memoryBytes, replaceAfterMs,
+        snapshotLogBytes, path);
+  }
+
+  static List<Address> atEndpoint(List<Address> addresses) {
+    return addresses.stream().map(address -> address.withEndpoint(ENDPOINT)).distinct().toList();
+  }
+}
