@@ -1,0 +1,203 @@
+package dev.tern.core.caller;
+
+import dev.tern.api.Instances;
+import dev.tern.api.Tern;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.Limits;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.caller.WatchedUpdates.Interest;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import java.util.function.Consumer;
+
+/**
+ * Makes calls from one loop, and may be used only on it. Listeners always run in a later turn. It
+ * does not listen to the network itself: its owner hands it what comes, through {@link #receive}.
+ */
+public final class Caller implements Tern {
+  private static final Answer TOO_MANY =
+      new Answer.Refused(Answer.Cause.OVERLOADED, "this caller has too many calls open; let some end first");
+  private static final Answer CLOSED = new Answer.Refused(Answer.Cause.NOT_OWNER, "this caller is closed; use another");
+
+  private final Loop loop;
+  private final Routes routes;
+  private final CallerSettings settings;
+  private final Courier courier;
+  private final NumberedUpdates numbered;
+  private final WatchedUpdates watched;
+  private boolean closed;
+
+  public Caller(Loop loop, Network network, Routes routes, CallerSettings settings) {
+    this.loop = loop;
+    this.routes = routes;
+    this.settings = settings;
+    this.courier = new Courier(loop, network, routes, settings);
+    this.numbered = new NumberedUpdates(loop, routes, courier);
+    this.watched = new WatchedUpdates(loop, routes, courier, settings.deadlineMs());
+    // In a turn of its own, because a doubt voiced in the middle of a call may change the routes.
+    routes.onChange(() -> loop.execute(this::routesChanged));
+    network.onDisconnect(
+        address -> {
+          courier.disconnected(address);
+          numbered.disconnected(address);
+          watched.disconnected(address);
+        });
+  }
+
+  @Override
+  public void call(Request request, Consumer<Answer> listener) {
+    if (request.method().kind() == ActorMethod.Kind.QUERY) {
+      call(request, CallId.NONE, 0, listener);
+    } else if (request.idempotencyKey() != null) {
+      call(request, CallId.named(request.idempotencyKey()), 0, listener);
+    } else if (settings.resubmitsLost() && mayBeTentative(request)) {
+      callNumbered(request, new Resubmission(again -> callNumbered(request, again), listener));
+    } else {
+      callNumbered(request, listener);
+    }
+  }
+
+  /** Calls under an id given from outside, such as one derived from a task's. */
+  public void call(Request request, CallId id, long floor, Consumer<Answer> listener) {
+    callAs(request, id, floor, Interest.BOTH, listener);
+  }
+
+  /**
+   * Gives exactly one answer within the deadline, and tracks nothing beyond it. An update that is
+   * left tentative has a named id, so its receipt alone is enough to learn its result.
+   *
+   * @param awaitVerdict holds a tentative answer back until the deadline, in the hope of a verdict
+   */
+  public void callOnce(Request request, boolean awaitVerdict, Consumer<Answer> listener) {
+    if (!mayBeTentative(request)) {
+      call(request, listener);
+      return;
+    }
+    String key = request.idempotencyKey();
+    CallId id = key != null ? CallId.named(key) : new CallId(true, loop.random().nextLong(), loop.random().nextLong());
+    callAs(request, id, 0, awaitVerdict ? Interest.VERDICT_BY_DEADLINE : Interest.FIRST, listener);
+  }
+
+  /** Gives exactly one answer, which is tentative if the update has no verdict yet. */
+  @Override
+  public void inquire(String receipt, Consumer<Answer> listener) {
+    try {
+      Inquiry inquiry = new Inquiry(UpdateReceipt.parse(receipt), listener);
+      if (hasRoom(false, listener)) {
+        courier.open(inquiry);
+      }
+    } catch (Malformed e) {
+      decline(listener, new Answer.Invalid(Answer.Flaw.MALFORMED, e.getMessage() + "; pass it exactly as it was issued"));
+    }
+  }
+
+  @Override
+  public String mintKey() {
+    return ActorId.mintKey(birthRegion(routes.region(), routes.topology()), loop.random());
+  }
+
+  /** The region itself while it is active, and otherwise its heir. */
+  public static int birthRegion(int region, Topology topology) {
+    Topology.Region it = topology.region(region);
+    return it == null || it.standing() == Topology.Standing.ACTIVE ? region : birthRegion(it.heir(), topology);
+  }
+
+  /** Takes a reply or a verdict. Other messages are for hosts, and are ignored. */
+  public void receive(CallMessage message) {
+    switch (message) {
+      case CallMessage.Reply reply -> courier.receive(reply);
+      case CallMessage.Verdict verdict when numbered.issued(verdict.id()) -> numbered.receive(verdict);
+      case CallMessage.Verdict verdict -> watched.receive(verdict);
+      default -> {}
+    }
+  }
+
+  /** How many calls await their first answer. */
+  public int outstanding() {
+    return courier.outstanding();
+  }
+
+  /** About how many updates await their verdict. */
+  public int tentative() {
+    return numbered.tentative() + watched.count();
+  }
+
+  /** Ends all that is open, as refused or in doubt, and refuses whatever comes later. */
+  public void close() {
+    closed = true;
+    courier.abandonAll();
+    Answer unknown = new Answer.InDoubt("the caller closed before the verdict came; inquire with the receipt");
+    numbered.abandonAll(unknown);
+    watched.abandonAll(unknown);
+  }
+
+  private void callNumbered(Request request, Consumer<Answer> listener) {
+    ActorId actor = actorOf(request);
+    if (admits(actor, request, listener) && !numbered.submit(actor, request, settings.maxTentative(), listener)) {
+      decline(listener, TOO_MANY);
+    }
+  }
+
+  private void callAs(Request request, CallId id, long floor, Interest interest, Consumer<Answer> listener) {
+    ActorId actor = actorOf(request);
+    if (!admits(actor, request, listener)) {
+      return;
+    }
+    if (mayBeTentative(request)) {
+      watched.submit(actor, request, id, floor, interest, listener);
+    } else {
+      courier.open(new Submission(actor, request, id, floor, listener));
+    }
+  }
+
+  private boolean admits(ActorId actor, Request request, Consumer<Answer> listener) {
+    if (actor.keyBytes() > Limits.KEY_BYTES) {
+      decline(listener, tooLarge("the key has", actor.keyBytes(), Limits.KEY_BYTES));
+      return false;
+    }
+    if (request.arguments().length > Limits.ARGUMENT_BYTES) {
+      decline(listener, tooLarge("the arguments have", request.arguments().length, Limits.ARGUMENT_BYTES));
+      return false;
+    }
+    return hasRoom(mayBeTentative(request), listener);
+  }
+
+  private boolean hasRoom(boolean mayBeTentative, Consumer<Answer> listener) {
+    if (closed || courier.full() || (mayBeTentative && tentative() >= settings.maxTentative())) {
+      decline(listener, closed ? CLOSED : TOO_MANY);
+      return false;
+    }
+    return true;
+  }
+
+  private void routesChanged() {
+    courier.routesChanged();
+    numbered.routesChanged();
+    watched.routesChanged();
+  }
+
+  private void decline(Consumer<Answer> listener, Answer answer) {
+    loop.execute(() -> Submission.tell(listener, answer));
+  }
+
+  private static Answer tooLarge(String what, int bytes, int limit) {
+    return new Answer.Invalid(Answer.Flaw.TOO_LARGE, what + " " + bytes + " bytes; use at most " + limit);
+  }
+
+  private static ActorId actorOf(Request request) {
+    return ActorId.of(request.method().type().id(), request.key());
+  }
+
+  private static boolean mayBeTentative(Request request) {
+    ActorMethod method = request.method();
+    return method.kind() == ActorMethod.Kind.UPDATE && method.type().instances() == Instances.MULTI;
+  }
+}

@@ -1,0 +1,344 @@
+package dev.tern.core.caller;
+
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Answer.Cause;
+import dev.tern.api.spi.Answer.Refused;
+import dev.tern.core.Limits;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries each exchange to its shard's owner until it has an answer or its deadline passes. One
+ * timer serves them all, and runs only while some are open.
+ */
+final class Courier {
+  private static final long TICK_MS = 25;
+  private static final long SILENCE_MS = 250;
+  private static final long DOUBT_EVERY_MS = 100;
+  private static final long MAX_REROUTE_PAUSE_MS = 200;
+  private static final int ATTEMPT_BITS = 12;
+  private static final int CALLS_PER_RETRY = 10;
+  private static final int MAX_RETRY_CREDIT = 100 * CALLS_PER_RETRY;
+
+  private static final Refused NO_OWNER =
+      new Refused(Cause.NOT_OWNER, "no host in this region could be reached for the actor; try again");
+  private static final Refused TIMED_OUT = new Refused(Cause.TIMED_OUT, "the actor's host did not answer in time; try again");
+  private static final Answer IN_DOUBT =
+      new Answer.InDoubt("an attempt may have been applied; a retry with the same idempotency key tells");
+
+  /** The way to one host. */
+  static final class Link {
+    final Address address;
+    final Peer peer;
+    int inFlight;
+    int lastShard;
+
+    /** When to suspect the route, unless the host is heard first. */
+    long doubtAtMs;
+
+    Link(Address address, Peer peer) {
+      this.address = address;
+      this.peer = peer;
+    }
+  }
+
+  private final Loop loop;
+  private final Network network;
+  private final Routes routes;
+  private final CallerSettings settings;
+  private final Map<Address, Link> links = new LinkedHashMap<>();
+  private final @Nullable Link[] linkOfShard = new Link[Limits.SHARDS];
+
+  /** By serial, and so oldest first. */
+  private final Long2ObjectLinkedOpenHashMap<Exchange> open = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** Exchanges between attempts. Closed ones linger until the next tick. */
+  private List<Exchange> waiting = new ArrayList<>();
+
+  private long lastSerial;
+  private int retryCredit = MAX_RETRY_CREDIT;
+  private boolean ticking;
+
+  Courier(Loop loop, Network network, Routes routes, CallerSettings settings) {
+    this.loop = loop;
+    this.network = network;
+    this.routes = routes;
+    this.settings = settings;
+  }
+
+  int outstanding() {
+    return open.size();
+  }
+
+  boolean full() {
+    return open.size() >= settings.maxOutstanding();
+  }
+
+  /** Starts an exchange. Its answer comes in a later turn. */
+  void open(Exchange exchange) {
+    long nanos = loop.nanos();
+    exchange.serial = ++lastSerial;
+    exchange.openedMs = toMs(nanos);
+    open.put(exchange.serial, exchange);
+    retryCredit = Math.min(MAX_RETRY_CREDIT, retryCredit + 1);
+    attempt(exchange, nanos);
+    if (!ticking) {
+      ticking = true;
+      loop.scheduleMs(TICK_MS, this::tick);
+    }
+  }
+
+  /** Ends an exchange with an answer, which may have come by another way. */
+  void finish(Exchange exchange, Answer answer, long issuedAtS) {
+    if (!exchange.closed) {
+      land(exchange, answer);
+      exchange.closed = true;
+      open.remove(exchange.serial);
+      exchange.answered(answer, issuedAtS);
+    }
+  }
+
+  /** Ends every open exchange as if its deadline had passed. */
+  void abandonAll() {
+    new ArrayList<>(open.values()).forEach(this::giveUp);
+  }
+
+  /** Sends a message that has no reply, and returns to whom, if anyone owns the shard. */
+  @Nullable Address post(int shard, CallMessage message) {
+    Link link = route(shard);
+    if (link == null || !link.peer.send(message)) {
+      routes.doubt(shard);
+    }
+    return link == null ? null : link.address;
+  }
+
+  void receive(CallMessage.Reply reply) {
+    Exchange exchange = open.get(reply.ticket() >>> ATTEMPT_BITS);
+    if (exchange == null) {
+      return;
+    }
+    boolean current = exchange.inFlight && reply.ticket() == ticket(exchange);
+    if (current && exchange.link != null) {
+      exchange.link.doubtAtMs = loop.millis() + SILENCE_MS;
+    }
+    Answer answer = reply.answer();
+    if (!(answer instanceof Refused || answer instanceof Answer.InDoubt)) {
+      // What an earlier attempt learned is as good: it was learned after the call began.
+      finish(exchange, answer, reply.issuedAtS());
+    } else if (current) {
+      land(exchange, answer);
+      if (answer instanceof Refused refused) {
+        refused(exchange, refused);
+      } else {
+        exchange.doubtful = true;
+        retry(exchange);
+      }
+    }
+  }
+
+  /** Sends at once whatever has a new owner, even if the old one may yet answer. */
+  void routesChanged() {
+    long nanos = loop.nanos();
+    List<Exchange> moved = new ArrayList<>();
+    for (Exchange exchange : open.values()) {
+      Link link = route(exchange.actor.shard());
+      if (link != null && link != exchange.link) {
+        moved.add(exchange);
+      }
+    }
+    for (Exchange exchange : moved) {
+      exchange.reroutes = 0;
+      if (exchange.inFlight) {
+        land(exchange, null);
+        attempt(exchange, nanos);
+      } else {
+        exchange.dueMs = Long.MIN_VALUE;
+      }
+    }
+    resume(nanos);
+  }
+
+  void disconnected(Address address) {
+    Link link = links.get(address);
+    if (link == null || link.inFlight == 0) {
+      return;
+    }
+    routes.doubt(link.lastShard);
+    for (Exchange exchange : open.values()) {
+      if (exchange.inFlight && exchange.link == link) {
+        land(exchange, null);
+        reroute(exchange);
+      }
+    }
+    resume(loop.nanos());
+  }
+
+  private void attempt(Exchange exchange, long nanos) {
+    int shard = exchange.actor.shard();
+    Link link = route(shard);
+    exchange.link = link;
+    exchange.attempts++;
+    if (link == null || !link.peer.send(exchange.message(ticket(exchange)))) {
+      exchange.refusal = NO_OWNER;
+      exchange.reroutes = Math.max(exchange.reroutes, 1);
+      routes.doubt(shard);
+      reroute(exchange);
+      return;
+    }
+    exchange.inFlight = true;
+    exchange.sentNanos = nanos;
+    link.lastShard = shard;
+    if (link.inFlight++ == 0) {
+      link.doubtAtMs = toMs(nanos) + SILENCE_MS;
+    }
+  }
+
+  /** Ends the attempt in flight, if there is one. With no answer, it may have been applied. */
+  private void land(Exchange exchange, @Nullable Answer answer) {
+    Link link = exchange.link;
+    if (!exchange.inFlight || link == null) {
+      return;
+    }
+    exchange.inFlight = false;
+    link.inFlight--;
+    if (answer == null) {
+      exchange.doubtful = true;
+      exchange.refusal = TIMED_OUT;
+    }
+    if (settings.observer() != AttemptObserver.NONE && exchange.request != null) {
+      settings.observer().ended(exchange.request, link.address, loop.nanos() - exchange.sentNanos, answer);
+    }
+  }
+
+  private void refused(Exchange exchange, Refused refusal) {
+    exchange.refusal = refusal;
+    if (refusal.cause() == Cause.NOT_OWNER) {
+      routes.doubt(exchange.actor.shard());
+      reroute(exchange);
+    } else if (refusal.cause() != Cause.OVERLOADED || !settings.retries().budgeted()) {
+      retry(exchange);
+    } else if (retryCredit >= CALLS_PER_RETRY) {
+      retryCredit -= CALLS_PER_RETRY;
+      retry(exchange);
+    } else {
+      giveUp(exchange);
+    }
+  }
+
+  /** Waits for a better route, but tries the old one now and then: its host may have restarted. */
+  private void reroute(Exchange exchange) {
+    int turn = Math.min(exchange.reroutes++, 8);
+    exchange.dueMs = loop.millis() + Math.min(MAX_REROUTE_PAUSE_MS, ((1L << turn) - 1) * TICK_MS);
+    waiting.add(exchange);
+  }
+
+  private void retry(Exchange exchange) {
+    CallerSettings.Retries retries = settings.retries();
+    long pauseMs = retries.jitter() ? loop.random().nextLong((retries.backoffMs() << exchange.retries) + 1) : retries.backoffMs();
+    exchange.dueMs = loop.millis() + pauseMs;
+    if (++exchange.retries > retries.count() || exchange.dueMs >= exchange.openedMs + settings.deadlineMs()) {
+      giveUp(exchange);
+    } else {
+      waiting.add(exchange);
+    }
+  }
+
+  private void giveUp(Exchange exchange) {
+    land(exchange, null);
+    boolean writes = exchange.request != null && exchange.request.method().kind() != ActorMethod.Kind.QUERY;
+    Answer refusal = exchange.refusal == null ? TIMED_OUT : exchange.refusal;
+    finish(exchange, writes && exchange.doubtful ? IN_DOUBT : refusal, 0);
+  }
+
+  private void tick() {
+    long nanos = loop.nanos();
+    expire(nanos);
+    resume(nanos);
+    long nowMs = toMs(nanos);
+    for (Link link : links.values()) {
+      if (link.inFlight > 0 && nowMs >= link.doubtAtMs) {
+        link.doubtAtMs = nowMs + DOUBT_EVERY_MS;
+        routes.doubt(link.lastShard);
+      }
+    }
+    ticking = !open.isEmpty();
+    if (ticking) {
+      loop.scheduleMs(TICK_MS, this::tick);
+    } else {
+      waiting.clear();
+    }
+  }
+
+  private void expire(long nanos) {
+    long nowMs = toMs(nanos);
+    long timeoutMs = settings.retries().timeoutMs();
+    List<Exchange> late = new ArrayList<>();
+    for (Exchange exchange : open.values()) {
+      long ageMs = nowMs - exchange.openedMs;
+      if (ageMs < Math.min(timeoutMs, settings.deadlineMs())) {
+        break;
+      }
+      if (ageMs >= settings.deadlineMs() || (exchange.inFlight && toMs(nanos - exchange.sentNanos) >= timeoutMs)) {
+        late.add(exchange);
+      }
+    }
+    for (Exchange exchange : late) {
+      if (nowMs - exchange.openedMs >= settings.deadlineMs()) {
+        giveUp(exchange);
+      } else if (!exchange.closed) {
+        land(exchange, null);
+        retry(exchange);
+      }
+    }
+  }
+
+  private void resume(long nanos) {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    List<Exchange> waited = waiting;
+    waiting = new ArrayList<>();
+    for (Exchange exchange : waited) {
+      if (exchange.closed) {
+        continue;
+      }
+      if (exchange.dueMs <= toMs(nanos)) {
+        attempt(exchange, nanos);
+      } else {
+        waiting.add(exchange);
+      }
+    }
+  }
+
+  private @Nullable Link route(int shard) {
+    Address owner = routes.owner(shard);
+    if (owner == null) {
+      return null;
+    }
+    Link link = linkOfShard[shard];
+    if (link == null || !link.address.equals(owner)) {
+      link = links.computeIfAbsent(owner, address -> new Link(address, network.peer(address)));
+      linkOfShard[shard] = link;
+    }
+    return link;
+  }
+
+  private static long ticket(Exchange exchange) {
+    return exchange.serial << ATTEMPT_BITS | (exchange.attempts & ((1 << ATTEMPT_BITS) - 1));
+  }
+
+  private static long toMs(long nanos) {
+    return Math.floorDiv(nanos, 1_000_000);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.tern.core.caller;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.call.CallMessage;
+import org.jspecify.annotations.Nullable;
+
+/** A question that awaits its first answer. The {@link Courier} alone changes its fields. */
+abstract class Exchange {
+  final ActorId actor;
+
+  /** Null for an inquiry. */
+  final @Nullable Request request;
+
+  long serial;
+  long openedMs;
+  int attempts;
+  int retries;
+  int reroutes;
+  boolean closed;
+
+  /** Where the last attempt went, or was to go. */
+  Courier.@Nullable Link link;
+
+  boolean inFlight;
+  long sentNanos;
+
+  /** While not in flight: when to try again. */
+  long dueMs;
+
+  /** Whether some attempt may have been applied. Nothing but a real answer undoes this. */
+  boolean doubtful;
+
+  Answer.@Nullable Refused refusal;
+
+  Exchange(ActorId actor, @Nullable Request request) {
+    this.actor = actor;
+    this.request = request;
+  }
+
+  abstract CallMessage message(long ticket);
+
+  /** Runs once, unless the exchange is closed from outside first. */
+  abstract void answered(Answer answer, long issuedAtS);
+}

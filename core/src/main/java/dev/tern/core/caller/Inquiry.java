@@ -1,0 +1,28 @@
+package dev.tern.core.caller;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
+import java.util.function.Consumer;
+
+/** Asks once what became of a receipt. */
+final class Inquiry extends Exchange {
+  private final UpdateReceipt receipt;
+  private final Consumer<Answer> listener;
+
+  Inquiry(UpdateReceipt receipt, Consumer<Answer> listener) {
+    super(receipt.actor(), null);
+    this.receipt = receipt;
+    this.listener = listener;
+  }
+
+  @Override
+  CallMessage message(long ticket) {
+    return new CallMessage.Inquiry(ticket, receipt);
+  }
+
+  @Override
+  void answered(Answer answer, long issuedAtS) {
+    Submission.tell(listener, answer instanceof Answer.Tentative it ? it.withReceipt(receipt) : answer);
+  }
+}

@@ -1,0 +1,232 @@
+package dev.tern.core.caller;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The updates that carry this caller's own numbers. An actor has a lane only while some are open,
+ * and a tentative update costs one slot of it.
+ */
+final class NumberedUpdates {
+  private static final long SWEEP_MS = 100;
+  private static final long QUIET_MS = 1000;
+  private static final long MAX_QUIET_MS = 4000;
+
+  /** One Track brings a bounded number of verdicts, so a stream that it started is soon renewed. */
+  private static final long CATCH_UP_QUIET_MS = 20;
+
+  private final Loop loop;
+  private final Routes routes;
+  private final Courier courier;
+  private final long client;
+  private final Map<ActorId, Lane> lanes = new HashMap<>();
+
+  /** Lanes that had a tentative update at the last sweep, or since. */
+  private final Set<Lane> tracked = new LinkedHashSet<>();
+
+  private long highestIssued;
+  private int tentative;
+
+  NumberedUpdates(Loop loop, Routes routes, Courier courier) {
+    this.loop = loop;
+    this.routes = routes;
+    this.courier = courier;
+    this.client = loop.random().nextLong();
+  }
+
+  int tentative() {
+    return tentative;
+  }
+
+  boolean issued(CallId id) {
+    return !id.named() && id.client() == client;
+  }
+
+  /** Starts an update, unless {@code maxSpan} have been started since the actor's oldest open one. */
+  boolean submit(ActorId actor, Request request, int maxSpan, Consumer<Answer> listener) {
+    Lane lane = lanes.get(actor);
+    if (lane == null) {
+      lane = new Lane(actor, highestIssued + 1);
+      lanes.put(actor, lane);
+    } else if (lane.window.span() >= maxSpan) {
+      return false;
+    }
+    long number = lane.window.next();
+    highestIssued = Math.max(highestIssued, number);
+    Update update = new Update(lane, request, CallId.numbered(client, number), listener);
+    lane.window.add(update);
+    courier.open(update);
+    return true;
+  }
+
+  void receive(CallMessage.Verdict verdict) {
+    Lane lane = lanes.get(verdict.actor());
+    if (lane != null) {
+      lane.decide(verdict.id().sequence(), verdict.answer());
+    }
+  }
+
+  /** Gives every tentative update this answer in place of its verdict. */
+  void abandonAll(Answer answer) {
+    for (Lane lane : new ArrayList<>(tracked)) {
+      for (long number = lane.window.first(); number <= lane.highestTentative; number++) {
+        lane.decide(number, answer);
+      }
+    }
+  }
+
+  void routesChanged() {
+    for (Lane lane : tracked) {
+      if (lane.tentative > 0 && !Objects.equals(routes.owner(lane.actor.shard()), lane.host)) {
+        lane.track(QUIET_MS);
+      }
+    }
+  }
+
+  void disconnected(Address address) {
+    for (Lane lane : tracked) {
+      if (address.equals(lane.host)) {
+        lane.trackAtMs = Long.MIN_VALUE;
+      }
+    }
+  }
+
+  private void sweep() {
+    long nowMs = loop.millis();
+    tracked.removeIf(lane -> lane.tentative == 0);
+    for (Lane lane : tracked) {
+      if (nowMs >= lane.trackAtMs) {
+        if (lane.quietMs > QUIET_MS) {
+          routes.doubt(lane.actor.shard());
+        }
+        lane.track(Math.clamp(lane.quietMs * 2, QUIET_MS, MAX_QUIET_MS));
+      }
+    }
+    if (!tracked.isEmpty()) {
+      loop.scheduleMs(SWEEP_MS, this::sweep);
+    }
+  }
+
+  /** One actor's open updates. A slot holds an update until it is tentative, then just its listener. */
+  private final class Lane {
+    final ActorId actor;
+    final Window<Consumer<Answer>> window;
+    int tentative;
+    long highestTentative;
+
+    /** No update below this number is still being retried. */
+    long retriedFrom;
+
+    /** The host that was last asked for verdicts, and up to which number. */
+    @Nullable Address host;
+
+    long trackedTo;
+    long quietMs;
+    long trackAtMs;
+
+    Lane(ActorId actor, long first) {
+      this.actor = actor;
+      this.window = new Window<>(first);
+    }
+
+    void await(Update update) {
+      long number = update.id.sequence();
+      window.replace(number, update.listener);
+      highestTentative = Math.max(highestTentative, number);
+      NumberedUpdates.this.tentative++;
+      if (tentative++ == 0) {
+        host = update.link == null ? null : update.link.address;
+        expectProgressWithin(QUIET_MS);
+        if (tracked.add(this) && tracked.size() == 1) {
+          loop.scheduleMs(SWEEP_MS, NumberedUpdates.this::sweep);
+        }
+      }
+    }
+
+    void decide(long number, Answer verdict) {
+      Consumer<Answer> slot = window.get(number);
+      if (slot instanceof Update unanswered) {
+        courier.finish(unanswered, verdict, 0);
+      } else if (slot != null) {
+        tentative--;
+        NumberedUpdates.this.tentative--;
+        if (number == window.first()) {
+          expectProgressWithin(number < trackedTo ? CATCH_UP_QUIET_MS : QUIET_MS);
+        }
+        close(number);
+        Submission.tell(slot, verdict);
+      }
+    }
+
+    void close(long number) {
+      window.remove(number);
+      if (window.span() == 0) {
+        lanes.remove(actor);
+      }
+    }
+
+    void track(long thenQuietMs) {
+      List<Long> retried = new ArrayList<>();
+      long number = Math.max(retriedFrom, window.first());
+      for (; number <= highestTentative; number++) {
+        if (window.get(number) instanceof Update) {
+          retried.add(number);
+        }
+      }
+      retriedFrom = retried.isEmpty() ? number : retried.getFirst();
+      trackedTo = highestTentative;
+      host = courier.post(actor.shard(), new CallMessage.Track(actor, client, window.first(), trackedTo, retried));
+      expectProgressWithin(thenQuietMs);
+    }
+
+    private void expectProgressWithin(long ms) {
+      quietMs = ms;
+      trackAtMs = loop.millis() + ms;
+    }
+  }
+
+  private final class Update extends Submission implements Consumer<Answer> {
+    private final Lane lane;
+
+    Update(Lane lane, Request request, CallId id, Consumer<Answer> listener) {
+      super(lane.actor, request, id, 0, listener);
+      this.lane = lane;
+    }
+
+    @Override
+    long floor() {
+      return lane.window.first();
+    }
+
+    @Override
+    void answered(Answer answer, long issuedAtS) {
+      if (answer instanceof Answer.Tentative it) {
+        lane.await(this);
+        accept(it.withReceipt(receipt(routes.region(), issuedAtS)));
+      } else {
+        lane.close(id.sequence());
+        accept(answer);
+      }
+    }
+
+    @Override
+    public void accept(Answer answer) {
+      tell(listener, answer);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.tern.core.caller;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A call that awaits its first answer. As it stands, it passes that answer on and is done. */
+class Submission extends Exchange {
+  private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
+
+  final CallId id;
+  final Consumer<Answer> listener;
+  private final long floor;
+
+  Submission(ActorId actor, Request request, CallId id, long floor, Consumer<Answer> listener) {
+    super(actor, request);
+    this.id = id;
+    this.floor = floor;
+    this.listener = listener;
+  }
+
+  /** One listener's failure must not cost the others their answers. */
+  static void tell(Consumer<Answer> listener, Answer answer) {
+    try {
+      listener.accept(answer);
+    } catch (RuntimeException e) {
+      LOG.error("A call's listener threw", e);
+    }
+  }
+
+  long floor() {
+    return floor;
+  }
+
+  @Override
+  final CallMessage message(long ticket) {
+    Request it = Objects.requireNonNull(request);
+    return new CallMessage.Call(ticket, actor, it.method().id(), id, floor(), it.view(), it.ifVersion(), it.moveHere(), it.arguments());
+  }
+
+  @Override
+  void answered(Answer answer, long issuedAtS) {
+    tell(listener, answer);
+  }
+
+  final UpdateReceipt receipt(int region, long issuedAtS) {
+    return new UpdateReceipt(region, actor, Objects.requireNonNull(request).method().id(), id, issuedAtS);
+  }
+}

@@ -1,0 +1,201 @@
+package dev.tern.core.caller;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Updates of multi-instance actors whose ids are not this caller's own numbers. They form no range,
+ * so each one whose verdict is overdue is asked after by its receipt.
+ */
+final class WatchedUpdates {
+  private static final long SWEEP_MS = 50;
+  private static final long QUIET_MS = 1000;
+  private static final long MAX_QUIET_MS = 4000;
+
+  /** What the listener hears of a tentative update. */
+  enum Interest {
+    /** The tentative answer, and then the verdict, however long it takes. */
+    BOTH,
+    /** One answer: the verdict, or at the deadline the tentative answer. */
+    VERDICT_BY_DEADLINE,
+    /** One answer, the first. */
+    FIRST
+  }
+
+  private record Key(ActorId actor, CallId id) {}
+
+  private final Loop loop;
+  private final Routes routes;
+  private final Courier courier;
+  private final long deadlineMs;
+
+  /** Calls that repeat an idempotency key share an entry. */
+  private final Map<Key, List<Watch>> watches = new LinkedHashMap<>();
+
+  private int count;
+  private boolean sweeping;
+
+  WatchedUpdates(Loop loop, Routes routes, Courier courier, long deadlineMs) {
+    this.loop = loop;
+    this.routes = routes;
+    this.courier = courier;
+    this.deadlineMs = deadlineMs;
+  }
+
+  int count() {
+    return count;
+  }
+
+  void submit(ActorId actor, Request request, CallId id, long floor, Interest interest, Consumer<Answer> listener) {
+    Watch watch = new Watch(new Key(actor, id), interest, listener);
+    Submission submission =
+        new Submission(actor, request, id, floor, listener) {
+          @Override
+          void answered(Answer answer, long issuedAtS) {
+            watch.submission = null;
+            if (answer instanceof Answer.Tentative it) {
+              watch.host = link == null ? null : link.address;
+              watch.accepted(it, receipt(routes.region(), issuedAtS), openedMs);
+            } else {
+              watch.end(answer);
+            }
+          }
+        };
+    watch.submission = submission;
+    watches.computeIfAbsent(watch.key, key -> new ArrayList<>(1)).add(watch);
+    count++;
+    courier.open(submission);
+  }
+
+  void receive(CallMessage.Verdict verdict) {
+    for (Watch watch : List.copyOf(watches.getOrDefault(new Key(verdict.actor(), verdict.id()), List.of()))) {
+      if (watch.submission != null) {
+        courier.finish(watch.submission, verdict.answer(), 0);
+      } else {
+        watch.end(verdict.answer());
+      }
+    }
+  }
+
+  /** Gives every tentative update this answer in place of its verdict. */
+  void abandonAll(Answer answer) {
+    all().forEach(watch -> watch.end(answer));
+  }
+
+  void routesChanged() {
+    for (Watch watch : all()) {
+      if (!Objects.equals(routes.owner(watch.key.actor().shard()), watch.host)) {
+        watch.inquireAtMs = Long.MIN_VALUE;
+      }
+    }
+  }
+
+  void disconnected(Address address) {
+    for (Watch watch : all()) {
+      if (address.equals(watch.host)) {
+        watch.inquireAtMs = Long.MIN_VALUE;
+      }
+    }
+  }
+
+  private List<Watch> all() {
+    List<Watch> all = new ArrayList<>(count);
+    watches.values().forEach(all::addAll);
+    return all;
+  }
+
+  private void sweep() {
+    long nowMs = loop.millis();
+    for (Watch watch : all()) {
+      watch.look(nowMs);
+    }
+    sweeping = count > 0;
+    if (sweeping) {
+      loop.scheduleMs(SWEEP_MS, this::sweep);
+    }
+  }
+
+  private final class Watch {
+    final Key key;
+    final Interest interest;
+    final Consumer<Answer> listener;
+    @Nullable Submission submission;
+    Answer.@Nullable Tentative tentative;
+    @Nullable UpdateReceipt receipt;
+    @Nullable Address host;
+    long untilMs = Long.MAX_VALUE;
+    long quietMs = QUIET_MS;
+    long inquireAtMs;
+    boolean inquiring;
+    boolean ended;
+
+    Watch(Key key, Interest interest, Consumer<Answer> listener) {
+      this.key = key;
+      this.interest = interest;
+      this.listener = listener;
+    }
+
+    void accepted(Answer.Tentative answer, UpdateReceipt issued, long openedMs) {
+      Answer.Tentative withReceipt = answer.withReceipt(issued);
+      tentative = withReceipt;
+      receipt = issued;
+      inquireAtMs = loop.millis() + quietMs;
+      if (interest != Interest.FIRST && !sweeping) {
+        sweeping = true;
+        loop.scheduleMs(SWEEP_MS, WatchedUpdates.this::sweep);
+      }
+      switch (interest) {
+        case BOTH -> Submission.tell(listener, withReceipt);
+        case VERDICT_BY_DEADLINE -> untilMs = openedMs + deadlineMs;
+        case FIRST -> end(withReceipt);
+      }
+    }
+
+    void look(long nowMs) {
+      if (ended || tentative == null || receipt == null) {
+        return;
+      }
+      if (nowMs >= untilMs) {
+        end(tentative);
+      } else if (nowMs >= inquireAtMs && !inquiring && !courier.full()) {
+        inquiring = true;
+        host = routes.owner(key.actor().shard());
+        quietMs = Math.min(MAX_QUIET_MS, quietMs * 2);
+        inquireAtMs = nowMs + quietMs;
+        courier.open(new Inquiry(receipt, this::heard));
+      }
+    }
+
+    private void heard(Answer answer) {
+      inquiring = false;
+      switch (answer) {
+        case Answer.Confirmed _, Answer.Rejected _ -> end(answer);
+        case Answer.Invalid it -> end(new Answer.InDoubt(it.reason()));
+        case Answer.Tentative _, Answer.Refused _, Answer.InDoubt _ -> {}
+      }
+    }
+
+    void end(Answer answer) {
+      if (!ended) {
+        ended = true;
+        count--;
+        watches.computeIfPresent(key, (_, same) -> same.remove(this) && same.isEmpty() ? null : same);
+        Submission.tell(listener, answer);
+      }
+    }
+  }
+}
