@@ -1,0 +1,139 @@
+package dev.tern.transport;
+
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Peer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A channel past its handshake. It counts silence in sweeps and not by the clock, so that sending
+ * and receiving read no clock, and a pause of this process is not held against the peer.
+ */
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+  static final long SWEEP_MS = 200;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** The peer that a connection serves. */
+  interface Owner extends Peer {
+    /** Called every {@link #SWEEP_MS} while the connection is open. */
+    void swept(Connection connection);
+  }
+
+  private final Channel channel;
+  private final Owner owner;
+  private final FrameReader reader;
+  private final Traffic.Totals totals;
+  private boolean unanswered;
+  private boolean answerOwed;
+  private int unansweredSweeps;
+  private int sweepsSinceRead;
+  private int sweepsSinceWrite;
+
+  private Connection(Endpoint endpoint, Channel channel, Owner owner, String region) {
+    this.channel = channel;
+    this.owner = owner;
+    this.reader = new FrameReader((protocol, in) -> endpoint.deliver(owner, protocol, in));
+    this.totals = endpoint.transport().traffic().with(region);
+  }
+
+  static Connection open(Endpoint endpoint, Channel channel, Owner owner, String region) {
+    Connection connection = new Connection(endpoint, channel, owner, region);
+    channel.pipeline().addLast(connection);
+    endpoint.watch(connection);
+    return connection;
+  }
+
+  boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  long roomBytes() {
+    return channel.isOpen() ? channel.bytesBeforeUnwritable() : 0;
+  }
+
+  /** Empties the frames into the socket. */
+  void write(FrameWriter frames) {
+    try {
+      Output out = frames.seal();
+      write(channel.alloc().ioBuffer(out.size()).writeBytes(out.array(), 0, out.size()));
+    } finally {
+      frames.clear();
+    }
+  }
+
+  /** If bytes came in and nothing has gone back for a whole sweep, says so with an empty frame. */
+  void acknowledge() {
+    if (answerOwed && sweepsSinceWrite > 1 && channel.isWritable()) {
+      write(channel.alloc().ioBuffer(FrameWriter.HEADER_BYTES).writeZero(FrameWriter.HEADER_BYTES));
+    }
+  }
+
+  private void write(ByteBuf bytes) {
+    totals.sentBytes().add(bytes.readableBytes());
+    totals.writes().increment();
+    unanswered = true;
+    answerOwed = false;
+    sweepsSinceWrite = 0;
+    channel.writeAndFlush(bytes, channel.voidPromise());
+  }
+
+  /** How long ago the first write was that no read has followed. */
+  long unansweredMs() {
+    return unansweredSweeps * SWEEP_MS;
+  }
+
+  long idleMs() {
+    return Math.min(sweepsSinceRead, sweepsSinceWrite) * SWEEP_MS;
+  }
+
+  void sweep() {
+    sweepsSinceRead++;
+    sweepsSinceWrite++;
+    if (unanswered) {
+      unansweredSweeps++;
+    }
+    owner.swept(this);
+  }
+
+  void close() {
+    channel.close();
+  }
+
+  /** Closes with a reset, so that the kernel does not deliver stale bytes when a cut heals. */
+  void abort() {
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      channel.close();
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    totals.receivedBytes().add(bytes.readableBytes());
+    unanswered = false;
+    answerOwed = true;
+    unansweredSweeps = 0;
+    sweepsSinceRead = 0;
+    if (channel.isOpen()) {
+      reader.feed(bytes);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    switch (cause) {
+      case Malformed _ -> LOG.warn("Dropping the connection with {}: {}", owner, cause.getMessage());
+      case IOException _ -> LOG.debug("The connection with {} broke", owner, cause);
+      default -> LOG.error("Dropping the connection with {}", owner, cause);
+    }
+    close();
+  }
+}

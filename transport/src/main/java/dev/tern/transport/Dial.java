@@ -1,0 +1,198 @@
+package dev.tern.transport;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.transport.Handshake.Hello;
+import dev.tern.transport.Handshake.Reply;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to reach an address: the TCP connection, a proxy's tunnel, and the handshake. */
+final class Dial extends ByteToMessageDecoder {
+  static final long TIMEOUT_MS = 3000;
+
+  private static final int LONGEST_PROXY_REPLY_BYTES = 8192;
+
+  /** Hears exactly one of these, on the endpoint's thread, unless the dial is cancelled. */
+  interface Listener {
+    void welcomed(Dial dial, Channel channel);
+
+    /**
+     * The other side said no, or hung up.
+     *
+     * @param refusal what an operator must mend; null if the peer is merely down
+     */
+    void declined(@Nullable String refusal);
+
+    void timedOut(Dial dial);
+  }
+
+  private final Endpoint endpoint;
+  private final TransportSettings settings;
+  private final Address address;
+  private final Listener listener;
+  private final Loop.Timer deadline;
+  private @Nullable Channel channel;
+  private boolean awaitingTunnel;
+  private boolean over;
+
+  private Dial(Endpoint endpoint, Address address, Listener listener) {
+    this.endpoint = endpoint;
+    this.settings = endpoint.transport().settings();
+    this.address = address;
+    this.listener = listener;
+    this.deadline = endpoint.scheduleMs(TIMEOUT_MS, this::timeOut);
+  }
+
+  static Dial start(Endpoint endpoint, Address address, Listener listener) {
+    Dial dial = new Dial(endpoint, address, listener);
+    endpoint.execute(dial::connect);
+    return dial;
+  }
+
+  void cancel() {
+    over = true;
+    deadline.cancel();
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private void connect() {
+    if (over) {
+      return;
+    }
+    InetSocketAddress proxy = address.region().equals(settings.region()) ? null : settings.proxy();
+    awaitingTunnel = proxy != null;
+    ChannelFactory<Channel> channels = endpoint.transport().sockets()::newChannel;
+    Bootstrap bootstrap =
+        new Bootstrap().group(endpoint.eventLoop()).channelFactory(channels).handler(this);
+    ChannelFuture connected =
+        proxy != null ? bootstrap.connect(proxy) : bootstrap.connect(address.host(), address.port());
+    channel = connected.channel();
+    connected.addListener(
+        outcome -> {
+          if (!outcome.isSuccess()) {
+            boolean misnamed = outcome.cause() instanceof UnknownHostException;
+            decline(misnamed ? "its host name is unknown" : null);
+          }
+        });
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (awaitingTunnel) {
+      context.writeAndFlush(Unpooled.copiedBuffer(tunnelRequest(), US_ASCII));
+    } else {
+      sayHello(context);
+    }
+  }
+
+  private String tunnelRequest() {
+    String host = address.host().contains(":") ? "[" + address.host() + "]" : address.host();
+    String target = host + ":" + address.port();
+    return String.join(
+        "\r\n",
+        "CONNECT " + target + " HTTP/1.1",
+        "Host: " + target,
+        "Tern-From: " + settings.region(),
+        "Tern-To: " + address.region(),
+        "",
+        "");
+  }
+
+  private void sayHello(ChannelHandlerContext context) {
+    endpoint.transport().sockets().prepare(context.channel());
+    Hello hello = new Hello(settings.cluster(), settings.region(), address.endpoint());
+    context.writeAndFlush(hello.encode());
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf stream, List<Object> unused) {
+    try {
+      if (over) {
+        stream.skipBytes(stream.readableBytes());
+      } else if (awaitingTunnel) {
+        readTunnelReply(context, stream);
+      } else {
+        readReply(context, stream);
+      }
+    } catch (Malformed e) {
+      decline(e.getMessage());
+    }
+  }
+
+  private void readTunnelReply(ChannelHandlerContext context, ByteBuf stream) {
+    String reply = stream.toString(US_ASCII);
+    int end = reply.indexOf("\r\n\r\n");
+    if (end < 0) {
+      if (reply.length() > LONGEST_PROXY_REPLY_BYTES) {
+        throw new Malformed("the proxy's reply does not end; check that it speaks HTTP");
+      }
+      return;
+    }
+    stream.skipBytes(end + 4);
+    String status = reply.substring(0, reply.indexOf("\r\n"));
+    if (status.matches("HTTP/1\\.[01] 200.*")) {
+      awaitingTunnel = false;
+      sayHello(context);
+    } else {
+      decline(status.matches("HTTP/1\\.[01] 5.*") ? null : "the proxy answered " + status);
+    }
+  }
+
+  private void readReply(ChannelHandlerContext context, ByteBuf stream) {
+    Input body = Handshake.unwrap(stream);
+    if (body == null) {
+      return;
+    }
+    Reply reply = Reply.read(body);
+    switch (reply.verdict()) {
+      case ABSENT -> decline(null);
+      case REFUSED -> decline(reply.reason());
+      case WELCOME -> {
+        over = true;
+        deadline.cancel();
+        listener.welcomed(this, context.channel());
+        context.pipeline().remove(this);
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    decline(null);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    decline(null);
+  }
+
+  private void decline(@Nullable String refusal) {
+    if (!over) {
+      cancel();
+      listener.declined(refusal);
+    }
+  }
+
+  private void timeOut() {
+    cancel();
+    listener.timedOut(this);
+  }
+}

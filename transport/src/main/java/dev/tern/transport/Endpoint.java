@@ -1,0 +1,270 @@
+package dev.tern.transport;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One thread, with its timers and its connections. Any thread may set it up and hand it tasks, but
+ * only its own may call {@link Peer#send} or draw from {@link #random}.
+ */
+public final class Endpoint implements Loop, Network, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Endpoint.class);
+  private static final SecureRandom SEEDS = new SecureRandom();
+
+  private final Transport transport;
+  private final int id;
+  private final long lingerNanos;
+  private final TurnLoop loop;
+  private final RandomGenerator random = new SplittableRandom(SEEDS.nextLong());
+  private final AtomicReferenceArray<Receiver> receivers =
+      new AtomicReferenceArray<>(Protocol.values().length);
+  private final List<Consumer<Address>> disconnectListeners = new CopyOnWriteArrayList<>();
+  private final Map<Address, RemotePeer> remotePeers = new ConcurrentHashMap<>();
+  private final Map<Integer, LocalPeer> localPeers = new ConcurrentHashMap<>();
+  private final Queue<PackingPeer> unsent = new ArrayDeque<>();
+  private final Set<Connection> connections = new HashSet<>();
+  private long nextSendNanos = System.nanoTime();
+  private boolean lingering;
+  private boolean sweeping;
+  private volatile boolean closed;
+
+  Endpoint(Transport transport, int id, long lingerNanos) {
+    this.transport = transport;
+    this.id = id;
+    this.lingerNanos = lingerNanos;
+    this.loop = new TurnLoop("tern-loop-" + id, transport.sockets(), this::endTurn);
+  }
+
+  public int id() {
+    return id;
+  }
+
+  /** Where others reach this endpoint. Only one of a listening transport has an address. */
+  public Address address() {
+    return transport.address(id);
+  }
+
+  /** Whether the calling thread is this endpoint's. */
+  public boolean inLoop() {
+    return loop.inEventLoop();
+  }
+
+  /** Computes something on this endpoint's thread, for another thread. */
+  public <T> CompletableFuture<T> submit(Supplier<T> task) {
+    try {
+      return CompletableFuture.supplyAsync(task, loop);
+    } catch (RejectedExecutionException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Moves a channel from the thread that accepted it to this one, and then runs {@code moved}. */
+  public void adopt(Channel channel, Runnable moved) {
+    channel
+        .deregister()
+        .addListener(
+            _ ->
+                loop.register(channel)
+                    .addListener(
+                        registered -> {
+                          if (registered.isSuccess()) {
+                            moved.run();
+                          }
+                        }));
+  }
+
+  @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  /** Once the endpoint is closed, tasks are dropped, as a crash would drop them. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      loop.execute(() -> runGuarded(task));
+    } catch (RejectedExecutionException e) {
+      LOG.debug("Endpoint {} is closed, and dropped a task", id);
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    try {
+      Future<?> timer = loop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+      return () -> timer.cancel(false);
+    } catch (RejectedExecutionException e) {
+      return () -> {};
+    }
+  }
+
+  @Override
+  public Peer peer(Address address) {
+    RemotePeer known = remotePeers.get(address);
+    if (known != null) {
+      return known;
+    }
+    return transport.isOwn(address)
+        ? localPeer(address.endpoint())
+        : remotePeers.computeIfAbsent(address, _ -> new RemotePeer(this, address));
+  }
+
+  @Override
+  public void listen(Protocol protocol, Receiver receiver) {
+    if (!receivers.compareAndSet(protocol.ordinal(), null, receiver)) {
+      throw new IllegalStateException("endpoint " + id + " has a receiver for " + protocol);
+    }
+  }
+
+  @Override
+  public void onDisconnect(Consumer<Address> listener) {
+    disconnectListeners.add(listener);
+  }
+
+  /** Sends what is queued if the sockets take it at once, and ends the thread. */
+  @Override
+  public void close() {
+    transport.forget(this);
+    Runnable finish =
+        () -> {
+          closed = true;
+          sendAll();
+          loop.stop();
+        };
+    if (inLoop()) {
+      finish.run();
+    } else {
+      execute(finish);
+      loop.terminationFuture().awaitUninterruptibly(10, TimeUnit.SECONDS);
+    }
+  }
+
+  Transport transport() {
+    return transport;
+  }
+
+  EventLoop eventLoop() {
+    return loop;
+  }
+
+  LocalPeer localPeer(int target) {
+    return localPeers.computeIfAbsent(target, _ -> new LocalPeer(this, target));
+  }
+
+  /** Hands a message to its receiver. Only {@link Malformed} comes back out. */
+  void deliver(Peer from, Protocol protocol, Input message) {
+    Receiver receiver = receivers.get(protocol.ordinal());
+    if (receiver == null || closed) {
+      return;
+    }
+    try {
+      receiver.receive(from, message);
+    } catch (Malformed e) {
+      throw e;
+    } catch (RuntimeException | Error e) {
+      LOG.error("The {} receiver failed on a message from {}. This is a bug.", protocol, from, e);
+    }
+  }
+
+  void disconnected(Address address) {
+    for (Consumer<Address> listener : disconnectListeners) {
+      execute(() -> listener.accept(address));
+    }
+  }
+
+  void sendAfterTurn(PackingPeer peer) {
+    unsent.add(peer);
+  }
+
+  /** Sweeps a connection until it closes. */
+  void watch(Connection connection) {
+    connections.add(connection);
+    if (!sweeping) {
+      sweeping = true;
+      scheduleMs(Connection.SWEEP_MS, this::sweep);
+    }
+  }
+
+  private void sweep() {
+    connections.removeIf(connection -> !connection.isOpen());
+    sweeping = !connections.isEmpty();
+    if (sweeping) {
+      scheduleMs(Connection.SWEEP_MS, this::sweep);
+      List.copyOf(connections).forEach(Connection::sweep);
+    }
+  }
+
+  private void endTurn() {
+    if (unsent.isEmpty() || lingering) {
+      return;
+    }
+    if (lingerNanos > 0) {
+      long now = nanos();
+      if (now - nextSendNanos < 0) {
+        lingering = true;
+        schedule(nextSendNanos - now, () -> lingering = false);
+        return;
+      }
+      nextSendNanos = now + lingerNanos;
+    }
+    sendAll();
+  }
+
+  private void sendAll() {
+    for (PackingPeer peer = unsent.poll(); peer != null; peer = unsent.poll()) {
+      try {
+        peer.flush();
+      } catch (RuntimeException | Error e) {
+        LOG.error("Sending to {} failed, and its messages are lost", peer, e);
+      }
+    }
+  }
+
+  private void runGuarded(Runnable task) {
+    if (closed) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      LOG.error("A task failed on endpoint {}. This is a bug.", id, e);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.tern.transport;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first words on a connection: a {@link Hello} from the side that dialled, and a {@link Reply}.
+ * Their envelope, {@code "TERN" length:16 body}, and the reply's form are the same in every
+ * version, so that versions which cannot talk can at least say so.
+ */
+final class Handshake {
+  static final int VERSION = 1;
+
+  private static final int MAGIC = 0x5445524E;
+  private static final int ENVELOPE_BYTES = 6;
+
+  /**
+   * Says whom the dialler expects to reach.
+   *
+   * @param region the dialler's own
+   */
+  record Hello(String cluster, String region, int endpoint) {
+    ByteBuf encode() {
+      Output body = new Output().writeVarLong(VERSION);
+      return wrap(body.writeString(cluster).writeString(region).writeVarLong(endpoint));
+    }
+
+    static Hello read(Input in) {
+      int version = in.readVarInt();
+      if (version != VERSION) {
+        throw new Malformed(
+            "the caller speaks wire version %d and this node %d; upgrade the older one"
+                .formatted(version, VERSION));
+      }
+      return new Hello(in.readString(), in.readString(), in.readVarInt());
+    }
+  }
+
+  /** How a hello was taken. Ordinals are on the wire. */
+  enum Verdict {
+    WELCOME,
+    /** The endpoint is not there, which is usual while a node starts or stops. */
+    ABSENT,
+    /** A mistake that an operator must mend. */
+    REFUSED
+  }
+
+  record Reply(Verdict verdict, String reason) {
+    ByteBuf encode() {
+      return wrap(new Output().writeByte(verdict.ordinal()).writeString(reason));
+    }
+
+    static Reply read(Input in) {
+      return new Reply(in.readEnum(Verdict.values()), in.readString());
+    }
+  }
+
+  private Handshake() {}
+
+  private static ByteBuf wrap(Output body) {
+    return Unpooled.buffer().writeInt(MAGIC).writeShort(body.size()).writeBytes(body.toBytes());
+  }
+
+  /** Takes one body off the stream, or returns null if more bytes are needed. */
+  static @Nullable Input unwrap(ByteBuf stream) {
+    if (stream.readableBytes() < ENVELOPE_BYTES) {
+      return null;
+    }
+    if (stream.getInt(stream.readerIndex()) != MAGIC) {
+      throw new Malformed("the other side does not speak Tern's wire protocol; check the port");
+    }
+    int length = stream.getUnsignedShort(stream.readerIndex() + Integer.BYTES);
+    if (stream.readableBytes() < ENVELOPE_BYTES + length) {
+      return null;
+    }
+    byte[] body = new byte[length];
+    stream.skipBytes(ENVELOPE_BYTES).readBytes(body);
+    return new Input(body);
+  }
+}

@@ -1,0 +1,40 @@
+package dev.tern.transport;
+
+import io.netty.channel.Channel;
+
+/** Whoever connected to this endpoint. It is gone for good when that connection closes. */
+final class InboundPeer extends PackingPeer implements Connection.Owner {
+  private final String name;
+  private final Connection connection;
+
+  InboundPeer(Endpoint endpoint, Channel channel, String region) {
+    super(endpoint);
+    this.name = region + channel.remoteAddress();
+    this.connection = Connection.open(endpoint, channel, this, region);
+  }
+
+  @Override
+  long roomBytes() {
+    return connection.roomBytes();
+  }
+
+  @Override
+  void passOn() {
+    connection.write(frames);
+  }
+
+  @Override
+  public void swept(Connection swept) {
+    // The side that dialled closes first. A close from this side would look to it like a crash.
+    if (swept.idleMs() > 2 * endpoint.transport().settings().idleMs() + Connection.SWEEP_MS) {
+      swept.close();
+    } else {
+      swept.acknowledge();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

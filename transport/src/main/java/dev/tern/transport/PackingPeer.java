@@ -1,0 +1,51 @@
+package dev.tern.transport;
+
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Peer;
+
+/** A peer that gathers the messages of a turn, to pass them on together. */
+abstract sealed class PackingPeer implements Peer permits LocalPeer, RemotePeer, InboundPeer {
+  final Endpoint endpoint;
+  final FrameWriter frames = new FrameWriter();
+  private boolean flushDue;
+
+  PackingPeer(Endpoint endpoint) {
+    this.endpoint = endpoint;
+  }
+
+  @Override
+  public final boolean send(Message message) {
+    if (!endpoint.inLoop()) {
+      throw new IllegalStateException(
+          "send was called on thread %s; use Loop.execute to get onto endpoint %d first"
+              .formatted(Thread.currentThread().getName(), endpoint.id()));
+    }
+    // The bound is checked first, so that a message larger than the whole queue can still pass.
+    if (frames.size() >= roomBytes()) {
+      return false;
+    }
+    frames.add(message);
+    if (!flushDue) {
+      flushDue = true;
+      arrangeFlush();
+    }
+    return true;
+  }
+
+  final void flush() {
+    flushDue = false;
+    if (frames.size() > 0) {
+      passOn();
+    }
+  }
+
+  void arrangeFlush() {
+    endpoint.sendAfterTurn(this);
+  }
+
+  /** How much may wait in {@link #frames}; 0 if the peer is down or backed up. */
+  abstract long roomBytes();
+
+  /** Empties {@link #frames} towards the peer, now or once it can be reached. */
+  abstract void passOn();
+}

@@ -1,0 +1,95 @@
+package dev.tern.transport;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.transport.Handshake.Hello;
+import dev.tern.transport.Handshake.Reply;
+import dev.tern.transport.Handshake.Verdict;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the hello on an accepted channel, and moves the channel to the endpoint that it names. */
+final class Reception extends ByteToMessageDecoder {
+  private static final Logger LOG = LoggerFactory.getLogger(Reception.class);
+
+  private final Transport transport;
+  private @Nullable Future<?> deadline;
+  private boolean turnedAway;
+
+  Reception(Transport transport) {
+    this.transport = transport;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    Runnable close = context::close;
+    deadline = context.executor().schedule(close, Dial.TIMEOUT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (deadline != null) {
+      deadline.cancel(false);
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf stream, List<Object> unused) {
+    try {
+      Input body = turnedAway ? null : Handshake.unwrap(stream);
+      if (body != null) {
+        admit(context.channel(), Hello.read(body), stream);
+      }
+    } catch (Malformed e) {
+      LOG.warn("Turning away {}: {}", context.channel().remoteAddress(), e.getMessage());
+      turnAway(context.channel(), new Reply(Verdict.REFUSED, String.valueOf(e.getMessage())));
+    }
+    if (turnedAway) {
+      stream.skipBytes(stream.readableBytes());
+    }
+  }
+
+  private void admit(Channel channel, Hello hello, ByteBuf rest) {
+    String cluster = transport.settings().cluster();
+    if (!hello.cluster().equals(cluster)) {
+      throw new Malformed(
+          "this node is in cluster \"" + cluster + "\"; check the caller's cluster name and seeds");
+    }
+    if (rest.isReadable()) {
+      throw new Malformed("the caller did not wait to be welcomed");
+    }
+    Endpoint endpoint = transport.find(hello.endpoint());
+    if (endpoint == null) {
+      turnAway(channel, new Reply(Verdict.ABSENT, "no endpoint " + hello.endpoint()));
+      return;
+    }
+    channel.pipeline().remove(this);
+    // The welcome comes from the endpoint's own thread, so it proves that the thread is running.
+    endpoint.adopt(
+        channel,
+        () -> {
+          InboundPeer _ = new InboundPeer(endpoint, channel, hello.region());
+          channel.writeAndFlush(new Reply(Verdict.WELCOME, "").encode(), channel.voidPromise());
+        });
+  }
+
+  private void turnAway(Channel channel, Reply reply) {
+    turnedAway = true;
+    channel.writeAndFlush(reply.encode()).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("A handshake with {} broke off", context.channel().remoteAddress(), cause);
+    context.close();
+  }
+}

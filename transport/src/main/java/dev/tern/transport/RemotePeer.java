@@ -1,0 +1,178 @@
+package dev.tern.transport;
+
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An endpoint of another process, dialled when there is something to send.
+ *
+ * <p>Silence cannot tell a cut link from a busy peer, so it never closes a connection by itself. It
+ * starts fresh dials beside the old connection, and the first that gets through takes over. A busy
+ * peer loses nothing that way, and a healed link does not wait out TCP's backoff.
+ */
+final class RemotePeer extends PackingPeer implements Connection.Owner, Dial.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(RemotePeer.class);
+
+  /** An acknowledgement takes up to two sweeps and a round trip. */
+  private static final long SUSPECT_AFTER_MS = 1000;
+
+  /** Dials overlap, because one whose first packet was lost waits a second to send it again. */
+  private static final long REDIAL_EVERY_MS = 400;
+
+  /** Dialling ends when nothing new has been sent for this long. */
+  private static final long GIVE_UP_AFTER_MS = 5000;
+
+  /** How long a replaced connection is still read, in case its peer was only slow. */
+  private static final long RETIRE_AFTER_MS = 2000;
+
+  private static final long LEAST_BACKOFF_MS = 20;
+  private static final long MOST_BACKOFF_MS = 320;
+
+  private final Address address;
+  private final List<Dial> dials = new ArrayList<>();
+  private @Nullable Connection connection;
+  private Loop.@Nullable Timer redial;
+  private boolean backingOff;
+  private long backoffMs = LEAST_BACKOFF_MS;
+  private long lastWantedMs;
+  private String lastRefusal = "";
+
+  RemotePeer(Endpoint endpoint, Address address) {
+    super(endpoint);
+    this.address = address;
+  }
+
+  @Override
+  long roomBytes() {
+    if (connection != null) {
+      return connection.roomBytes();
+    }
+    return backingOff ? 0 : endpoint.transport().settings().queueBytes();
+  }
+
+  @Override
+  void passOn() {
+    if (connection != null) {
+      connection.write(frames);
+    } else {
+      lastWantedMs = endpoint.millis();
+      dial();
+    }
+  }
+
+  @Override
+  public void swept(Connection swept) {
+    if (swept != connection) {
+      return;
+    }
+    if (swept.idleMs() > endpoint.transport().settings().idleMs()) {
+      connection = null;
+      swept.close();
+    } else if (isSuspect(swept)) {
+      if (swept.idleMs() < GIVE_UP_AFTER_MS || swept.roomBytes() == 0) {
+        dial();
+      } else {
+        connection = null;
+        swept.abort();
+      }
+    }
+  }
+
+  private static boolean isSuspect(Connection connection) {
+    return connection.unansweredMs() >= SUSPECT_AFTER_MS;
+  }
+
+  private void dial() {
+    if (redial != null || backingOff) {
+      return;
+    }
+    redial = endpoint.scheduleMs(REDIAL_EVERY_MS, this::redial);
+    dials.add(Dial.start(endpoint, address, this));
+  }
+
+  private void redial() {
+    redial = null;
+    boolean wanted = frames.size() > 0 || endpoint.millis() - lastWantedMs < GIVE_UP_AFTER_MS;
+    if (connection == null ? wanted : isSuspect(connection)) {
+      dial();
+    }
+  }
+
+  @Override
+  public void welcomed(Dial dial, Channel channel) {
+    dials.remove(dial);
+    cancelDials();
+    Connection old = connection;
+    if (old != null && !isSuspect(old)) {
+      channel.close();
+      return;
+    }
+    if (old != null) {
+      LOG.info("Replacing the silent connection to {}", address);
+      endpoint.scheduleMs(RETIRE_AFTER_MS, old::abort);
+    }
+    Connection fresh = Connection.open(endpoint, channel, this, address.region());
+    connection = fresh;
+    backoffMs = LEAST_BACKOFF_MS;
+    lastRefusal = "";
+    channel.closeFuture().addListener(_ -> endpoint.execute(() -> closed(fresh)));
+    flush();
+  }
+
+  @Override
+  public void declined(@Nullable String refusal) {
+    if (refusal != null && !refusal.equals(lastRefusal)) {
+      lastRefusal = refusal;
+      LOG.warn("{} declined the connection: {}", address, refusal);
+    }
+    cancelDials();
+    if (connection != null && !isSuspect(connection)) {
+      return;
+    }
+    if (connection != null) {
+      connection.abort();
+      connection = null;
+    }
+    frames.clear();
+    backingOff = true;
+    endpoint.scheduleMs(backoffMs, () -> backingOff = false);
+    backoffMs = Math.min(2 * backoffMs, MOST_BACKOFF_MS);
+    endpoint.disconnected(address);
+  }
+
+  @Override
+  public void timedOut(Dial dial) {
+    dials.remove(dial);
+    if (connection == null) {
+      // What has waited this long has been sent again or given up on, and would only be in the way.
+      frames.clear();
+    }
+  }
+
+  private void closed(Connection closed) {
+    if (closed == connection) {
+      connection = null;
+      endpoint.disconnected(address);
+    }
+  }
+
+  private void cancelDials() {
+    dials.forEach(Dial::cancel);
+    dials.clear();
+    if (redial != null) {
+      redial.cancel();
+      redial = null;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return address.toString();
+  }
+}

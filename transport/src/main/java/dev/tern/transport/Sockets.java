@@ -1,0 +1,56 @@
+package dev.tern.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** The kind of socket in use, and the one place where a new channel is set up. */
+final class Sockets {
+  /** With {@link #READS_PER_TURN}, caps one connection's share of a turn. */
+  private static final int READ_BYTES = 64 << 10;
+
+  private static final int READS_PER_TURN = 4;
+
+  private final boolean epoll;
+  private final WriteBufferWaterMark queueBound;
+
+  Sockets(TransportSettings settings) {
+    epoll = settings.preferEpoll() && Epoll.isAvailable();
+    queueBound = new WriteBufferWaterMark(settings.queueBytes(), settings.queueBytes());
+  }
+
+  IoHandlerFactory ioHandlers() {
+    return epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  Channel newChannel() {
+    return epoll ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  ServerChannel newServerChannel() {
+    return epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  /**
+   * Readies a channel that reaches its peer, just before the handshake. Anything that wraps the
+   * whole stream, such as TLS, belongs here: a proxy's tunnel is open by now, on both sides.
+   */
+  void prepare(Channel channel) {
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setWriteBufferWaterMark(queueBound);
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_PER_TURN));
+  }
+}

@@ -1,0 +1,30 @@
+package dev.tern.transport;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/** What has crossed a transport's sockets, by the region at the other end. */
+public final class Traffic {
+  /** Peers name their own region, so the number of names needs a bound. */
+  private static final int MOST_REGIONS = 256;
+
+  /** Running totals for one region. A write is one syscall, unless the socket is full. */
+  public record Totals(LongAdder sentBytes, LongAdder receivedBytes, LongAdder writes) {}
+
+  private final Map<String, Totals> regions = new ConcurrentHashMap<>();
+
+  Traffic() {}
+
+  /** A live view, which any thread may read. */
+  public Map<String, Totals> byRegion() {
+    return Collections.unmodifiableMap(regions);
+  }
+
+  Totals with(String region) {
+    boolean fits = regions.size() < MOST_REGIONS || regions.containsKey(region);
+    return regions.computeIfAbsent(
+        fits ? region : "other", _ -> new Totals(new LongAdder(), new LongAdder(), new LongAdder()));
+  }
+}

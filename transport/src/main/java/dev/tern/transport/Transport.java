@@ -1,0 +1,171 @@
+package dev.tern.transport;
+
+import dev.tern.core.port.Address;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A process's endpoints, and the one TCP port, if any, behind which they all listen. */
+public final class Transport implements AutoCloseable {
+  private static final int MOST_CONNECTIONS = 16_384;
+
+  private final TransportSettings settings;
+  private final Sockets sockets;
+  private final Traffic traffic = new Traffic();
+  private final Map<Integer, Endpoint> endpoints = new ConcurrentHashMap<>();
+  private final AtomicInteger accepted = new AtomicInteger();
+  private volatile @Nullable Address self;
+  private @Nullable TurnLoop acceptor;
+
+  private Transport(TransportSettings settings) {
+    this.settings = settings;
+    this.sockets = new Sockets(settings);
+  }
+
+  /** A transport that only makes connections. Its peers answer over those. */
+  public static Transport client(TransportSettings settings) {
+    return new Transport(settings);
+  }
+
+  /** A transport that others reach at the address it binds. Port 0 picks a free one. */
+  public static Transport listening(TransportSettings settings, String host, int port) {
+    return listening(settings, new InetSocketAddress(host, port), host);
+  }
+
+  /** A transport that others reach at {@code advertisedHost}, on the port that it binds. */
+  public static Transport listening(
+      TransportSettings settings, InetSocketAddress bind, String advertisedHost) {
+    Transport transport = new Transport(settings);
+    try {
+      Channel port = transport.accept(bind, transport::receive);
+      int number = ((InetSocketAddress) port.localAddress()).getPort();
+      transport.self = new Address(settings.region(), advertisedHost, number, 0);
+      return transport;
+    } catch (RuntimeException e) {
+      transport.close();
+      throw e;
+    }
+  }
+
+  /** Starts an endpoint that sends at the end of every turn. */
+  public Endpoint endpoint(int id) {
+    return endpoint(id, 0);
+  }
+
+  /**
+   * Starts an endpoint and its thread.
+   *
+   * @param lingerNanos the least time between two rounds of sending; what is sent meanwhile waits
+   *     and leaves together
+   */
+  public synchronized Endpoint endpoint(int id, long lingerNanos) {
+    if (endpoints.containsKey(id)) {
+      throw new IllegalArgumentException("endpoint " + id + " exists already; pick another id");
+    }
+    Endpoint endpoint = new Endpoint(this, id, lingerNanos);
+    endpoints.put(id, endpoint);
+    return endpoint;
+  }
+
+  /** Where others reach an endpoint of this transport. */
+  public Address address(int endpoint) {
+    Address own = self;
+    if (own == null) {
+      throw new IllegalStateException("a client-only transport has no address");
+    }
+    return own.withEndpoint(endpoint);
+  }
+
+  public Traffic traffic() {
+    return traffic;
+  }
+
+  /**
+   * Opens a port for another protocol, such as HTTP, until it or this transport is closed.
+   *
+   * @param arrivals takes each new channel, on the accepting thread; see {@link Endpoint#adopt}
+   */
+  public synchronized Channel accept(InetSocketAddress bind, Consumer<Channel> arrivals) {
+    if (acceptor == null) {
+      acceptor = new TurnLoop("tern-accept", sockets, () -> {});
+    }
+    ChannelFactory<ServerChannel> ports = sockets::newServerChannel;
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(acceptor)
+            .channelFactory(ports)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    arrivals.accept(channel);
+                  }
+                })
+            .bind(bind)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new UncheckedIOException(
+          "cannot listen on %s:%d (%s); stop what is using the port, or choose another"
+              .formatted(bind.getHostString(), bind.getPort(), bound.cause().getMessage()),
+          new IOException(bound.cause()));
+    }
+    return bound.channel();
+  }
+
+  /** Sends what is queued if the sockets take it at once, and stops every thread. */
+  @Override
+  public void close() {
+    TurnLoop accepting;
+    synchronized (this) {
+      accepting = acceptor;
+    }
+    if (accepting != null) {
+      accepting.stop();
+    }
+    endpoints.values().forEach(Endpoint::close);
+  }
+
+  private void receive(Channel channel) {
+    channel.closeFuture().addListener(_ -> accepted.decrementAndGet());
+    if (accepted.incrementAndGet() > MOST_CONNECTIONS) {
+      channel.close();
+      return;
+    }
+    sockets.prepare(channel);
+    channel.pipeline().addLast(new Reception(this));
+  }
+
+  TransportSettings settings() {
+    return settings;
+  }
+
+  Sockets sockets() {
+    return sockets;
+  }
+
+  @Nullable Endpoint find(int id) {
+    return endpoints.get(id);
+  }
+
+  void forget(Endpoint endpoint) {
+    endpoints.remove(endpoint.id(), endpoint);
+  }
+
+  boolean isOwn(Address address) {
+    Address own = self;
+    return own != null && own.port() == address.port() && own.host().equals(address.host());
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tern.transport;
+
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/** A Netty event loop that says when a turn (reads, then timers and tasks) has ended. */
+final class TurnLoop extends SingleThreadIoEventLoop {
+  /** Tasks that keep adding tasks give way to the network and the timers after this long. */
+  private static final long TASK_SLICE_MS = 2;
+
+  private static final long STOP_WITHIN_MS = 5000;
+
+  private final Runnable turnEnded;
+
+  TurnLoop(String name, Sockets sockets, Runnable turnEnded) {
+    super(
+        null,
+        daemon(name),
+        sockets.ioHandlers(),
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        TASK_SLICE_MS);
+    this.turnEnded = turnEnded;
+  }
+
+  private static ThreadFactory daemon(String name) {
+    return body -> {
+      Thread thread = new FastThreadLocalThread(body, name);
+      thread.setDaemon(true);
+      return thread;
+    };
+  }
+
+  @Override
+  protected void afterRunningAllTasks() {
+    super.afterRunningAllTasks();
+    turnEnded.run();
+  }
+
+  /** Closes the loop's channels, and waits for its thread to end unless called on it. */
+  void stop() {
+    Future<?> stopped = shutdownGracefully(0, STOP_WITHIN_MS, TimeUnit.MILLISECONDS);
+    if (!inEventLoop()) {
+      stopped.awaitUninterruptibly(STOP_WITHIN_MS);
+    }
+  }
+}
