@@ -1,0 +1,233 @@
+package dev.tern.client;
+
+import dev.tern.api.Tern;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.Limits;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.cluster.RemoteRoutes;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Protocol;
+import dev.tern.transport.Endpoint;
+import dev.tern.transport.Transport;
+import dev.tern.transport.TransportSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * A connection to one region of a cluster. Any number of threads may share it. Listeners run on its
+ * one thread and must not block; only a call that is refused before it gets there is answered on the
+ * thread that made it.
+ *
+ * {@snippet :
+ * try (TernClient tern = TernClient.connect("10.0.0.1:7000", "10.0.0.2:7000")) {
+ *   long left = PlayerRef.of(tern, "ana").spend(30).join();
+ * }
+ * }
+ */
+public final class TernClient implements Tern, AutoCloseable {
+  private static final int MAX_HANDED_OVER = 1 << 20;
+  private static final Answer CLOSED = new Answer.Refused(Answer.Cause.NOT_OWNER, "this client is closed; connect another");
+  private static final Answer BEHIND = new Answer.Refused(Answer.Cause.OVERLOADED, "this client's thread is behind; call more slowly");
+
+  private final Transport transport;
+  private final Endpoint endpoint;
+  private final Routes routes;
+  private final Caller caller;
+  private final CompletableFuture<Boolean> routed = new CompletableFuture<>();
+  private final AtomicInteger handedOver = new AtomicInteger();
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private volatile int birthRegion;
+
+  private TernClient(Transport transport, Endpoint endpoint, List<Address> seeds, CallerSettings settings) {
+    this.transport = transport;
+    this.endpoint = endpoint;
+    this.routes = new RemoteRoutes(endpoint, endpoint, seeds);
+    this.caller = new Caller(endpoint, endpoint, routes, settings);
+    endpoint.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
+    routes.onChange(this::routesChanged);
+  }
+
+  /** Connects, with default settings, through any of the nodes given as {@code host:port}. */
+  public static TernClient connect(String... seeds) {
+    return builder().seeds(seeds).connect();
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  @Override
+  public void call(Request request, Consumer<Answer> listener) {
+    if (endpoint.inLoop() && !closed.get()) {
+      caller.call(request, listener);
+    } else {
+      handOver(() -> caller.call(request, listener), listener);
+    }
+  }
+
+  @Override
+  public void inquire(String receipt, Consumer<Answer> listener) {
+    handOver(() -> caller.inquire(receipt, listener), listener);
+  }
+
+  @Override
+  public String mintKey() {
+    return ActorId.mintKey(birthRegion, ThreadLocalRandom.current());
+  }
+
+  /** The client's thread. Calls made from its tasks and timers need no hand-over. */
+  public Loop loop() {
+    return endpoint;
+  }
+
+  /** The caller behind this client, to be used only on {@link #loop}. */
+  public Caller caller() {
+    return caller;
+  }
+
+  /** What this client knows of its region, to be used only on {@link #loop}. */
+  public Routes routes() {
+    return routes;
+  }
+
+  /** Answers every open call as refused or in doubt, and ends the thread. */
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      CompletableFuture<Boolean> answered = new CompletableFuture<>();
+      endpoint.execute(() -> answerAll(answered));
+      if (endpoint.inLoop()) {
+        var _ = answered.thenRun(transport::close);
+      } else {
+        answered.completeOnTimeout(false, 10, TimeUnit.SECONDS).join();
+        transport.close();
+      }
+    }
+  }
+
+  private void answerAll(CompletableFuture<Boolean> answered) {
+    if (handedOver.get() > 0) {
+      endpoint.scheduleMs(1, () -> answerAll(answered));
+    } else {
+      caller.close();
+      endpoint.execute(() -> answered.complete(true));
+    }
+  }
+
+  private void handOver(Runnable call, Consumer<Answer> listener) {
+    // Counted before the look at "closed", so that closing waits for this call or else refuses it.
+    if (handedOver.incrementAndGet() > MAX_HANDED_OVER || closed.get()) {
+      handedOver.decrementAndGet();
+      listener.accept(closed.get() ? CLOSED : BEHIND);
+      return;
+    }
+    endpoint.execute(
+        () -> {
+          handedOver.decrementAndGet();
+          call.run();
+        });
+  }
+
+  private void routesChanged() {
+    birthRegion = Caller.birthRegion(routes.region(), routes.topology());
+    if (!routed.isDone() && birthRegion != 0 && IntStream.range(0, Limits.SHARDS).anyMatch(shard -> routes.owner(shard) != null)) {
+      routed.complete(true);
+    }
+  }
+
+  /** The settings of a client. Only the seeds have no default. */
+  public static final class Builder {
+    private final List<Address> seeds = new ArrayList<>();
+    private String cluster = "tern";
+    private CallerSettings settings = CallerSettings.defaults();
+    private Duration linger = Duration.ZERO;
+    private Duration connectTimeout = Duration.ofSeconds(30);
+
+    private Builder() {}
+
+    /** Adds nodes of one region, each as {@code host:port}. One that is up is enough. */
+    public Builder seeds(String... hostsAndPorts) {
+      for (String seed : hostsAndPorts) {
+        int colon = seed.lastIndexOf(':');
+        if (colon < 1 || !seed.substring(colon + 1).matches("[0-9]{1,5}")) {
+          throw new IllegalArgumentException("the seed \"" + seed + "\" is not of the form host:port");
+        }
+        seeds.add(new Address("", seed.substring(0, colon), Integer.parseInt(seed.substring(colon + 1)), 0));
+      }
+      return this;
+    }
+
+    /** Adds hosts of one region. */
+    public Builder seeds(List<Address> hosts) {
+      seeds.addAll(hosts);
+      return this;
+    }
+
+    /** The name that the nodes were configured with. */
+    public Builder cluster(String name) {
+      cluster = name;
+      return this;
+    }
+
+    public Builder settings(CallerSettings other) {
+      settings = other;
+      return this;
+    }
+
+    /**
+     * The least time between two rounds of sending. Under load, a millisecond or two packs many calls
+     * into each message and saves CPU at both ends. A lone call still leaves at once.
+     */
+    public Builder linger(Duration time) {
+      linger = time;
+      return this;
+    }
+
+    public Builder connectTimeout(Duration time) {
+      connectTimeout = time;
+      return this;
+    }
+
+    /**
+     * Waits until a node has said who owns the region's shards.
+     *
+     * @throws UncheckedIOException if none does in time
+     */
+    public TernClient connect() {
+      if (seeds.isEmpty()) {
+        throw new IllegalStateException("give at least one seed, as host:port");
+      }
+      Transport transport = Transport.client(TransportSettings.of(cluster, seeds.getFirst().region()));
+      try {
+        Endpoint endpoint = transport.endpoint(0, linger.toNanos());
+        TernClient client = endpoint.submit(() -> new TernClient(transport, endpoint, List.copyOf(seeds), settings)).join();
+        if (client.routed.completeOnTimeout(false, connectTimeout.toMillis(), TimeUnit.MILLISECONDS).join()) {
+          return client;
+        }
+        throw new UncheckedIOException(
+            new IOException(
+                "no node of cluster \"%s\" answered at %s within %d ms; check that one is up, and that this is its Tern port and not its HTTP port"
+                    .formatted(cluster, seeds.stream().map(seed -> seed.host() + ":" + seed.port()).toList(), connectTimeout.toMillis())));
+      } catch (RuntimeException e) {
+        transport.close();
+        throw e;
+      }
+    }
+  }
+}
