@@ -1,0 +1,76 @@
+package dev.tern.server.config;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A node's configuration as a TOML file. Relative paths in it start at the file's folder. */
+public final class ConfigFile {
+  private ConfigFile() {}
+
+  /** Reads and checks a file, or throws {@link BadConfig}. */
+  public static NodeConfig read(Path file) {
+    try {
+      Map<?, ?> settings = new TomlMapper().readValue(Files.readString(file), Map.class);
+      return NodeConfig.of(settings, folderOf(file));
+    } catch (JsonProcessingException e) {
+      JsonLocation at = e.getLocation();
+      String line = at == null ? "" : ", line " + at.getLineNr();
+      throw new BadConfig(file + line + ": this is not TOML: " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new BadConfig("cannot read " + file + " (" + e + "); check the path", e);
+    } catch (BadConfig e) {
+      throw new BadConfig(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Checks settings as {@link NodeConfig#of} does, and only then writes them.
+   *
+   * @param settings by dotted key: strings, numbers, booleans, lists, and maps within lists
+   */
+  public static NodeConfig write(Path file, Map<String, ?> settings) throws IOException {
+    NodeConfig config = NodeConfig.of(settings, folderOf(file));
+    Map<String, StringBuilder> tables = new TreeMap<>();
+    settings.forEach(
+        (key, value) -> {
+          int dot = key.indexOf('.');
+          String heading = dot < 0 ? "" : "\n[" + key.substring(0, dot) + "]\n";
+          tables
+              .computeIfAbsent(heading, StringBuilder::new)
+              .append(key.substring(dot + 1))
+              .append(" = ")
+              .append(toml(value))
+              .append('\n');
+        });
+    Files.writeString(file, String.join("", tables.values()));
+    return config;
+  }
+
+  private static Path folderOf(Path file) {
+    return file.toAbsolutePath().resolveSibling("");
+  }
+
+  static String toml(Object value) {
+    return switch (value) {
+      case Number _, Boolean _ -> value.toString();
+      case List<?> items -> items.stream().map(ConfigFile::toml).collect(joining(", ", "[", "]"));
+      case Map<?, ?> fields ->
+          fields.entrySet().stream()
+              .map(field -> field.getKey() + " = " + toml(field.getValue()))
+              .sorted()
+              .collect(joining(", ", "{ ", " }"));
+      default ->
+          '"' + new String(JsonStringEncoder.getInstance().quoteAsString(value.toString())) + '"';
+    };
+  }
+}

@@ -1,0 +1,23 @@
+package dev.tern.server.config;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The {@code [host]} table.
+ *
+ * @param memoryBytes for the actors of all loops together, on the heap
+ * @param apps jars or class folders with actors, besides the class path
+ */
+public record HostConfig(int loops, long memoryBytes, List<Path> apps, long commitIntervalNanos) {
+  static HostConfig read(Settings settings, Path base) {
+    // Half of the cores, up to a point: the store needs some, and fewer loops make fuller batches.
+    int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    int halfTheHeapMib = (int) Math.min(Runtime.getRuntime().maxMemory() >> 21, 1 << 24);
+    return new HostConfig(
+        settings.number("host.loops", loops, 1, 256),
+        (long) settings.number("host.memory_mib", halfTheHeapMib, 16, 1 << 24) << 20,
+        settings.list("host.apps", List.of(), path -> base.resolve(Values.text(path))),
+        settings.number("host.commit_interval_us", 2000, 0, 1_000_000) * 1000L);
+  }
+}

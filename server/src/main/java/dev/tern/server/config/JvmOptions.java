@@ -1,0 +1,28 @@
+package dev.tern.server.config;
+
+import java.util.List;
+
+/** How to launch a node's JVM. */
+public final class JvmOptions {
+  /** Takes one argument, the configuration file. */
+  public static final String MAIN_CLASS = "dev.tern.server.NodeMain";
+
+  private JvmOptions() {}
+
+  /** The recommended options, other than the size of the heap. */
+  public static List<String> recommended() {
+    return List.of(
+        // epoll and RocksDB are native libraries, and Netty's buffers are cheapest through Unsafe.
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-Dio.netty.leakDetection.level=disabled",
+        // Named, because on a small machine the JVM would pick the serial collector.
+        "-XX:+UseG1GC",
+        "-XX:MaxGCPauseMillis=10",
+        "-XX:+UseCompactObjectHeaders",
+        // A dead node is replaced in seconds; one that limps on is not.
+        "-XX:+ExitOnOutOfMemoryError",
+        // Otherwise the JVM writes its counters to a mapped file, and a slow disk stalls safepoints.
+        "-XX:+PerfDisableSharedMem");
+  }
+}

@@ -1,0 +1,98 @@
+package dev.tern.server.config;
+
+import dev.tern.core.port.Address;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** All that a node is told, checked. {@code docs/configuration.md} explains each setting. */
+public record NodeConfig(
+    String cluster,
+    String name,
+    String region,
+    String zone,
+    Set<Role> roles,
+    Path dataDir,
+    NetworkConfig network,
+    HostConfig host,
+    StoreConfig store) {
+
+  /** What a node does. Every node also answers HTTP. */
+  public enum Role {
+    /** Runs actors. */
+    HOST,
+    /** Keeps replicas. */
+    STORE
+  }
+
+  /** Checks settings named as in the file, such as {@code network.port}, and adds the defaults. */
+  public static NodeConfig of(Map<String, ?> settings) {
+    return of(settings, Path.of("").toAbsolutePath());
+  }
+
+  /** Relative paths start at {@code base}. */
+  static NodeConfig of(Map<?, ?> values, Path base) {
+    Settings settings = new Settings(values);
+    String name = settings.required("name", Values::name);
+    String region = settings.required("region", Values::name);
+    String zone = settings.get("zone", name, Values::name);
+    List<Role> roles =
+        settings.list("roles", List.of(Role.values()), role -> Values.choice(role, Role.values()));
+    NetworkConfig network = NetworkConfig.read(settings, region);
+    Address self = new Address(region, network.host(), network.port(), 0);
+    NodeConfig config =
+        new NodeConfig(
+            settings.get("cluster", "tern", Values::name),
+            name,
+            region,
+            zone,
+            Set.copyOf(roles),
+            settings.required("data_dir", path -> base.resolve(Values.text(path))),
+            network,
+            HostConfig.read(settings, base),
+            StoreConfig.read(settings, self));
+    settings.rejectUnknown();
+    config.checkRoles();
+    return config;
+  }
+
+  private void checkRoles() {
+    if (roles.isEmpty()) {
+      throw new BadConfig("roles is empty; give the node \"host\", \"store\" or both");
+    }
+    for (var founder : store.founders()) {
+      boolean atOwnAddress = founder.address().withEndpoint(0).equals(address());
+      if (atOwnAddress != founder.name().equals(name)) {
+        throw new BadConfig(
+            "store.founders has %s at %s:%d, but this node is %s at %s:%d; make them agree"
+                .formatted(
+                    founder.name(),
+                    founder.address().host(),
+                    founder.address().port(),
+                    name,
+                    network.host(),
+                    network.port()));
+      }
+      if (atOwnAddress && !is(Role.STORE)) {
+        throw new BadConfig("store.founders lists this node, so its roles must include \"store\"");
+      }
+    }
+  }
+
+  public boolean is(Role role) {
+    return roles.contains(role);
+  }
+
+  /** Where others reach this node's first loop. */
+  public Address address() {
+    return new Address(region, network.host(), network.port(), 0);
+  }
+
+  /** The hosts to ask first: {@code network.seeds}, or else the store's founders. */
+  public List<Address> seeds() {
+    return network.seeds().isEmpty()
+        ? store.founders().stream().map(founder -> founder.address().withEndpoint(0)).toList()
+        : network.seeds();
+  }
+}

@@ -1,0 +1,81 @@
+package dev.tern.server.config;
+
+import dev.tern.core.Limits;
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.StoreSettings.Node;
+import dev.tern.store.raft.StoreSettings.WritePath;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The {@code [store]} table. {@link StoreSettings} says what each value means. */
+public record StoreConfig(
+    List<Node> founders,
+    List<Address> seeds,
+    int groups,
+    List<Address> directory,
+    long memoryBytes,
+    long replaceAfterMs,
+    long snapshotLogBytes,
+    WritePath writePath) {
+
+  static StoreConfig read(Settings settings, Address self) {
+    String region = self.region();
+    String name = settings.required("name", Values::name);
+    Node alone = new Node(name, settings.get("zone", name, Values::name), self);
+    List<Node> founders = settings.list("store.founders", List.of(alone), it -> founder(it, region));
+    if (founders.isEmpty()
+        || founders.stream().map(Node::address).distinct().count() < founders.size()
+        || founders.stream().map(Node::name).distinct().count() < founders.size()) {
+      throw new BadConfig(
+          "store.founders must list at least one node, each with its own name and address");
+    }
+    List<Address> firstThree = founders.stream().limit(3).map(Node::address).toList();
+    List<Address> directory =
+        settings.list("store.directory", firstThree, it -> Values.address(it, region));
+    if (directory.isEmpty()) {
+      throw new BadConfig("store.directory is empty; list the directory's first members");
+    }
+    return new StoreConfig(
+        founders,
+        settings.list("store.seeds", List.of(), seed -> Values.addressIn(region, seed)),
+        settings.number("store.groups", 1, 1, Limits.SHARDS),
+        directory,
+        (long) settings.number("store.memory_mib", 256, 32, 1 << 24) << 20,
+        settings.number("store.replace_after_s", 300, 1, 31_536_000) * 1000L,
+        (long) settings.number("store.snapshot_log_mib", 256, 1, 1 << 20) << 20,
+        settings.get(
+            "store.write_path", WritePath.FOLDED, it -> Values.choice(it, WritePath.values())));
+  }
+
+  private static Node founder(Object value, String region) {
+    if (value instanceof Map<?, ?> fields
+        && fields.keySet().equals(Set.of("name", "zone", "address"))) {
+      return new Node(
+          Values.name(fields.get("name")),
+          Values.name(fields.get("zone")),
+          Values.addressIn(region, fields.get("address")));
+    }
+    throw new IllegalArgumentException(
+        "expected entries such as { name = \"virginia-1\", zone = \"a\", address ="
+            + " \"10.0.0.1:7100\" }");
+  }
+
+  /** Every store node of the region that this node knows of. */
+  public List<Address> nodes() {
+    return Stream.concat(founders.stream().map(Node::address), seeds.stream())
+        .map(address -> address.withEndpoint(StoreSettings.ENDPOINT))
+        .distinct()
+        .toList();
+  }
+
+  public StoreSettings settingsOf(Node self) {
+    return StoreSettings.defaults(self, founders, groups, directory, memoryBytes)
+        .withSeeds(seeds)
+        .withReplaceAfterMs(replaceAfterMs)
+        .withSnapshotLogBytes(snapshotLogBytes)
+        .withWritePath(writePath);
+  }
+}
