@@ -13,5 +13,10 @@
       <groupId>dev.tern</groupId>
       <artifactId>tern-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.palantir.javapoet</groupId>
+      <artifactId>javapoet</artifactId>
+      <version>0.23.0</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,8 @@
 package dev.tern.api.spi;
 
+import dev.tern.api.spi.codec.Shape;
+import java.util.List;
+
 /** One callable method of an actor type. */
 public interface ActorMethod {
   /** What a method may do. */
@@ -8,6 +11,9 @@ public interface ActorMethod {
     QUERY,
     TASK
   }
+
+  /** One argument that a caller supplies. A context is not one. */
+  record Parameter(String name, Shape shape) {}
 
   ActorType<?> type();
 
@@ -20,4 +26,14 @@ public interface ActorMethod {
 
   /** Whether the compiler proved that the method throws {@code Rejected} only before any change. */
   boolean rejectsCleanly();
+
+  /** What the argument bytes hold, one value after another. */
+  default List<Parameter> parameters() {
+    return List.of();
+  }
+
+  /** What the result bytes hold. */
+  default Shape result() {
+    return Shape.Primitive.VOID;
+  }
 }

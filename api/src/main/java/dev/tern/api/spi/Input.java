@@ -119,6 +119,13 @@ public final class Input {
     return start;
   }
 
+  /** Fails unless everything has been read. */
+  public void expectEnd() {
+    if (position != end) {
+      throw new Malformed(remaining() + " bytes follow the last value");
+    }
+  }
+
   public int remaining() {
     return end - position;
   }

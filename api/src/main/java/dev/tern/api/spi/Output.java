@@ -93,6 +93,13 @@ public final class Output {
     return this;
   }
 
+  /** Grows by {@code length} bytes for the caller to fill, and returns where they start. */
+  public int extend(int length) {
+    reserve(length);
+    size += length;
+    return size - length;
+  }
+
   /** Overwrites four bytes already written, such as a length that was not known yet. */
   public void setInt(int position, int value) {
     INT.set(bytes, position, value);

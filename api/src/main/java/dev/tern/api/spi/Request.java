@@ -25,4 +25,20 @@ public record Request(
   public static Request of(ActorMethod method, String key, byte[] arguments) {
     return new Request(method, key, arguments, View.TENTATIVE, null, ANY_VERSION, false);
   }
+
+  public Request withView(View newView) {
+    return new Request(method, key, arguments, newView, idempotencyKey, ifVersion, moveHere);
+  }
+
+  public Request withIdempotencyKey(String name) {
+    return new Request(method, key, arguments, view, name, ifVersion, moveHere);
+  }
+
+  public Request withIfVersion(long version) {
+    return new Request(method, key, arguments, view, idempotencyKey, version, moveHere);
+  }
+
+  public Request withMoveHere() {
+    return new Request(method, key, arguments, view, idempotencyKey, ifVersion, true);
+  }
 }

@@ -1,0 +1,13 @@
+package dev.tern.api;
+
+/**
+ * The rejection of a tentative update whose host died before journaling it. No actor objected, so
+ * it makes sense to submit it again, as a new call.
+ */
+public final class Lost extends Rejected {
+  private static final long serialVersionUID = 1;
+
+  public Lost(String reason) {
+    super(reason);
+  }
+}

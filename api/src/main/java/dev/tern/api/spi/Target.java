@@ -1,0 +1,171 @@
+package dev.tern.api.spi;
+
+import dev.tern.api.Confirmed;
+import dev.tern.api.InDoubt;
+import dev.tern.api.Invalid;
+import dev.tern.api.Lost;
+import dev.tern.api.Reading;
+import dev.tern.api.Refused;
+import dev.tern.api.Rejected;
+import dev.tern.api.Tentative;
+import dev.tern.api.Tern;
+import dev.tern.api.View;
+import dev.tern.api.spi.codec.Shape;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What a generated reference holds: an actor, options for calls to it, and the way to futures. */
+public record Target(
+    Tern tern,
+    String key,
+    View view,
+    @Nullable String idempotencyKey,
+    long ifVersion,
+    boolean moveHere) {
+  private static final byte[] NOTHING = {};
+
+  public static Target of(Tern tern, String key) {
+    return new Target(tern, key, View.TENTATIVE, null, Request.ANY_VERSION, false);
+  }
+
+  public Target withView(View newView) {
+    return new Target(tern, key, newView, idempotencyKey, ifVersion, moveHere);
+  }
+
+  public Target withIdempotencyKey(String name) {
+    return new Target(tern, key, view, name, ifVersion, moveHere);
+  }
+
+  public Target withIfVersion(long version) {
+    if (version < 0) {
+      throw new IllegalArgumentException("versions start at 0, so none is " + version);
+    }
+    return new Target(tern, key, view, idempotencyKey, version, moveHere);
+  }
+
+  public Target withMoveHere() {
+    return new Target(tern, key, view, idempotencyKey, ifVersion, true);
+  }
+
+  /** Calls for the result alone. An update is awaited until it is confirmed. */
+  public <R> CompletableFuture<R> result(TypedMethod<R> method, byte[] arguments) {
+    return lastAnswer(method, arguments, answer -> readingOf(method, answer).result());
+  }
+
+  /** Calls an update, or a query of a single-instance actor, for its result and version. */
+  public <R> CompletableFuture<Confirmed<R>> confirmed(TypedMethod<R> method, byte[] arguments) {
+    return lastAnswer(method, arguments, answer -> confirmationOf(method, answer));
+  }
+
+  /** Calls a query of a multi-instance actor. */
+  public <R> CompletableFuture<Reading<R>> reading(TypedMethod<R> method, byte[] arguments) {
+    return lastAnswer(method, arguments, answer -> readingOf(method, answer));
+  }
+
+  /** Calls an update of a multi-instance actor for its first answer. */
+  public <R> CompletableFuture<Tentative<R>> tentative(TypedMethod<R> method, byte[] arguments) {
+    CompletableFuture<Tentative<R>> first = new CompletableFuture<>();
+    CompletableFuture<Confirmed<R>> verdict = new CompletableFuture<>();
+    tern.call(
+        request(method, arguments),
+        answer -> {
+          if (!(answer instanceof Answer.Tentative)) {
+            settle(verdict, answer, last -> confirmationOf(method, last));
+          }
+          if (!first.isDone()) {
+            settle(first, answer, early -> expectationOf(method, early, verdict));
+          }
+        });
+    return first;
+  }
+
+  private <T> CompletableFuture<T> lastAnswer(
+      ActorMethod method, byte[] arguments, Function<Answer, T> reader) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    tern.call(
+        request(method, arguments),
+        answer -> {
+          boolean verdictFollows =
+              answer instanceof Answer.Tentative && method.kind() == ActorMethod.Kind.UPDATE;
+          if (!verdictFollows) {
+            settle(future, answer, reader);
+          }
+        });
+    return future;
+  }
+
+  private Request request(ActorMethod method, byte[] arguments) {
+    return new Request(method, key, arguments, view, idempotencyKey, ifVersion, moveHere);
+  }
+
+  /** Nothing may be thrown into the event loop that brought the answer, or the future would hang. */
+  private static <T> void settle(
+      CompletableFuture<T> future, Answer answer, Function<Answer, T> reader) {
+    try {
+      future.complete(reader.apply(answer));
+    } catch (RuntimeException failure) {
+      future.completeExceptionally(failure);
+    }
+  }
+
+  private static <R> Confirmed<R> confirmationOf(TypedMethod<R> method, Answer answer) {
+    if (answer instanceof Answer.Confirmed saved) {
+      return new Confirmed<>(decode(method, saved.result()), saved.version());
+    }
+    throw failureOf(answer);
+  }
+
+  private static <R> Reading<R> readingOf(TypedMethod<R> method, Answer answer) {
+    return switch (answer) {
+      case Answer.Confirmed seen ->
+          new Reading<>(decode(method, seen.result()), seen.version(), false, seen.staleMs(), 0, 0);
+      case Answer.Tentative seen when seen.objection() == null ->
+          new Reading<>(
+              decode(method, seen.result()),
+              seen.version(),
+              true,
+              seen.staleMs(),
+              seen.epoch(),
+              seen.position());
+      default -> throw failureOf(answer);
+    };
+  }
+
+  private static <R> Tentative<R> expectationOf(
+      TypedMethod<R> method, Answer answer, CompletableFuture<Confirmed<R>> verdict) {
+    if (answer instanceof Answer.Tentative seen) {
+      byte[] result = seen.result();
+      return new Tentative<>(
+          result == null ? null : method.decode(result),
+          seen.objection(),
+          seen.version(),
+          seen.epoch(),
+          seen.position(),
+          seen.receipt(),
+          verdict);
+    }
+    Confirmed<R> saved = confirmationOf(method, answer);
+    return new Tentative<>(saved.result(), null, saved.version(), 0, 0, null, verdict);
+  }
+
+  private static <R> R decode(TypedMethod<R> method, byte @Nullable [] result) {
+    if (result == null && method.result() != Shape.Primitive.VOID) {
+      throw new IllegalStateException(
+          method + " was applied, but an earlier call took its result; query the actor instead");
+    }
+    return method.decode(result == null ? NOTHING : result);
+  }
+
+  private static RuntimeException failureOf(Answer answer) {
+    return switch (answer) {
+      case Answer.Rejected(String reason, boolean lost) ->
+          lost ? new Lost(reason) : new Rejected(reason);
+      case Answer.Refused(Answer.Cause cause, String reason) -> new Refused(cause, reason);
+      case Answer.InDoubt(String reason) -> new InDoubt(reason);
+      case Answer.Invalid(Answer.Flaw flaw, String reason) -> new Invalid(flaw, reason);
+      case Answer.Tentative seen when seen.objection() != null -> new Rejected(seen.objection());
+      default -> new IllegalStateException("this kind of call is never answered with " + answer);
+    };
+  }
+}

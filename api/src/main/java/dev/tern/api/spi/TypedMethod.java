@@ -1,0 +1,51 @@
+package dev.tern.api.spi;
+
+import dev.tern.api.spi.codec.Codec;
+import dev.tern.api.spi.codec.Shape;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A method of a generated {@link ActorType}, which knows the Java type of its result.
+ *
+ * @param <R> the result, boxed
+ */
+public record TypedMethod<R extends @Nullable Object>(
+    ActorType<?> type,
+    String name,
+    int id,
+    Kind kind,
+    boolean rejectsCleanly,
+    List<Parameter> parameters,
+    Codec<R> codec)
+    implements ActorMethod {
+
+  @Override
+  public Shape result() {
+    return codec.shape();
+  }
+
+  /** Decodes the result in an {@link Answer} to this method. */
+  public R decode(byte[] result) {
+    Input in = new Input(result);
+    R value = codec.read(in, 0);
+    in.expectEnd();
+    return value;
+  }
+
+  /** Encodes what a task comes to. */
+  public CompletableFuture<byte[]> encodeWhenDone(CompletableFuture<? extends R> task) {
+    return task.thenApply(
+        value -> {
+          Output out = new Output();
+          codec.write(value, out, 0);
+          return out.toBytes();
+        });
+  }
+
+  @Override
+  public String toString() {
+    return type.name() + "." + name;
+  }
+}

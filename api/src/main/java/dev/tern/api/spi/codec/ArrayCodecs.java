@@ -1,0 +1,150 @@
+package dev.tern.api.spi.codec;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Shape.Primitive;
+import java.lang.reflect.Array;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The codecs of primitive arrays. Little-endian, so that on common machines each is one copy. */
+public final class ArrayCodecs {
+  public static final Codec<byte[]> BYTES = new Bytes();
+  public static final Codec<boolean[]> BOOLEANS =
+      new Packed<>(Primitive.BOOLEAN, boolean[]::new, ArrayCodecs::put, ArrayCodecs::get);
+  public static final Codec<short[]> SHORTS =
+      new Packed<>(
+          Primitive.SHORT,
+          short[]::new,
+          (bytes, array) -> bytes.asShortBuffer().put(array),
+          (bytes, array) -> bytes.asShortBuffer().get(array));
+  public static final Codec<char[]> CHARS =
+      new Packed<>(
+          Primitive.CHAR,
+          char[]::new,
+          (bytes, array) -> bytes.asCharBuffer().put(array),
+          (bytes, array) -> bytes.asCharBuffer().get(array));
+  public static final Codec<int[]> INTS =
+      new Packed<>(
+          Primitive.INT,
+          int[]::new,
+          (bytes, array) -> bytes.asIntBuffer().put(array),
+          (bytes, array) -> bytes.asIntBuffer().get(array));
+  public static final Codec<long[]> LONGS =
+      new Packed<>(
+          Primitive.LONG,
+          long[]::new,
+          (bytes, array) -> bytes.asLongBuffer().put(array),
+          (bytes, array) -> bytes.asLongBuffer().get(array));
+  public static final Codec<float[]> FLOATS =
+      new Packed<>(
+          Primitive.FLOAT,
+          float[]::new,
+          (bytes, array) -> bytes.asFloatBuffer().put(array),
+          (bytes, array) -> bytes.asFloatBuffer().get(array));
+  public static final Codec<double[]> DOUBLES =
+      new Packed<>(
+          Primitive.DOUBLE,
+          double[]::new,
+          (bytes, array) -> bytes.asDoubleBuffer().put(array),
+          (bytes, array) -> bytes.asDoubleBuffer().get(array));
+
+  private ArrayCodecs() {}
+
+  static int lengthBytes(int count, Primitive element) {
+    long length = (long) count * element.widthBytes;
+    if (length > Integer.MAX_VALUE) {
+      throw new Malformed("an array of " + count + " " + element.describe() + "s is too long");
+    }
+    return (int) length;
+  }
+
+  private static void put(ByteBuffer bytes, boolean[] array) {
+    for (boolean value : array) {
+      bytes.put((byte) (value ? 1 : 0));
+    }
+  }
+
+  private static void get(ByteBuffer bytes, boolean[] array) {
+    for (int i = 0; i < array.length; i++) {
+      array[i] = bytes.get() != 0;
+    }
+  }
+
+  private static ByteBuffer window(byte[] bytes, int start, int length) {
+    return ByteBuffer.wrap(bytes, start, length).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private record Bytes() implements Codec<byte[]> {
+    @Override
+    public Shape shape() {
+      return new Shape.ArrayOf(Primitive.BYTE);
+    }
+
+    @Override
+    public void write(byte @Nullable [] value, Output out, int depth) {
+      Sizes.write(value == null ? Sizes.NULL : value.length, out);
+      if (value != null) {
+        out.writeRaw(value);
+      }
+    }
+
+    @Override
+    public byte @Nullable [] read(Input in, int depth) {
+      int size = Sizes.read(in);
+      return size == Sizes.NULL ? null : in.readRaw(size);
+    }
+
+    @Override
+    public byte[] absent() {
+      return new byte[0];
+    }
+  }
+
+  private record Packed<A>(
+      Primitive element,
+      IntFunction<A> allocator,
+      BiConsumer<ByteBuffer, A> writer,
+      BiConsumer<ByteBuffer, A> reader)
+      implements Codec<A> {
+    @Override
+    public Shape shape() {
+      return new Shape.ArrayOf(element);
+    }
+
+    @Override
+    public void write(@Nullable A array, Output out, int depth) {
+      if (array == null) {
+        Sizes.write(Sizes.NULL, out);
+        return;
+      }
+      int count = Array.getLength(array);
+      Sizes.write(count, out);
+      int length = lengthBytes(count, element);
+      int start = out.extend(length);
+      writer.accept(window(out.array(), start, length), array);
+    }
+
+    @Override
+    public @Nullable A read(Input in, int depth) {
+      int count = Sizes.read(in);
+      if (count == Sizes.NULL) {
+        return null;
+      }
+      int length = lengthBytes(count, element);
+      int start = in.skip(length);
+      A array = allocator.apply(count);
+      reader.accept(window(in.array(), start, length), array);
+      return array;
+    }
+
+    @Override
+    public A absent() {
+      return allocator.apply(0);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package dev.tern.api.spi.codec;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and reads values of one Java type. {@code depth} counts the structs around the value. */
+public interface Codec<T extends @Nullable Object> {
+  /** The deepest nesting of structs. It stops hostile input, and objects that hold themselves. */
+  int MAX_DEPTH = 64;
+
+  Shape shape();
+
+  void write(@Nullable T value, Output out, int depth);
+
+  /** Throws {@link dev.tern.api.spi.Malformed} if the bytes hold no such value. */
+  @Nullable T read(Input in, int depth);
+
+  /** What a record's component is, if it was added after the record was stored. */
+  default @Nullable T absent() {
+    return null;
+  }
+}

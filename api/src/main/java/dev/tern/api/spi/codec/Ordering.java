@@ -1,0 +1,35 @@
+package dev.tern.api.spi.codec;
+
+import dev.tern.api.spi.Output;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the bytes of sets and maps the same on every machine. */
+final class Ordering {
+  private Ordering() {}
+
+  /** Writes items that have no order of their own, as in {@code Set.of}, sorted by their bytes. */
+  static <T> void writeSorted(Collection<T> items, BiConsumer<T, Output> writer, Output out) {
+    byte[][] encoded = new byte[items.size()][];
+    Output scratch = new Output();
+    int next = 0;
+    for (T item : items) {
+      writer.accept(item, scratch.truncate(0));
+      encoded[next++] = scratch.toBytes();
+    }
+    Arrays.sort(encoded, Arrays::compareUnsigned);
+    for (byte[] item : encoded) {
+      out.writeRaw(item);
+    }
+  }
+
+  static void requireNatural(@Nullable Comparator<?> comparator) {
+    if (comparator != null && !comparator.equals(Comparator.naturalOrder())) {
+      throw new IllegalArgumentException(
+          "a comparator cannot be stored; make the keys Comparable and use their natural order");
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.tern.api.spi.codec;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+
+/** A type as bytes see it: enough to skip a value or turn it into JSON, with no class at hand. */
+public sealed interface Shape {
+  /** The type, much as Java spells it. */
+  default String describe() {
+    return switch (this) {
+      case Primitive primitive -> primitive.name().toLowerCase(Locale.ROOT);
+      case Scalar scalar -> scalar.javaName;
+      case Boxed(Primitive primitive) -> "boxed " + primitive.describe();
+      case ArrayOf(Primitive element) -> element.describe() + "[]";
+      case EnumOf enumOf -> enumOf.name();
+      case Struct struct -> struct.name();
+      case ListOf(Shape element) -> "List<" + element.describe() + ">";
+      case SetOf(Shape element) -> "Set<" + element.describe() + ">";
+      case MapOf(Shape key, Shape value) -> "Map<" + key.describe() + ", " + value.describe() + ">";
+      case OptionalOf(Shape value) -> "Optional<" + value.describe() + ">";
+      case OrNull(Shape value) -> value.describe();
+    };
+  }
+
+  /** A value of fixed width that cannot be null. */
+  enum Primitive implements Shape {
+    VOID(0, 0),
+    BOOLEAN(1, 1),
+    BYTE(2, 1),
+    SHORT(3, 2),
+    CHAR(4, 2),
+    INT(5, 4),
+    LONG(6, 8),
+    FLOAT(7, 4),
+    DOUBLE(8, 8);
+
+    final int code;
+    final int widthBytes;
+
+    Primitive(int code, int widthBytes) {
+      this.code = code;
+      this.widthBytes = widthBytes;
+    }
+  }
+
+  /** A size, and that many bytes. */
+  enum Scalar implements Shape {
+    STRING(9, "String"),
+    INSTANT(10, "Instant"),
+    DURATION(11, "Duration"),
+    UUID(12, "UUID");
+
+    final int code;
+    private final String javaName;
+
+    Scalar(int code, String javaName) {
+      this.code = code;
+      this.javaName = javaName;
+    }
+  }
+
+  /** The primitive's width as a size, and the primitive. */
+  record Boxed(Primitive primitive) implements Shape {}
+
+  /** A count, and the elements packed little-endian. */
+  record ArrayOf(Primitive element) implements Shape {}
+
+  /** The constant's name, as a string. */
+  record EnumOf(String name, List<String> constants) implements Shape {}
+
+  /** A record or a plain class. Its fields are supplied lazily, as they may lead back to it. */
+  record Struct(String name, Supplier<List<Field>> fields) implements Shape {}
+
+  /** A count, and the elements. */
+  record ListOf(Shape element) implements Shape {}
+
+  /** A count, and the elements. */
+  record SetOf(Shape element) implements Shape {}
+
+  /** A count, and keys and values by turns. */
+  record MapOf(Shape key, Shape value) implements Shape {}
+
+  /** A count of 0 or 1, and the value. */
+  record OptionalOf(Shape value) implements Shape {}
+
+  /** Declared {@code @Nullable}. The bytes are the same, but JSON callers may pass null. */
+  record OrNull(Shape value) implements Shape {}
+}

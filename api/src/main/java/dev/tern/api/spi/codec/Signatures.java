@@ -1,0 +1,109 @@
+package dev.tern.api.spi.codec;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Shape.Primitive;
+import dev.tern.api.spi.codec.Shape.Scalar;
+import java.util.List;
+
+/** A shape as it is stored beside a field: a byte for the type, then its type arguments. */
+final class Signatures {
+  private static final int BOXED = 13;
+  private static final int ARRAY = 14;
+  private static final int ENUM = 15;
+  private static final int STRUCT = 16;
+  private static final int LIST = 17;
+  private static final int SET = 18;
+  private static final int MAP = 19;
+  private static final int OPTIONAL = 20;
+
+  private Signatures() {}
+
+  static Output write(Shape shape, Output out) {
+    return switch (shape) {
+      case Primitive primitive -> out.writeByte(primitive.code);
+      case Scalar scalar -> out.writeByte(scalar.code);
+      case Shape.Boxed(Primitive primitive) -> write(primitive, out.writeByte(BOXED));
+      case Shape.ArrayOf(Primitive element) -> write(element, out.writeByte(ARRAY));
+      case Shape.EnumOf _ -> out.writeByte(ENUM);
+      case Shape.Struct _ -> out.writeByte(STRUCT);
+      case Shape.ListOf(Shape element) -> write(element, out.writeByte(LIST));
+      case Shape.SetOf(Shape element) -> write(element, out.writeByte(SET));
+      case Shape.MapOf(Shape key, Shape value) -> write(value, write(key, out.writeByte(MAP)));
+      case Shape.OptionalOf(Shape value) -> write(value, out.writeByte(OPTIONAL));
+      case Shape.OrNull(Shape value) -> write(value, out);
+    };
+  }
+
+  /** Reads the rest of a signature that starts with {@code code}. */
+  static Shape read(int code, Input in, int depth) {
+    Structs.checkDepth(depth);
+    return switch (code) {
+      case BOXED -> new Shape.Boxed(primitive(in.readByte()));
+      case ARRAY -> new Shape.ArrayOf(primitive(in.readByte()));
+      case ENUM -> new Shape.EnumOf("an enum", List.of());
+      case STRUCT -> new Shape.Struct("a record or class", List::of);
+      case LIST -> new Shape.ListOf(argument(in, depth));
+      case SET -> new Shape.SetOf(argument(in, depth));
+      case MAP -> new Shape.MapOf(argument(in, depth), argument(in, depth));
+      case OPTIONAL -> new Shape.OptionalOf(argument(in, depth));
+      default -> leaf(code);
+    };
+  }
+
+  /** Passes over one value. Here every level of nesting counts toward the depth. */
+  static void skip(Shape shape, Input in, int depth) {
+    if (depth > 4 * Codec.MAX_DEPTH) {
+      throw new Malformed("an unknown field nests too deeply");
+    }
+    if (shape instanceof Primitive primitive) {
+      in.skip(primitive.widthBytes);
+      return;
+    }
+    int size = Math.max(0, Sizes.read(in));
+    switch (shape) {
+      case Shape.ArrayOf(Primitive element) -> in.skip(ArrayCodecs.lengthBytes(size, element));
+      case Shape.ListOf(Shape element) -> skipEach(size, List.of(element), in, depth);
+      case Shape.SetOf(Shape element) -> skipEach(size, List.of(element), in, depth);
+      case Shape.OptionalOf(Shape value) -> skipEach(size, List.of(value), in, depth);
+      case Shape.MapOf(Shape key, Shape value) -> skipEach(size, List.of(key, value), in, depth);
+      case Shape.Struct _ -> {
+        for (int left = size; left > 0; left--) {
+          skip(read(in.readInt() & 0xFF, in, 0), in, depth + 1);
+        }
+      }
+      default -> in.skip(size);
+    }
+  }
+
+  private static void skipEach(int count, List<Shape> entry, Input in, int depth) {
+    for (int left = count; left > 0; left--) {
+      for (Shape part : entry) {
+        skip(part, in, depth + 1);
+      }
+    }
+  }
+
+  private static Shape argument(Input in, int depth) {
+    return read(in.readByte(), in, depth + 1);
+  }
+
+  private static Shape leaf(int code) {
+    for (Scalar scalar : Scalar.values()) {
+      if (scalar.code == code) {
+        return scalar;
+      }
+    }
+    return primitive(code);
+  }
+
+  private static Primitive primitive(int code) {
+    for (Primitive primitive : Primitive.values()) {
+      if (primitive.code == code && primitive != Primitive.VOID) {
+        return primitive;
+      }
+    }
+    throw new Malformed("no type is numbered " + code);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.tern.api.spi.codec;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/** The steps that all generated codecs of records and classes share. */
+public final class Structs {
+  private Structs() {}
+
+  /** Writes how a struct starts, and returns whether its fields must follow. */
+  public static boolean begin(
+      @Nullable Object value, Class<?> declared, int fields, Output out, int depth) {
+    if (value == null) {
+      Sizes.write(Sizes.NULL, out);
+      return false;
+    }
+    if (value.getClass() != declared || depth > Codec.MAX_DEPTH) {
+      throw unwritable(value, declared);
+    }
+    Sizes.write(fields, out);
+    return true;
+  }
+
+  /** Reads how a struct starts: the number of its fields, or {@link Sizes#NULL}. */
+  public static int begin(Input in, int depth) {
+    checkDepth(depth);
+    return Sizes.read(in);
+  }
+
+  /** Reports that a record's constructor would not take the values that were read. */
+  public static Malformed declined(String record, RuntimeException objection) {
+    return new Malformed("not a valid " + record + ": " + objection.getMessage());
+  }
+
+  /** A way to a field that generated code may not name. */
+  public static VarHandle handle(
+      MethodHandles.Lookup lookup, Class<?> owner, String name, Class<?> type) {
+    try {
+      return MethodHandles.privateLookupIn(owner, lookup).findVarHandle(owner, name, type);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(
+          "cannot reach " + owner.getName() + "." + name + "; rebuild the actors that use it", e);
+    }
+  }
+
+  static void checkDepth(int depth) {
+    if (depth > Codec.MAX_DEPTH) {
+      throw new Malformed("values nest more than " + Codec.MAX_DEPTH + " deep");
+    }
+  }
+
+  private static IllegalArgumentException unwritable(Object value, Class<?> declared) {
+    String name = declared.getSimpleName();
+    return new IllegalArgumentException(
+        value.getClass() == declared
+            ? "%s nests more than %d deep, or holds itself; refer to it by a key instead"
+                .formatted(name, Codec.MAX_DEPTH)
+            : "a %s would be read back as a plain %s; do not store subclasses"
+                .formatted(value.getClass().getName(), name));
+  }
+}

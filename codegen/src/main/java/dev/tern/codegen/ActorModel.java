@@ -1,0 +1,55 @@
+package dev.tern.codegen;
+
+import com.palantir.javapoet.ClassName;
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.codec.Names;
+import java.util.List;
+import java.util.Locale;
+import javax.lang.model.element.TypeElement;
+
+/**
+ * An actor class in which no mistake was found.
+ *
+ * @param structs the actor itself, and every record and class that its state and methods reach
+ */
+record ActorModel(
+    TypeElement element, Instances instances, List<Method> methods, List<StructModel> structs) {
+
+  /** An update, query or task. Its parameters leave out the context. */
+  record Method(
+      String name,
+      ActorMethod.Kind kind,
+      boolean takesContext,
+      List<Parameter> parameters,
+      ValueType result,
+      boolean rejectsCleanly,
+      String javadoc) {
+    int id() {
+      return Names.hash(name);
+    }
+
+    /** The name of the constant that describes it. */
+    String constant() {
+      return constantCase(name);
+    }
+  }
+
+  record Parameter(String name, ValueType type) {}
+
+  static String constantCase(String camelCase) {
+    return camelCase.replaceAll("([a-z0-9])([A-Z])", "$1_$2").toUpperCase(Locale.ROOT);
+  }
+
+  ClassName actor() {
+    return ClassName.get(element);
+  }
+
+  ClassName type() {
+    return ClassName.get(actor().packageName(), actor().simpleName() + "Type");
+  }
+
+  ClassName ref() {
+    return ClassName.get(actor().packageName(), actor().simpleName() + "Ref");
+  }
+}

@@ -1,0 +1,196 @@
+package dev.tern.codegen;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Context;
+import dev.tern.api.Query;
+import dev.tern.api.Task;
+import dev.tern.api.TaskContext;
+import dev.tern.api.Update;
+import dev.tern.api.spi.ActorMethod.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import javax.annotation.processing.ProcessingEnvironment;
+import javax.lang.model.element.Element;
+import javax.lang.model.element.ElementKind;
+import javax.lang.model.element.ExecutableElement;
+import javax.lang.model.element.Modifier;
+import javax.lang.model.element.TypeElement;
+import javax.lang.model.element.VariableElement;
+import javax.lang.model.type.DeclaredType;
+import javax.lang.model.type.TypeKind;
+import javax.lang.model.type.TypeMirror;
+import javax.lang.model.util.ElementFilter;
+
+/** Reads the declarations of one actor class, and reports those that cannot work. */
+final class ActorReader {
+  /** What a generated reference or type needs for itself. */
+  private static final Set<String> RESERVED =
+      Set.of(
+          "of", "withIdempotencyKey", "ifVersion", "moveHere", "withView", "withVersion",
+          "tentatively", "instance", "clone", "equals", "finalize", "getClass", "hashCode",
+          "notify", "notifyAll", "toString", "wait");
+
+  private final ProcessingEnvironment environment;
+  private final TypeElement actor;
+  private final Mistakes mistakes;
+  private final TypeReader types;
+
+  ActorReader(ProcessingEnvironment environment, TypeElement actor) {
+    this.environment = environment;
+    this.actor = actor;
+    this.mistakes = new Mistakes(environment.getMessager());
+    this.types = new TypeReader(environment, actor, mistakes);
+  }
+
+  /** The kinds that a method is annotated as; more than one is a mistake. */
+  static List<Kind> kindsOf(Element method) {
+    List<Kind> kinds = new ArrayList<>();
+    if (method.getAnnotation(Update.class) != null) {
+      kinds.add(Kind.UPDATE);
+    }
+    if (method.getAnnotation(Query.class) != null) {
+      kinds.add(Kind.QUERY);
+    }
+    if (method.getAnnotation(Task.class) != null) {
+      kinds.add(Kind.TASK);
+    }
+    return kinds;
+  }
+
+  /** The actor, unless a mistake was reported. */
+  Optional<ActorModel> read() {
+    if (actor.getKind() != ElementKind.CLASS || !types.isVisible(actor)) {
+      mistakes.report(
+          actor,
+          actor.getSimpleName() + " cannot be an actor",
+          "Make it a plain class that is not private");
+      return Optional.empty();
+    }
+    types.struct(actor, actor);
+    List<ActorModel.Method> methods = new ArrayList<>();
+    for (ExecutableElement element : ElementFilter.methodsIn(actor.getEnclosedElements())) {
+      List<Kind> kinds = kindsOf(element);
+      if (kinds.size() > 1) {
+        mistakes.report(
+            element,
+            element.getSimpleName() + " is more than one kind of method",
+            "Keep one of @Update, @Query and @Task");
+      } else if (!kinds.isEmpty()) {
+        ActorModel.Method method = method(element, kinds.getFirst());
+        methods.forEach(earlier -> checkDistinct(earlier, method, element));
+        methods.add(method);
+      }
+    }
+    return mistakes.any()
+        ? Optional.empty()
+        : Optional.of(
+            new ActorModel(
+                actor, actor.getAnnotation(Actor.class).value(), methods, types.structs()));
+  }
+
+  private ActorModel.Method method(ExecutableElement method, Kind kind) {
+    checkDeclaration(method, kind);
+    List<? extends VariableElement> declared = method.getParameters();
+    Class<?> context = kind == Kind.TASK ? TaskContext.class : Context.class;
+    boolean takesContext = !declared.isEmpty() && is(declared.getFirst().asType(), context);
+    if (kind == Kind.TASK && !takesContext) {
+      mistakes.report(
+          method,
+          "The task " + method.getSimpleName() + " has no way to call actors",
+          "Give it a TaskContext as its first parameter");
+    }
+    List<ActorModel.Parameter> parameters = new ArrayList<>();
+    for (VariableElement parameter : declared.subList(takesContext ? 1 : 0, declared.size())) {
+      if (is(parameter.asType(), Context.class) || is(parameter.asType(), TaskContext.class)) {
+        mistakes.report(
+            parameter,
+            method.getSimpleName() + " cannot take this context here",
+            "Its one context is a " + context.getSimpleName() + ", as the first parameter");
+      } else {
+        parameters.add(
+            new ActorModel.Parameter(parameter.getSimpleName().toString(), types.read(parameter)));
+      }
+    }
+    String javadoc = environment.getElementUtils().getDocComment(method);
+    return new ActorModel.Method(
+        method.getSimpleName().toString(),
+        kind,
+        takesContext,
+        parameters,
+        result(method, kind),
+        false,
+        javadoc == null ? "" : javadoc);
+  }
+
+  private ValueType result(ExecutableElement method, Kind kind) {
+    TypeMirror result = method.getReturnType();
+    boolean awaits = is(result, CompletableFuture.class);
+    if (kind == Kind.TASK) {
+      if (!awaits || ((DeclaredType) result).getTypeArguments().isEmpty()) {
+        mistakes.report(
+            method,
+            "The task " + method.getSimpleName() + " returns " + result,
+            "Return a CompletableFuture<R>, and never block on one");
+        return TypeReader.VOID;
+      }
+      result = ((DeclaredType) result).getTypeArguments().getFirst();
+    } else if (awaits) {
+      mistakes.report(
+          method,
+          method.getSimpleName() + " returns a future, but updates and queries cannot wait",
+          "Make it a static @Task, which changes state by calling updates");
+      return TypeReader.VOID;
+    }
+    boolean nothing = result.getKind() == TypeKind.VOID || is(result, Void.class);
+    return nothing ? TypeReader.VOID : types.read(result, method);
+  }
+
+  private void checkDeclaration(ExecutableElement method, Kind kind) {
+    String name = method.getSimpleName().toString();
+    boolean isStatic = method.getModifiers().contains(Modifier.STATIC);
+    if (kind == Kind.TASK && !isStatic) {
+      mistakes.report(
+          method,
+          "The task " + name + " could touch state that changes while it waits",
+          "Make it static, and call its own actor through %sRef.of(context, context.key())"
+              .formatted(actor.getSimpleName()));
+    } else if (kind != Kind.TASK && isStatic) {
+      mistakes.report(method, name + " is static, so it has no actor to work on", "Remove static");
+    }
+    if (method.getModifiers().contains(Modifier.PRIVATE)) {
+      mistakes.report(method, "Tern cannot call the private method " + name, "Remove private");
+    }
+    if (!method.getThrownTypes().isEmpty()) {
+      mistakes.report(
+          method,
+          name + " has a throws clause, but exceptions do not travel",
+          "Remove it, and throw Rejected with a reason to decline a call");
+    }
+    if (RESERVED.contains(name)) {
+      mistakes.report(
+          method, "Generated code needs the name " + name + " for itself", "Rename the method");
+    }
+  }
+
+  private void checkDistinct(ActorModel.Method earlier, ActorModel.Method later, Element where) {
+    if (earlier.name().equals(later.name())) {
+      mistakes.report(
+          where,
+          later.name() + " is overloaded, but a call names a method by its name alone",
+          "Give each a name of its own");
+    } else if (earlier.id() == later.id() || earlier.constant().equals(later.constant())) {
+      mistakes.report(
+          where,
+          "The methods " + earlier.name() + " and " + later.name() + " would share an id",
+          "Rename the newer one");
+    }
+  }
+
+  private static boolean is(TypeMirror type, Class<?> expected) {
+    return type instanceof DeclaredType declared
+        && ((TypeElement) declared.asElement()).getQualifiedName().contentEquals(expected.getName());
+  }
+}

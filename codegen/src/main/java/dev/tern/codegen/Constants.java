@@ -1,0 +1,131 @@
+package dev.tern.codegen;
+
+import static javax.lang.model.element.Modifier.FINAL;
+import static javax.lang.model.element.Modifier.PRIVATE;
+import static javax.lang.model.element.Modifier.STATIC;
+
+import com.palantir.javapoet.ClassName;
+import com.palantir.javapoet.CodeBlock;
+import com.palantir.javapoet.FieldSpec;
+import com.palantir.javapoet.NameAllocator;
+import com.palantir.javapoet.ParameterizedTypeName;
+import com.palantir.javapoet.TypeName;
+import dev.tern.api.spi.codec.ArrayCodecs;
+import dev.tern.api.spi.codec.Codec;
+import dev.tern.api.spi.codec.Codecs;
+import dev.tern.api.spi.codec.CollectionCodec;
+import dev.tern.api.spi.codec.EnumCodec;
+import dev.tern.api.spi.codec.MapCodec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * The private constants of a generated type: its codecs, fields and handles. Each is declared after
+ * those that it uses. All are in the one class, so recursive types cannot deadlock its loading.
+ */
+final class Constants {
+  private final ClassName owner;
+  private final NameAllocator names = new NameAllocator();
+  private final List<FieldSpec> fields = new ArrayList<>();
+  private final Map<ValueType, CodeBlock> codecs = new HashMap<>();
+  private final Map<ClassName, ClassName> structCodecs = new HashMap<>();
+
+  Constants(ActorModel model) {
+    owner = model.type();
+    names.newName("INSTANCE");
+    model.methods().forEach(method -> names.newName(method.constant()));
+  }
+
+  List<FieldSpec> fields() {
+    return fields;
+  }
+
+  /** Declares a constant named much as suggested, and returns its name. */
+  CodeBlock declare(TypeName type, String suggestion, CodeBlock value) {
+    String name = names.newName(ActorModel.constantCase(suggestion));
+    fields.add(FieldSpec.builder(type, name, PRIVATE, STATIC, FINAL).initializer(value).build());
+    return CodeBlock.of("$L", name);
+  }
+
+  /** The nested class that encodes a struct. */
+  ClassName codecClass(ClassName struct) {
+    return structCodecs.computeIfAbsent(
+        struct, _ -> owner.nestedClass(names.newName(struct.simpleName() + "Codec")));
+  }
+
+  /** An expression for the codec of a type. */
+  CodeBlock codec(ValueType type) {
+    CodeBlock codec = codecs.get(type);
+    if (codec == null) {
+      codec = create(type);
+      codecs.put(type, codec);
+    }
+    return codec;
+  }
+
+  private CodeBlock create(ValueType type) {
+    return switch (type) {
+      case ValueType.Primitive(TypeName primitive) ->
+          CodeBlock.of("$T.$L", Codecs.class, upper(primitive));
+      case ValueType.PackedArray(TypeName element) ->
+          CodeBlock.of("$T.$LS", ArrayCodecs.class, upper(element));
+      case ValueType.Scalar(_, String codec) -> CodeBlock.of("$T.$L", Codecs.class, codec);
+      case ValueType.Boxed(TypeName primitive) ->
+          wrap(type, "boxed", new ValueType.Primitive(primitive));
+      case ValueType.Maybe(ValueType value) -> wrap(type, "optional", value);
+      case ValueType.OrNull(ValueType value) -> wrap(type, "orNull", value);
+      case ValueType.Enumeration(ClassName name) ->
+          declareCodec(
+              type,
+              CodeBlock.of("new $T<>($S, $T.values())", EnumCodec.class, name.simpleName(), name));
+      case ValueType.Struct(ClassName name) ->
+          declareCodec(type, CodeBlock.of("new $T()", codecClass(name)));
+      case ValueType.Container container -> container(container);
+    };
+  }
+
+  private CodeBlock container(ValueType.Container type) {
+    List<TypeName> typeArguments = new ArrayList<>();
+    List<CodeBlock> arguments = new ArrayList<>();
+    for (ValueType argument : type.arguments()) {
+      typeArguments.add(argument.java());
+      arguments.add(codec(argument));
+    }
+    typeArguments.add(type.java());
+    arguments.add(type.family().factory());
+    ClassName codec =
+        ClassName.get(type.arguments().size() == 2 ? MapCodec.class : CollectionCodec.class);
+    String creation =
+        switch (type.family()) {
+          case LIST, DEQUE -> "$T.list($L)";
+          case SET, SORTED_SET -> "$T.set($L)";
+          case MAP, SORTED_MAP -> "new $T<>($L)";
+        };
+    return declare(
+        ParameterizedTypeName.get(codec, typeArguments.toArray(TypeName[]::new)),
+        label(type),
+        CodeBlock.of(creation, codec, CodeBlock.join(arguments, ", ")));
+  }
+
+  private CodeBlock wrap(ValueType type, String factory, ValueType content) {
+    return declareCodec(type, CodeBlock.of("$T.$L($L)", Codecs.class, factory, codec(content)));
+  }
+
+  private CodeBlock declareCodec(ValueType type, CodeBlock value) {
+    return declare(
+        ParameterizedTypeName.get(ClassName.get(Codec.class), type.boxed()), label(type), value);
+  }
+
+  /** Turns {@code java.util.List<java.lang.String>} into {@code List_String_codec}. */
+  private static String label(ValueType type) {
+    String simple = type.java().toString().replaceAll("\\w+\\.", "").replace("[]", "s");
+    return (simple + " codec").replaceAll("\\W+", "_");
+  }
+
+  private static String upper(TypeName primitive) {
+    return primitive.toString().toUpperCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.tern.codegen;
+
+import com.palantir.javapoet.ClassName;
+import java.util.Comparator;
+import java.util.List;
+import javax.lang.model.element.ElementKind;
+import javax.lang.model.element.TypeElement;
+
+/**
+ * A record or class that is stored field by field. An actor's state is one.
+ *
+ * @param members in the order of their declaration
+ */
+record StructModel(TypeElement element, List<Member> members) {
+  /**
+   * One stored field.
+   *
+   * @param owner the class that declares it
+   * @param refilled whether it is a final collection, which is read into and never assigned
+   */
+  record Member(String name, ValueType type, ClassName owner, boolean refilled) {}
+
+  ClassName name() {
+    return ClassName.get(element);
+  }
+
+  boolean isRecord() {
+    return element.getKind() == ElementKind.RECORD;
+  }
+
+  /** The order in the bytes, which reordering the declarations does not change. */
+  List<Member> storedOrder() {
+    return members.stream()
+        .sorted(
+            Comparator.<Member>comparingInt(member -> member.type().rank())
+                .thenComparing(Member::name))
+        .toList();
+  }
+}

@@ -1,0 +1,180 @@
+package dev.tern.codegen;
+
+import static javax.lang.model.element.Modifier.FINAL;
+import static javax.lang.model.element.Modifier.PRIVATE;
+import static javax.lang.model.element.Modifier.STATIC;
+
+import com.palantir.javapoet.ClassName;
+import com.palantir.javapoet.CodeBlock;
+import com.palantir.javapoet.MethodSpec;
+import com.palantir.javapoet.ParameterizedTypeName;
+import com.palantir.javapoet.TypeName;
+import com.palantir.javapoet.TypeSpec;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Codec;
+import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.Sizes;
+import dev.tern.api.spi.codec.Structs;
+import dev.tern.codegen.StructModel.Member;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Writes the codec of one record or class. */
+final class StructWriter {
+  private final StructModel struct;
+  private final Constants constants;
+  private final ClassName name;
+  private final Map<Member, CodeBlock> fields = new HashMap<>();
+  private final Map<Member, CodeBlock> handles = new HashMap<>();
+
+  StructWriter(StructModel struct, Constants constants) {
+    this.struct = struct;
+    this.constants = constants;
+    this.name = struct.name();
+    struct.members().forEach(this::declareConstants);
+  }
+
+  TypeSpec write() {
+    return TypeSpec.classBuilder(constants.codecClass(name))
+        .addModifiers(PRIVATE, STATIC, FINAL)
+        .addSuperinterface(ParameterizedTypeName.get(ClassName.get(Codec.class), name))
+        .addMethod(shapeMethod())
+        .addMethod(writeMethod())
+        .addMethod(readMethod())
+        .build();
+  }
+
+  private void declareConstants(Member member) {
+    String label = name.simpleName() + "_" + member.name();
+    CodeBlock field =
+        CodeBlock.of(
+            "$T.of($S, $S, $L.shape())", Field.class, name.simpleName(), member.name(), codec(member));
+    fields.put(member, constants.declare(ClassName.get(Field.class), label, field));
+    if (!struct.isRecord()) {
+      TypeName type = member.type().java();
+      CodeBlock handle =
+          CodeBlock.of(
+              "$T.handle($T.lookup(), $T.class, $S, $T.class)",
+              Structs.class,
+              MethodHandles.class,
+              member.owner(),
+              member.name(),
+              type instanceof ParameterizedTypeName generic ? generic.rawType() : type);
+      handles.put(
+          member, constants.declare(ClassName.get(VarHandle.class), label + "_handle", handle));
+    }
+  }
+
+  private MethodSpec shapeMethod() {
+    return TypeWriter.override("shape", TypeName.get(Shape.class))
+        .addStatement(
+            "return new $T($S, () -> $T.of($L))",
+            Shape.Struct.class,
+            name.simpleName(),
+            List.class,
+            struct.members().stream().map(fields::get).collect(CodeBlock.joining(",$W")))
+        .build();
+  }
+
+  private MethodSpec writeMethod() {
+    MethodSpec.Builder method =
+        TypeWriter.override("write", TypeName.VOID)
+            .addParameter(name, "value")
+            .addParameter(Output.class, "out")
+            .addParameter(int.class, "depth")
+            .beginControlFlow(
+                "if ($T.begin(value, $T.class, $L, out, depth))",
+                Structs.class,
+                name,
+                struct.members().size());
+    for (Member member : struct.storedOrder()) {
+      method
+          .addStatement("$L.writeHeader(out)", fields.get(member))
+          .addStatement("$L.write($L, out, depth + 1)", codec(member), get(member));
+    }
+    return method.endControlFlow().build();
+  }
+
+  private MethodSpec readMethod() {
+    MethodSpec.Builder method =
+        TypeWriter.override("read", name)
+            .addParameter(Input.class, "in")
+            .addParameter(int.class, "depth")
+            .addStatement("int left = $T.begin(in, depth)", Structs.class)
+            .beginControlFlow("if (left == $T.NULL)", Sizes.class)
+            .addStatement("return null")
+            .endControlFlow();
+    if (struct.isRecord()) {
+      for (Member member : struct.members()) {
+        method.addStatement("$T $L = $L", member.type().java(), local(member), absent(member));
+      }
+    } else {
+      method.addStatement("$T value = new $T()", name, name);
+    }
+    method
+        .beginControlFlow("for (; left > 0; left--)")
+        .addStatement("int tag = in.readInt()")
+        .beginControlFlow("switch ($T.idIn(tag))", Field.class);
+    for (Member member : struct.storedOrder()) {
+      method
+          .beginControlFlow("case $L ->", Field.idOf(member.name()))
+          .addStatement("$L.readHeader(tag, in)", fields.get(member))
+          .addStatement(set(member))
+          .endControlFlow();
+    }
+    method.addStatement("default -> $T.skip(tag, in)", Field.class).endControlFlow().endControlFlow();
+    if (!struct.isRecord()) {
+      return method.addStatement("return value").build();
+    }
+    return method
+        .beginControlFlow("try")
+        .addStatement(
+            "return new $T($L)",
+            name,
+            struct.members().stream().map(StructWriter::local).collect(CodeBlock.joining(",$W")))
+        .nextControlFlow("catch ($T objection)", RuntimeException.class)
+        .addStatement("throw $T.declined($S, objection)", Structs.class, name.simpleName())
+        .endControlFlow()
+        .build();
+  }
+
+  private CodeBlock get(Member member) {
+    return struct.isRecord()
+        ? CodeBlock.of("value.$L()", member.name())
+        : CodeBlock.of("($T) $L.get(value)", member.type().java(), handles.get(member));
+  }
+
+  private CodeBlock set(Member member) {
+    if (struct.isRecord()) {
+      return CodeBlock.of("$L = $L.read(in, depth + 1)", local(member), codec(member));
+    } else if (member.refilled()) {
+      return CodeBlock.of("$L.refill($L, in, depth + 1)", codec(member), get(member));
+    }
+    // Without the cast a handle would be given a box, and take its slow way of converting it.
+    return CodeBlock.of(
+        "$L.set(value, ($T) $L.read(in, depth + 1))",
+        handles.get(member),
+        member.type().java(),
+        codec(member));
+  }
+
+  private CodeBlock absent(Member member) {
+    if (member.type() instanceof ValueType.Primitive(TypeName primitive)) {
+      return CodeBlock.of(primitive.equals(TypeName.BOOLEAN) ? "false" : "0");
+    }
+    return CodeBlock.of("$L.absent()", codec(member));
+  }
+
+  private CodeBlock codec(Member member) {
+    return constants.codec(member.type());
+  }
+
+  private static CodeBlock local(Member member) {
+    return CodeBlock.of("$LRead", member.name());
+  }
+}

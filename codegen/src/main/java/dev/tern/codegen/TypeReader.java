@@ -1,0 +1,255 @@
+package dev.tern.codegen;
+
+import com.palantir.javapoet.ClassName;
+import com.palantir.javapoet.TypeName;
+import dev.tern.api.spi.codec.Field;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import javax.annotation.processing.ProcessingEnvironment;
+import javax.lang.model.AnnotatedConstruct;
+import javax.lang.model.element.Element;
+import javax.lang.model.element.ElementKind;
+import javax.lang.model.element.Modifier;
+import javax.lang.model.element.NestingKind;
+import javax.lang.model.element.TypeElement;
+import javax.lang.model.element.VariableElement;
+import javax.lang.model.type.ArrayType;
+import javax.lang.model.type.DeclaredType;
+import javax.lang.model.type.TypeKind;
+import javax.lang.model.type.TypeMirror;
+import javax.lang.model.util.ElementFilter;
+import javax.lang.model.util.Elements;
+import javax.lang.model.util.Types;
+
+/** Decides how each type that one actor uses is encoded, or says why it cannot be. */
+final class TypeReader {
+  static final ValueType VOID = new ValueType.Primitive(TypeName.VOID);
+
+  /** Stands in for a type that was reported, so that reading can go on to further mistakes. */
+  private static final ValueType REPORTED = new ValueType.Boxed(TypeName.INT);
+
+  private static final String SUPPORTED =
+      "Use a primitive or its box, String, a primitive array, an enum, a record, a plain class,"
+          + " List, Deque, Set, Map, Optional, Instant, Duration or UUID";
+  private static final Map<String, String> SCALARS =
+      Map.of(
+          "java.lang.String", "STRING",
+          "java.time.Instant", "INSTANT",
+          "java.time.Duration", "DURATION",
+          "java.util.UUID", "UNIQUE_ID");
+
+  private final Elements elements;
+  private final Types types;
+  private final TypeElement actor;
+  private final Mistakes mistakes;
+  private final Map<TypeElement, StructModel> structs = new LinkedHashMap<>();
+
+  TypeReader(ProcessingEnvironment environment, TypeElement actor, Mistakes mistakes) {
+    this.elements = environment.getElementUtils();
+    this.types = environment.getTypeUtils();
+    this.actor = actor;
+    this.mistakes = mistakes;
+  }
+
+  List<StructModel> structs() {
+    return List.copyOf(structs.values());
+  }
+
+  /** Reads the type of a field or parameter. */
+  ValueType read(Element variable) {
+    ValueType type = read(variable.asType(), variable);
+    boolean plain = !(type instanceof ValueType.OrNull || type instanceof ValueType.Primitive);
+    return plain && isNullable(variable) ? new ValueType.OrNull(type) : type;
+  }
+
+  /** Reads a type, and blames {@code where} if it is not supported. */
+  ValueType read(TypeMirror type, Element where) {
+    if (type.getKind().isPrimitive()) {
+      return new ValueType.Primitive(primitive(type));
+    }
+    ValueType value =
+        switch (type.getKind()) {
+          case ARRAY -> array((ArrayType) type, where);
+          case DECLARED -> declared((DeclaredType) type, where);
+          case WILDCARD, TYPEVAR -> unsupported(type, where, "Name one exact type");
+          default -> unsupported(type, where, SUPPORTED);
+        };
+    return isNullable(type) ? new ValueType.OrNull(value) : value;
+  }
+
+  private ValueType array(ArrayType type, Element where) {
+    TypeMirror element = type.getComponentType();
+    return element.getKind().isPrimitive()
+        ? new ValueType.PackedArray(primitive(element))
+        : unsupported(type, where, "Only arrays of primitives are supported, so use a List");
+  }
+
+  private ValueType declared(DeclaredType type, Element where) {
+    TypeElement element = (TypeElement) type.asElement();
+    ClassName name = ClassName.get(element);
+    String qualified = name.canonicalName();
+    Family family = Family.of(qualified);
+    if (name.isBoxedPrimitive()) {
+      return new ValueType.Boxed(name.unbox());
+    } else if (SCALARS.containsKey(qualified)) {
+      return new ValueType.Scalar(name, SCALARS.get(qualified));
+    } else if (family != null || qualified.equals("java.util.Optional")) {
+      List<ValueType> arguments =
+          type.getTypeArguments().stream().map(argument -> read(argument, where)).toList();
+      if (arguments.isEmpty()) {
+        return unsupported(type, where, "Give it type arguments");
+      } else if (family == null) {
+        return new ValueType.Maybe(arguments.getFirst());
+      }
+      checkKey(family, type.getTypeArguments().getFirst(), where);
+      return new ValueType.Container(name, family, arguments);
+    } else if (Set.of("java.util.HashMap", "java.util.HashSet").contains(qualified)) {
+      return unsupported(
+          type, where, "Its order differs between machines, so use Linked" + name.simpleName());
+    } else if (!isVisible(element)) {
+      return unsupported(
+          type, where, "Make it public, or package-private in the actor's own package");
+    } else if (element.getKind() == ElementKind.ENUM) {
+      return new ValueType.Enumeration(name);
+    } else if (isFromJdk(element)) {
+      return unsupported(type, where, SUPPORTED);
+    }
+    return struct(element, where);
+  }
+
+  /** Reads a record or class, and all that its fields reach. */
+  ValueType struct(TypeElement element, Element where) {
+    Set<Modifier> modifiers = element.getModifiers();
+    boolean isRecord = element.getKind() == ElementKind.RECORD;
+    if (modifiers.contains(Modifier.ABSTRACT) || element.getKind().isInterface()) {
+      return unsupported(
+          element.asType(), where, "Bytes never name a class, so use a concrete record or class");
+    } else if (!element.getTypeParameters().isEmpty()) {
+      return unsupported(element.asType(), where, "Remove its type parameters");
+    } else if (element.getNestingKind() == NestingKind.MEMBER
+        && !modifiers.contains(Modifier.STATIC)) {
+      return unsupported(element.asType(), where, "Make the nested class static");
+    } else if (!isRecord && !hasUsableConstructor(element)) {
+      mistakes.report(
+          where,
+          element.getSimpleName() + " has no constructor without parameters that Tern can call",
+          "Add one that is not private and throws nothing, and give fields their defaults there");
+      return REPORTED;
+    }
+    if (!structs.containsKey(element)) {
+      // Entered before its members are read, as they may lead back to it.
+      List<StructModel.Member> members = new ArrayList<>();
+      structs.put(element, new StructModel(element, members));
+      if (isRecord) {
+        element.getRecordComponents().forEach(part -> members.add(member(part, element)));
+      } else {
+        addFields(element, where, members);
+      }
+      checkIds(members, element);
+    }
+    return new ValueType.Struct(ClassName.get(element));
+  }
+
+  private void addFields(TypeElement owner, Element where, List<StructModel.Member> members) {
+    TypeElement parent = (TypeElement) types.asElement(owner.getSuperclass());
+    if (parent.getSuperclass().getKind() != TypeKind.NONE) {
+      if (isFromJdk(parent) || !isVisible(parent)) {
+        mistakes.report(
+            where,
+            "Tern cannot store what %s inherits from %s".formatted(owner.getSimpleName(), parent),
+            "Keep it in a field instead of extending it");
+      } else {
+        addFields(parent, where, members);
+      }
+    }
+    for (VariableElement field : ElementFilter.fieldsIn(owner.getEnclosedElements())) {
+      Set<Modifier> modifiers = field.getModifiers();
+      if (!modifiers.contains(Modifier.STATIC) && !modifiers.contains(Modifier.TRANSIENT)) {
+        members.add(member(field, owner));
+      }
+    }
+  }
+
+  private StructModel.Member member(Element field, TypeElement owner) {
+    ValueType type = read(field);
+    boolean isFinal =
+        field.getKind() == ElementKind.FIELD && field.getModifiers().contains(Modifier.FINAL);
+    if (isFinal && !(type instanceof ValueType.Container) && !type.equals(REPORTED)) {
+      mistakes.report(
+          field,
+          "Tern cannot restore the final field " + field.getSimpleName(),
+          "Remove final, which suits only collections, or make it static if it is a constant");
+    }
+    return new StructModel.Member(
+        field.getSimpleName().toString(), type, ClassName.get(owner), isFinal);
+  }
+
+  private void checkIds(List<StructModel.Member> members, TypeElement struct) {
+    Map<Integer, String> byId = new HashMap<>();
+    for (StructModel.Member member : members) {
+      String other = byId.put(Field.idOf(member.name()), member.name());
+      if (other != null) {
+        mistakes.report(
+            struct,
+            "The fields " + other + " and " + member.name() + " would be stored under one id",
+            "Rename the newer one");
+      }
+    }
+  }
+
+  private void checkKey(Family family, TypeMirror key, Element where) {
+    TypeMirror comparable = types.erasure(elements.getTypeElement("java.lang.Comparable").asType());
+    if (family.sorted() && !types.isAssignable(key, comparable)) {
+      mistakes.report(
+          where,
+          "A sorted collection is restored in natural order, which " + key + " lacks",
+          "Make it implement Comparable");
+    }
+  }
+
+  private boolean hasUsableConstructor(TypeElement element) {
+    return ElementFilter.constructorsIn(element.getEnclosedElements()).stream()
+        .anyMatch(
+            each ->
+                each.getParameters().isEmpty()
+                    && each.getThrownTypes().isEmpty()
+                    && isVisible(each));
+  }
+
+  /** Whether generated code, which lives in the actor's package, may name the element. */
+  boolean isVisible(Element element) {
+    boolean samePackage = elements.getPackageOf(element).equals(elements.getPackageOf(actor));
+    for (Element at = element; at.getKind() != ElementKind.PACKAGE; at = at.getEnclosingElement()) {
+      Set<Modifier> modifiers = at.getModifiers();
+      if (samePackage ? modifiers.contains(Modifier.PRIVATE) : !modifiers.contains(Modifier.PUBLIC)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isFromJdk(TypeElement element) {
+    String name = element.getQualifiedName().toString();
+    return Stream.of("java.", "javax.", "jdk.").anyMatch(name::startsWith);
+  }
+
+  private static boolean isNullable(AnnotatedConstruct annotated) {
+    return annotated.getAnnotationMirrors().stream()
+        .anyMatch(each -> each.getAnnotationType().asElement().getSimpleName().contentEquals("Nullable"));
+  }
+
+  private TypeName primitive(TypeMirror type) {
+    return TypeName.get(types.getPrimitiveType(type.getKind()));
+  }
+
+  private ValueType unsupported(TypeMirror type, Element where, String remedy) {
+    mistakes.report(
+        where, "Tern cannot encode %s, used by %s".formatted(type, where.getSimpleName()), remedy);
+    return REPORTED;
+  }
+}

@@ -1,0 +1,248 @@
+package dev.tern.codegen;
+
+import static javax.lang.model.element.Modifier.FINAL;
+import static javax.lang.model.element.Modifier.PUBLIC;
+import static javax.lang.model.element.Modifier.STATIC;
+
+import com.palantir.javapoet.ClassName;
+import com.palantir.javapoet.CodeBlock;
+import com.palantir.javapoet.FieldSpec;
+import com.palantir.javapoet.MethodSpec;
+import com.palantir.javapoet.ParameterizedTypeName;
+import com.palantir.javapoet.TypeName;
+import com.palantir.javapoet.TypeSpec;
+import dev.tern.api.Context;
+import dev.tern.api.Instances;
+import dev.tern.api.TaskContext;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.TypedMethod;
+import dev.tern.api.spi.codec.Names;
+import dev.tern.codegen.ActorModel.Method;
+import dev.tern.codegen.ActorModel.Parameter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes an actor's {@link ActorType}: its methods, their dispatch, and its codecs. */
+final class TypeWriter {
+  private final ActorModel model;
+  private final Constants constants;
+
+  TypeWriter(ActorModel model) {
+    this.model = model;
+    this.constants = new Constants(model);
+  }
+
+  static MethodSpec.Builder override(String name, TypeName result) {
+    return MethodSpec.methodBuilder(name)
+        .addAnnotation(Override.class)
+        .addModifiers(PUBLIC)
+        .returns(result);
+  }
+
+  static TypeName generic(Class<?> raw, TypeName argument) {
+    return ParameterizedTypeName.get(ClassName.get(raw), argument);
+  }
+
+  /** The name of the generated method that encodes the arguments of {@code method}. */
+  static String encoderOf(Method method) {
+    return method.name() + "Arguments";
+  }
+
+  TypeSpec.Builder write() {
+    TypeSpec.Builder type =
+        TypeSpec.classBuilder(model.type())
+            .addJavadoc("How {@link $T} is hosted, and its results decoded.\n", model.actor())
+            .addModifiers(PUBLIC, FINAL)
+            .addSuperinterface(generic(ActorType.class, model.actor()))
+            .addMethods(identity())
+            .addMethods(methodTable())
+            .addMethods(state())
+            .addMethod(invoke())
+            .addMethod(start());
+    model.methods().forEach(method -> type.addMethod(encoder(method)));
+    model.structs().forEach(struct -> type.addType(new StructWriter(struct, constants).write()));
+    List<FieldSpec> methods = model.methods().stream().map(this::constant).toList();
+    return type.addFields(constants.fields())
+        .addField(
+            FieldSpec.builder(model.type(), "INSTANCE", PUBLIC, STATIC, FINAL)
+                .initializer("new $T()", model.type())
+                .build())
+        .addFields(methods);
+  }
+
+  private FieldSpec constant(Method method) {
+    CodeBlock parameters =
+        method.parameters().stream()
+            .map(
+                each ->
+                    CodeBlock.of(
+                        "new $T($S, $L.shape())",
+                        ActorMethod.Parameter.class,
+                        each.name(),
+                        constants.codec(each.type())))
+            .collect(CodeBlock.joining(",$W"));
+    TypeName type = generic(TypedMethod.class, method.result().boxed());
+    return FieldSpec.builder(type, method.constant(), PUBLIC, STATIC, FINAL)
+        .initializer(
+            "new $T<>(INSTANCE, $S, $L, $T.$L, $L,$W$T.of($L),$W$L)",
+            TypedMethod.class,
+            method.name(),
+            method.id(),
+            ActorMethod.Kind.class,
+            method.kind(),
+            method.rejectsCleanly(),
+            List.class,
+            parameters,
+            constants.codec(method.result()))
+        .build();
+  }
+
+  /** A service loader makes instances of its own, so all instances are equal. */
+  private List<MethodSpec> identity() {
+    String name = model.actor().simpleName();
+    TypeName string = TypeName.get(String.class);
+    return List.of(
+        override("name", string).addStatement("return $S", name).build(),
+        override("id", TypeName.INT).addStatement("return $L", Names.hash(name)).build(),
+        override("instances", TypeName.get(Instances.class))
+            .addStatement("return $T.$L", Instances.class, model.instances())
+            .build(),
+        override("equals", TypeName.BOOLEAN)
+            .addParameter(Object.class, "other")
+            .addStatement("return other instanceof $T", model.type())
+            .build(),
+        override("hashCode", TypeName.INT).addStatement("return id()").build(),
+        override("toString", string).addStatement("return name()").build());
+  }
+
+  private List<MethodSpec> methodTable() {
+    TypeName methodType = TypeName.get(ActorMethod.class);
+    MethodSpec.Builder byId =
+        override("method", methodType)
+            .addParameter(int.class, "id")
+            .beginControlFlow("switch (id)");
+    List<CodeBlock> all = new ArrayList<>();
+    for (Method method : model.methods()) {
+      byId.addStatement("case $L: return $L", method.id(), method.constant());
+      all.add(CodeBlock.of("$L", method.constant()));
+    }
+    return List.of(
+        override("methods", generic(List.class, methodType))
+            .addStatement("return $T.of($L)", List.class, CodeBlock.join(all, ",$W"))
+            .build(),
+        byId.addStatement("default: return null").endControlFlow().build());
+  }
+
+  private List<MethodSpec> state() {
+    ClassName actor = model.actor();
+    CodeBlock codec = constants.codec(new ValueType.Struct(actor));
+    return List.of(
+        override("create", actor).addStatement("return new $T()", actor).build(),
+        override("writeState", TypeName.VOID)
+            .addParameter(actor, "actor")
+            .addParameter(Output.class, "out")
+            .addStatement("$L.write(actor, out, 0)", codec)
+            .build(),
+        override("readState", actor)
+            .addParameter(Input.class, "in")
+            .addStatement("$T actor = in.remaining() == 0 ? create() : $L.read(in, 0)", actor, codec)
+            .addStatement("in.expectEnd()")
+            .beginControlFlow("if (actor == null)")
+            .addStatement("throw new $T($S)", Malformed.class, "the state is null")
+            .endControlFlow()
+            .addStatement("return actor")
+            .build());
+  }
+
+  private MethodSpec invoke() {
+    MethodSpec.Builder invoke =
+        override("invoke", TypeName.VOID)
+            .addParameter(model.actor(), "actor")
+            .addParameter(int.class, "methodId")
+            .addParameter(Input.class, "arguments")
+            .addParameter(Context.class, "context")
+            .addParameter(Output.class, "result")
+            .beginControlFlow("switch (methodId)");
+    for (Method method : model.methods()) {
+      if (method.kind() != ActorMethod.Kind.TASK) {
+        CodeBlock call = CodeBlock.of("actor.$L($L)", method.name(), beginCase(method, invoke));
+        if (method.result().equals(TypeReader.VOID)) {
+          invoke.addStatement(call);
+        } else {
+          invoke.addStatement("$L.write($L, result, 0)", constants.codec(method.result()), call);
+        }
+        invoke.endControlFlow();
+      }
+    }
+    return endSwitch(invoke, "update or query");
+  }
+
+  private MethodSpec start() {
+    MethodSpec.Builder start =
+        override("start", generic(CompletableFuture.class, TypeName.get(byte[].class)))
+            .addParameter(int.class, "methodId")
+            .addParameter(Input.class, "arguments")
+            .addParameter(TaskContext.class, "context")
+            .beginControlFlow("switch (methodId)");
+    for (Method method : model.methods()) {
+      if (method.kind() == ActorMethod.Kind.TASK) {
+        CodeBlock arguments = beginCase(method, start);
+        start
+            .addStatement(
+                "return $L.encodeWhenDone($T.$L($L))",
+                method.constant(),
+                model.actor(),
+                method.name(),
+                arguments)
+            .endControlFlow();
+      }
+    }
+    return endSwitch(start, "task");
+  }
+
+  /** Decodes every argument before anything runs, and returns the list to call the method with. */
+  private CodeBlock beginCase(Method method, MethodSpec.Builder dispatch) {
+    dispatch.beginControlFlow("case $L ->", method.id());
+    List<CodeBlock> arguments = new ArrayList<>();
+    if (method.takesContext()) {
+      arguments.add(CodeBlock.of("context"));
+    }
+    for (Parameter each : method.parameters()) {
+      CodeBlock local = CodeBlock.of("$LArgument", each.name());
+      dispatch.addStatement(
+          "$T $L = $L.read(arguments, 0)", each.type().java(), local, constants.codec(each.type()));
+      arguments.add(local);
+    }
+    dispatch.addStatement("arguments.expectEnd()");
+    return CodeBlock.join(arguments, ", ");
+  }
+
+  private MethodSpec endSwitch(MethodSpec.Builder dispatch, String what) {
+    String problem = model.actor().simpleName() + " has no " + what + " with the id ";
+    return dispatch
+        .addStatement("default -> throw new $T($S + methodId)", Malformed.class, problem)
+        .endControlFlow()
+        .build();
+  }
+
+  private MethodSpec encoder(Method method) {
+    MethodSpec.Builder encoder =
+        MethodSpec.methodBuilder(encoderOf(method)).addModifiers(STATIC).returns(byte[].class);
+    if (method.parameters().isEmpty()) {
+      return encoder.addStatement("return new byte[0]").build();
+    }
+    encoder.addStatement("$T out = new $T()", Output.class, Output.class);
+    for (Parameter each : method.parameters()) {
+      String name = each.name() + "Argument";
+      encoder
+          .addParameter(each.type().java(), name)
+          .addStatement("$L.write($L, out, 0)", constants.codec(each.type()), name);
+    }
+    return encoder.addStatement("return out.toBytes()").build();
+  }
+}
