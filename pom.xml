@@ -17,6 +17,7 @@
     <module>store-raft</module>
     <module>testkit</module>
     <module>server</module>
+    <module>local</module>
     <module>examples/lanternfall</module>
     <module>bench</module>
     <module>cli</module>
@@ -67,6 +68,11 @@
       <dependency>
         <groupId>dev.tern</groupId>
         <artifactId>tern-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tern</groupId>
+        <artifactId>tern-local</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,173 @@
+package dev.tern.local;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The shape of a local cluster. Make one with {@link #builder()}.
+ *
+ * @param rttMs round trips in the order of {@code regions}; pairs left out follow {@link Geography}
+ * @param jitterMs a uniform extra on each round trip
+ * @param mbitS the cap of each direction of each link
+ * @param zones nodes are dealt to this many zones in turn
+ * @param basePort the first HTTP port; a cluster takes 100 ports from here for each 48 nodes
+ * @param apps jars of actors, beyond what is on the class path of the process that starts the cluster
+ * @param settings more keys for each node's configuration file
+ * @param faultShim whether nodes run under the shim that disk, clock and isolation faults need
+ */
+public record ClusterSpec(
+    List<RegionSpec> regions,
+    List<List<Double>> rttMs,
+    double jitterMs,
+    double lossPct,
+    double mbitS,
+    int zones,
+    int basePort,
+    List<Path> apps,
+    List<String> jvmOptions,
+    Map<String, Object> settings,
+    boolean faultShim,
+    SyncDelay syncDelay) {
+
+  public static final int DEFAULT_BASE_PORT = 7101;
+
+  public ClusterSpec {
+    regions = List.copyOf(regions);
+    require(regions.stream().anyMatch(region -> !region.absentAtStart()), "at least one region at the start");
+    require(regions.stream().map(RegionSpec::name).distinct().count() == regions.size(), "regions with different names");
+    int size = rttMs.size();
+    require(rttMs.stream().allMatch(row -> row.size() == size), "a square matrix of round trips");
+    require(jitterMs >= 0 && mbitS > 0, "a jitter of 0 or more and a bandwidth above 0");
+    require(lossPct >= 0 && lossPct <= 100, "a loss of 0 to 100 percent");
+    require(zones >= 1, "at least one zone");
+    require(basePort >= 1024 && basePort <= 65_000, "a base port from 1024 to 65000");
+    require(faultShim || syncDelay.equals(SyncDelay.NONE), "the fault shim in order to delay syncs");
+  }
+
+  private static void require(boolean holds, String what) {
+    if (!holds) {
+      throw new LocalClusterException("A local cluster needs " + what + ".");
+    }
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** A base port with 100 free ports from it, all below those that the system hands out. */
+  public static int freeBasePort() {
+    return Ports.freeBlock();
+  }
+
+  /** The round trip between two regions, whether or not this spec lists them. */
+  public double rttMs(String a, String b) {
+    List<String> names = regions.stream().map(RegionSpec::name).limit(rttMs.size()).toList();
+    boolean listed = names.contains(a) && names.contains(b);
+    return listed ? rttMs.get(names.indexOf(a)).get(names.indexOf(b)) : Geography.rttMs(a, b);
+  }
+
+  /** The region as listed, or else one of the first region's size. */
+  RegionSpec region(String name) {
+    Optional<RegionSpec> listed = regions.stream().filter(region -> region.name().equals(name)).findFirst();
+    return listed.orElseGet(() -> regions.getFirst().newcomer(name));
+  }
+
+  /** The same cluster, hosting other jars. */
+  public ClusterSpec withApps(List<Path> others) {
+    return new ClusterSpec(regions, rttMs, jitterMs, lossPct, mbitS, zones, basePort, others, jvmOptions, settings, faultShim, syncDelay);
+  }
+
+  /** Starts from good long-distance links, three zones and no shim. */
+  public static final class Builder {
+    private final List<RegionSpec> regions = new ArrayList<>();
+    private List<List<Double>> rttMs = List.of();
+    private double jitterMs = 3;
+    private double lossPct = 0.01;
+    private double mbitS = 2500;
+    private int zones = 3;
+    private int basePort = DEFAULT_BASE_PORT;
+    private List<Path> apps = List.of();
+    private List<String> jvmOptions = List.of();
+    private Map<String, Object> settings = Map.of();
+    private boolean faultShim;
+    private SyncDelay syncDelay = SyncDelay.NONE;
+
+    private Builder() {}
+
+    public Builder region(RegionSpec region) {
+      regions.add(region);
+      return this;
+    }
+
+    /** Adds {@code count} regions of one size, named by {@link Geography}. */
+    public Builder regions(int count, int nodes, int loops, int heapMib) {
+      for (int i = 0; i < count; i++) {
+        region(new RegionSpec(Geography.name(i), nodes, loops, heapMib, false));
+      }
+      return this;
+    }
+
+    public Builder rttMs(double[][] matrix) {
+      rttMs = Arrays.stream(matrix).map(row -> Arrays.stream(row).boxed().toList()).toList();
+      return this;
+    }
+
+    public Builder jitterMs(double jitterMs) {
+      this.jitterMs = jitterMs;
+      return this;
+    }
+
+    public Builder lossPct(double lossPct) {
+      this.lossPct = lossPct;
+      return this;
+    }
+
+    public Builder mbitS(double mbitS) {
+      this.mbitS = mbitS;
+      return this;
+    }
+
+    public Builder zones(int zones) {
+      this.zones = zones;
+      return this;
+    }
+
+    public Builder basePort(int basePort) {
+      this.basePort = basePort;
+      return this;
+    }
+
+    public Builder apps(List<Path> apps) {
+      this.apps = apps;
+      return this;
+    }
+
+    public Builder jvmOptions(List<String> jvmOptions) {
+      this.jvmOptions = jvmOptions;
+      return this;
+    }
+
+    public Builder settings(Map<String, Object> settings) {
+      this.settings = settings;
+      return this;
+    }
+
+    public Builder faultShim(boolean faultShim) {
+      this.faultShim = faultShim;
+      return this;
+    }
+
+    public Builder syncDelay(SyncDelay syncDelay) {
+      this.syncDelay = syncDelay;
+      return this;
+    }
+
+    public ClusterSpec build() {
+      return new ClusterSpec(regions, rttMs, jitterMs, lossPct, mbitS, zones, basePort, apps, jvmOptions, settings, faultShim, syncDelay);
+    }
+  }
+}

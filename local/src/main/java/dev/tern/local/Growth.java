@@ -1,0 +1,136 @@
+package dev.tern.local;
+
+import dev.tern.local.Ledger.Seat;
+import dev.tern.local.NodeAdmin.Progress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Adds and removes regions and nodes. The nodes do the work and remember how far it has come, so an
+ * operation that was interrupted is resumed by asking for it again.
+ */
+public final class Growth {
+  private static final Duration BETWEEN_POLLS = Duration.ofMillis(250);
+
+  private final LocalCluster cluster;
+  private final ClusterFolder folder;
+  private final Launcher launcher;
+
+  Growth(LocalCluster cluster, ClusterFolder folder, Launcher launcher) {
+    this.cluster = cluster;
+    this.folder = folder;
+    this.launcher = launcher;
+  }
+
+  /** Starts the region on empty disks, unless it has begun already, and waits until it serves. */
+  public void join(String region, Consumer<String> progress) {
+    folder.change(ledger -> {
+      ledger.requireUp();
+      if (ledger.leaving.contains(region)) {
+        throw new LocalClusterException(region + " is leaving. Finish that with 'tern region leave', and then it can join anew.");
+      }
+      if (!ledger.regions().contains(region)) {
+        ledger.join(ledger.spec.region(region)).forEach(seat -> provision(ledger, seat));
+        cluster.links().publish(ledger);
+      }
+      ledger.seatsOf(region).stream().filter(seat -> !seat.state().holdsProcess()).forEach(seat -> launcher.start(ledger, seat));
+    });
+    List<LocalNode> nodes = cluster.nodes(region);
+    progress.accept("waiting for " + String.join(", ", nodes.stream().map(LocalNode::name).toList()));
+    for (LocalNode node : nodes) {
+      cluster.awaitReady(node.name());
+      progress.accept(node.name() + " serves");
+    }
+  }
+
+  /**
+   * Has the region hand all that it holds to another, and only then stops its nodes and deletes
+   * their disks. Waits for as long as that takes, through crashes and cuts.
+   */
+  public void leave(String region, Consumer<String> progress) {
+    folder.change(ledger -> {
+      ledger.requireUp();
+      ledger.requireRegion(region);
+      if (ledger.regions().stream().allMatch(other -> other.equals(region) || ledger.leaving.contains(other))) {
+        throw new LocalClusterException(region + " is the last region, so its actors have nowhere to go. Join another first.");
+      }
+    });
+    follow(progress, "no node of " + region + " answers; start one if they are down", () -> {
+      Optional<Progress> answer = cluster.nodes(region).stream()
+          .filter(node -> node.state() == NodeState.RUNNING)
+          .flatMap(node -> new NodeAdmin(node).leaveRegion().stream())
+          .findFirst();
+      if (answer.isPresent() && !folder.read().leaving.contains(region)) {
+        folder.change(ledger -> ledger.leaving.add(region));
+      }
+      return answer;
+    });
+    destroyRegion(region);
+  }
+
+  /** Kills the region's nodes and deletes their disks, whether or not it has left. */
+  public void destroyRegion(String region) {
+    folder.change(ledger -> {
+      if (!ledger.departed.contains(region) || ledger.regions().contains(region)) {
+        List<Seat> seats = ledger.seatsOf(region);
+        ledger.leaving.remove(region);
+        ledger.departed.add(region);
+        remove(ledger, seats);
+      }
+    });
+  }
+
+  /** Starts one more node in the region, and waits until it serves. */
+  public LocalNode addNode(String region) {
+    String name = folder.changeAndGet(ledger -> {
+      ledger.requireUp();
+      Seat seat = ledger.addNode(region);
+      provision(ledger, seat);
+      launcher.start(ledger, seat);
+      return seat.name;
+    });
+    cluster.awaitReady(name);
+    return cluster.node(name);
+  }
+
+  /** Has the node hand over its shards and replicas, and only then stops it and deletes its disk. */
+  public void drainNode(String node, Consumer<String> progress) {
+    if (cluster.nodes(cluster.node(node).region()).size() == 1) {
+      throw new LocalClusterException(node + " is the last node of its region. Use 'tern region leave' instead.");
+    }
+    follow(progress, node + " does not answer; start it if it is down", () -> new NodeAdmin(cluster.node(node)).drain());
+    cluster.stop(node);
+    folder.change(ledger -> remove(ledger, List.of(ledger.seat(node))));
+  }
+
+  private void follow(Consumer<String> progress, String silence, Supplier<Optional<Progress>> ask) {
+    String said = "";
+    while (true) {
+      folder.read().requireUp();
+      Progress now = ask.get().orElse(new Progress(false, silence));
+      if (!now.words().equals(said)) {
+        said = now.words();
+        progress.accept(said);
+      }
+      if (now.done()) {
+        return;
+      }
+      Waiting.pause(BETWEEN_POLLS);
+    }
+  }
+
+  private void provision(Ledger ledger, Seat seat) {
+    FileTrees.renew(folder.home(seat));
+    launcher.clearFaults(ledger, seat);
+  }
+
+  private void remove(Ledger ledger, List<Seat> seats) {
+    launcher.kill(seats);
+    ledger.seats.removeAll(seats);
+    folder.save(ledger);
+    seats.forEach(seat -> FileTrees.delete(folder.data(seat)));
+  }
+}

@@ -1,0 +1,165 @@
+package dev.tern.local;
+
+import dev.tern.local.Ledger.Seat;
+import dev.tern.local.shim.Shim;
+import dev.tern.local.shim.ShimLibrary;
+import dev.tern.local.wan.LinkEmulator;
+import dev.tern.server.config.JvmOptions;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Starts and ends a cluster's processes. Its callers hold the folder's lock. */
+final class Launcher {
+  /** The JVM refuses to start with two collectors named. */
+  private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
+
+  private static final List<String> EMULATOR_OPTIONS =
+      List.of(
+          "--sun-misc-unsafe-memory-access=allow",
+          "--enable-native-access=ALL-UNNAMED",
+          "-Dio.netty.leakDetection.level=disabled",
+          "-XX:+UseSerialGC",
+          "-XX:+PerfDisableSharedMem",
+          "-Xmx256m",
+          "-XX:MaxDirectMemorySize=4g");
+  private static final Duration EMULATOR_START_LIMIT = Duration.ofSeconds(60);
+
+  private final ClusterFolder folder;
+
+  Launcher(ClusterFolder folder) {
+    this.folder = folder;
+  }
+
+  /** Copies the code that the processes will run, so that a rebuild cannot change it under them. */
+  void install(Ledger ledger) {
+    for (Path app : ledger.spec.apps()) {
+      if (!Files.exists(app)) {
+        throw new LocalClusterException("There is no " + app + ". Build it, or name another jar with --app.");
+      }
+    }
+    Path lib = FileTrees.renew(folder.lib());
+    Stream<Path> own = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .filter(entry -> !entry.isEmpty())
+        .map(Path::of)
+        .filter(Files::exists);
+    var copies = new ArrayList<String>();
+    for (Path entry : Stream.concat(ledger.spec.apps().stream(), own).toList()) {
+      Path copy = lib.resolve(copies.size() + "-" + entry.getFileName());
+      FileTrees.copy(entry, copy);
+      copies.add(copy.toString());
+    }
+    ledger.classPath = copies;
+    if (ledger.spec.faultShim()) {
+      compileShim();
+    }
+  }
+
+  private void compileShim() {
+    try {
+      ShimLibrary.compile(shimFolder());
+    } catch (IOException e) {
+      throw new LocalClusterException("Cannot build the fault shim, which needs Linux and gcc: " + e.getMessage(), e);
+    } catch (InterruptedException e) {
+      throw Waiting.interrupted(e);
+    }
+  }
+
+  void startEmulator(Ledger ledger) {
+    Ports ports = ledger.ports();
+    requireFreeEmulatorPorts(ledger);
+    List<String> command = java(ledger, EMULATOR_OPTIONS);
+    command.add(LinkEmulator.class.getName());
+    command.add(Integer.toString(ports.emulatorProxy()));
+    command.add(Integer.toString(ports.emulatorControl()));
+    command.add(ledger.spec.faultShim() ? Shim.EMULATOR_SOURCE : Ports.HOST);
+    OsProcess emulator = OsProcess.detach(command, Map.of(), folder.emulatorLog());
+    ledger.emulator = emulator;
+    folder.save(ledger);
+    Waiting.until(EMULATOR_START_LIMIT, () -> Links.control(ledger).answers() || !emulator.alive());
+  }
+
+  void requireFreeEmulatorPorts(Ledger ledger) {
+    Ports.requireFree(ledger.ports().emulatorProxy(), "the link emulator");
+    Ports.requireFree(ledger.ports().emulatorControl(), "the link emulator");
+  }
+
+  void requireFreePorts(Ledger ledger, Seat seat) {
+    Ports.requireFree(ledger.ports().httpOf(seat.ordinal), seat.name);
+    Ports.requireFree(ledger.ports().ternOf(seat.ordinal), seat.name);
+  }
+
+  /** Starts the node on whatever its data folder holds, and does not wait for it. */
+  void start(Ledger ledger, Seat seat) {
+    ledger.requireUp();
+    kill(List.of(seat));
+    requireFreePorts(ledger, seat);
+    FileTrees.create(folder.data(seat));
+    NodeConfigFile.write(folder, ledger, seat);
+
+    // RocksDB unpacks its library at each start, and a killed node leaves it behind.
+    Path scratch = FileTrees.renew(folder.home(seat).resolve("tmp"));
+    var options = new ArrayList<>(JvmOptions.recommended());
+    if (ledger.spec.jvmOptions().stream().anyMatch(COLLECTOR.asMatchPredicate())) {
+      options.removeIf(COLLECTOR.asMatchPredicate());
+    }
+    options.add("-Xmx" + ledger.spec.region(seat.region).heapMib() + "m");
+    options.add("-Djava.io.tmpdir=" + scratch);
+    options.addAll(ledger.spec.jvmOptions());
+    List<String> command = java(ledger, options);
+    command.addAll(List.of(JvmOptions.MAIN_CLASS, folder.config(seat).toString()));
+
+    seat.process = OsProcess.detach(command, shimEnvironment(ledger, seat), folder.log(seat));
+    seat.intended = NodeState.RUNNING;
+    folder.save(ledger);
+  }
+
+  private Map<String, String> shimEnvironment(Ledger ledger, Seat seat) {
+    if (!ledger.spec.faultShim()) {
+      return Map.of();
+    }
+    return shim(seat).beginRun(ShimLibrary.in(shimFolder()), seat.ordinal, ledger.ports().ternOf(seat.ordinal));
+  }
+
+  /** Gives the node a machine with no fault but the spec's usual delay of syncs. */
+  void clearFaults(Ledger ledger, Seat seat) {
+    if (ledger.spec.faultShim()) {
+      FileTrees.create(folder.home(seat));
+      SyncDelay delay = ledger.spec.syncDelay();
+      Shim shim = shim(seat);
+      shim.delaySyncs(delay.p50Ms(), delay.p99Ms(), delay.maxMs());
+      shim.offsetClock(0);
+      shim.fillDisk(false);
+      shim.isolate(false);
+    }
+  }
+
+  void kill(List<Seat> seats) {
+    OsProcess.kill(seats.stream().map(seat -> seat.process).toList());
+    seats.forEach(seat -> seat.intended = NodeState.STOPPED);
+  }
+
+  Shim shim(Seat seat) {
+    return new Shim(folder.home(seat), FileTrees.create(folder.data(seat)));
+  }
+
+  private Path shimFolder() {
+    return folder.lib().resolve("shim");
+  }
+
+  private static List<String> java(Ledger ledger, List<String> options) {
+    var command = new ArrayList<>(List.of(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-Djava.net.preferIPv4Stack=true"));
+    command.addAll(options);
+    command.addAll(List.of("-cp", String.join(File.pathSeparator, ledger.classPath)));
+    return command;
+  }
+}

@@ -1,0 +1,238 @@
+package dev.tern.local;
+
+import dev.tern.core.port.Address;
+import dev.tern.local.Ledger.Seat;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A cluster on this machine, one process a node, kept in a folder.
+ *
+ * <p>This object holds no state: any thread of any process may use the same folder at once, and the
+ * nodes outlive whoever started them. Methods block until they are done, unless they say otherwise.
+ */
+public final class LocalCluster {
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(60);
+
+  /** When all stop together there is nobody to hand over to, and nothing confirmed depends on it. */
+  private static final Duration DOWN_LIMIT = Duration.ofSeconds(3);
+
+  private final ClusterFolder folder;
+  private final Launcher launcher;
+  private final Links links;
+
+  private LocalCluster(Path root) {
+    folder = new ClusterFolder(root);
+    launcher = new Launcher(folder);
+    links = new Links(folder);
+  }
+
+  public static boolean exists(Path dir) {
+    return new ClusterFolder(dir).holdsCluster();
+  }
+
+  /** Lays out a new cluster in the folder, and starts nothing. */
+  public static LocalCluster create(Path dir, ClusterSpec spec) {
+    if (exists(dir)) {
+      throw new LocalClusterException(dir + " already holds a cluster. Open it, or choose another folder.");
+    }
+    var ledger = new Ledger(spec.withApps(absolute(spec.apps())));
+    ledger.found();
+    if (Files.exists(new ClusterFolder(dir).lib())) {
+      throw new LocalClusterException(dir + " has a 'lib' of its own, which a cluster would replace. Choose an empty folder.");
+    }
+    var cluster = new LocalCluster(FileTrees.create(dir));
+    // Ports are fixed for life, so a cluster must not be born with some that are taken.
+    ledger.seats.forEach(seat -> cluster.launcher.requireFreePorts(ledger, seat));
+    cluster.launcher.requireFreeEmulatorPorts(ledger);
+    cluster.folder.save(ledger);
+    return cluster;
+  }
+
+  /** Picks up the cluster in the folder, running or not. */
+  public static LocalCluster open(Path dir) {
+    new ClusterFolder(dir).read();
+    return new LocalCluster(FileTrees.create(dir));
+  }
+
+  /** Starts whatever is not running, on the data that is there, and waits until the cluster serves. */
+  public void up() {
+    folder.change(ledger -> {
+      List<Seat> idle = ledger.seats.stream().filter(seat -> !seat.state().holdsProcess()).toList();
+      if (idle.isEmpty() && ledger.emulator.alive()) {
+        throw new LocalClusterException(
+            "The cluster in %s is already up. 'tern status' shows it, and 'tern down' stops it.".formatted(dir()));
+      }
+      launcher.kill(idle);
+      idle.forEach(seat -> launcher.requireFreePorts(ledger, seat));
+      if (ledger.processes().stream().noneMatch(OsProcess::alive)) {
+        launcher.install(ledger);
+        ledger.cuts.clear();
+        ledger.degraded.clear();
+        ledger.seats.forEach(seat -> launcher.clearFaults(ledger, seat));
+      }
+      ledger.up = true;
+      if (!ledger.emulator.alive()) {
+        launcher.startEmulator(ledger);
+      }
+      links.publish(ledger);
+      idle.forEach(seat -> launcher.start(ledger, seat));
+    });
+    awaitServing();
+  }
+
+  /** Stops every process and keeps the data. Does nothing to a cluster that is down. */
+  public void down() {
+    folder.change(ledger -> {
+      ledger.up = false;
+      List<OsProcess> running = ledger.seats.stream()
+          .filter(seat -> seat.intended == NodeState.RUNNING)
+          .map(seat -> seat.process)
+          .toList();
+      running.forEach(OsProcess::terminate);
+      Waiting.until(DOWN_LIMIT, () -> running.stream().noneMatch(OsProcess::alive));
+      killAll(ledger);
+    });
+  }
+
+  /** Kills every process and deletes the folder. Safe to repeat, and to call from a shutdown hook. */
+  public synchronized void destroy() {
+    if (folder.holdsCluster()) {
+      folder.change(ledger -> {
+        killAll(ledger);
+        FileTrees.delete(dir());
+      });
+    }
+  }
+
+  private void killAll(Ledger ledger) {
+    ledger.up = false;
+    OsProcess.kill(ledger.processes());
+    ledger.seats.forEach(seat -> seat.intended = NodeState.STOPPED);
+  }
+
+  /** Changes the jars that are hosted from the next {@link #up} of a cluster that is down. */
+  public void replaceApps(List<Path> apps) {
+    folder.change(ledger -> ledger.spec = ledger.spec.withApps(absolute(apps)));
+  }
+
+  private static List<Path> absolute(List<Path> paths) {
+    return paths.stream().map(Path::toAbsolutePath).toList();
+  }
+
+  /** Starts a node on whatever its data folder now holds, and returns at once. */
+  public void start(String node) {
+    folder.change(ledger -> {
+      Seat seat = ledger.seat(node);
+      // A node that was sent SIGKILL a moment ago takes a little while to go.
+      if (seat.state().holdsProcess() && !seat.process.awaitExit(DOWN_LIMIT)) {
+        throw new LocalClusterException("%s is already running, as process %d.".formatted(node, seat.process.pid()));
+      }
+      launcher.start(ledger, seat);
+    });
+  }
+
+  /** Sends SIGTERM, and waits for the node to hand over and exit. */
+  public void stop(String node) {
+    OsProcess process = folder.changeAndGet(ledger -> {
+      Seat seat = ledger.seat(node);
+      if (seat.intended == NodeState.RUNNING) {
+        seat.intended = NodeState.STOPPED;
+        seat.process.terminate();
+      } else {
+        launcher.kill(List.of(seat));
+      }
+      return seat.process;
+    });
+    if (!process.awaitExit(STOP_LIMIT)) {
+      OsProcess.kill(List.of(process));
+      throw new LocalClusterException("%s did not stop within %d s of SIGTERM, and was killed. See %s."
+          .formatted(node, STOP_LIMIT.toSeconds(), node(node).log()));
+    }
+  }
+
+  /** Waits until the node's process answers at all, which it does even without a quorum. */
+  public void awaitListening(String node) {
+    new Readiness(this).await(List.of(node), NodeAdmin::listens);
+  }
+
+  /** Waits until the node says that it has caught up and serves. */
+  public void awaitReady(String node) {
+    new Readiness(this).await(List.of(node), NodeAdmin::ready);
+  }
+
+  /** Waits until every node that should be running is ready. */
+  public void awaitServing() {
+    List<String> expected = nodes().stream()
+        .filter(node -> node.state() == NodeState.RUNNING || node.state() == NodeState.CRASHED)
+        .map(LocalNode::name)
+        .toList();
+    new Readiness(this).await(expected, NodeAdmin::ready);
+  }
+
+  public boolean isReady(String node) {
+    return new NodeAdmin(node(node)).ready();
+  }
+
+  public Path dir() {
+    return folder.root();
+  }
+
+  public ClusterSpec spec() {
+    return folder.read().spec;
+  }
+
+  /** The regions that have nodes, oldest first. */
+  public List<String> regions() {
+    return folder.read().regions();
+  }
+
+  public List<LocalNode> nodes() {
+    Ledger ledger = folder.read();
+    return ledger.seats.stream().map(seat -> folder.describe(ledger, seat)).toList();
+  }
+
+  public List<LocalNode> nodes(String region) {
+    Ledger ledger = folder.read();
+    return ledger.seatsOf(region).stream().map(seat -> folder.describe(ledger, seat)).toList();
+  }
+
+  public LocalNode node(String name) {
+    Ledger ledger = folder.read();
+    return folder.describe(ledger, ledger.seat(name));
+  }
+
+  /** The nodes that should be running, and are not. */
+  public List<LocalNode> crashed() {
+    return nodes().stream().filter(node -> node.state() == NodeState.CRASHED).toList();
+  }
+
+  /** Where a client in this region enters the cluster. */
+  public List<Address> seeds(String region) {
+    return nodes(region).stream().map(LocalNode::address).toList();
+  }
+
+  public long emulatorPid() {
+    return folder.read().emulator.pid();
+  }
+
+  /** What each direction of each link has carried since the cluster came up. */
+  public Map<Route, Long> wanBytes() {
+    return links.bytes();
+  }
+
+  public NodeFaults faults() {
+    return new NodeFaults(folder, launcher);
+  }
+
+  public Links links() {
+    return links;
+  }
+
+  public Growth growth() {
+    return new Growth(this, folder, launcher);
+  }
+}

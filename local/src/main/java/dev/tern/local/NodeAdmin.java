@@ -1,0 +1,72 @@
+package dev.tern.local;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.util.Optional;
+
+/** A node's probes and administration, over HTTP. A node that is silent or busy gives no answer. */
+record NodeAdmin(LocalNode node) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int TIMEOUT_MS = 3_000;
+
+  /** How far a long operation has come. Asking again is harmless, and moves it on. */
+  record Progress(boolean done, String words) {}
+
+  boolean listens() {
+    return status("/healthz") != 0;
+  }
+
+  boolean ready() {
+    return status("/readyz") == HttpURLConnection.HTTP_OK;
+  }
+
+  Optional<Progress> leaveRegion() {
+    return advance("/v1/admin/region/leave");
+  }
+
+  Optional<Progress> drain() {
+    return advance("/v1/admin/node/drain");
+  }
+
+  private int status(String path) {
+    try {
+      HttpURLConnection request = open("GET", path);
+      int status = request.getResponseCode();
+      request.disconnect();
+      return status;
+    } catch (IOException silent) {
+      return 0;
+    }
+  }
+
+  private Optional<Progress> advance(String path) {
+    try {
+      HttpURLConnection request = open("POST", path);
+      int status = request.getResponseCode();
+      try (InputStream body = status == HttpURLConnection.HTTP_OK ? request.getInputStream() : request.getErrorStream()) {
+        JsonNode answer = body == null ? JSON.missingNode() : JSON.readTree(body);
+        if (status == HttpURLConnection.HTTP_OK) {
+          return Optional.of(new Progress(answer.path("done").asBoolean(), answer.path("progress").asText()));
+        }
+        if (status < HttpURLConnection.HTTP_INTERNAL_ERROR) {
+          throw new LocalClusterException(node.name() + " will not do that: " + answer.path("reason").asText("HTTP " + status));
+        }
+        return Optional.empty();
+      }
+    } catch (IOException silent) {
+      return Optional.empty();
+    }
+  }
+
+  private HttpURLConnection open(String method, String path) throws IOException {
+    var request = (HttpURLConnection) node.http().resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    request.setRequestMethod(method);
+    request.setConnectTimeout(TIMEOUT_MS);
+    request.setReadTimeout(TIMEOUT_MS);
+    return request;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.tern.local;
+
+import dev.tern.local.Ledger.Founding;
+import dev.tern.local.Ledger.Seat;
+import dev.tern.server.config.BadConfig;
+import dev.tern.server.config.ConfigFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Writes the same configuration file that an operator would. */
+final class NodeConfigFile {
+  private NodeConfigFile() {}
+
+  static void write(ClusterFolder folder, Ledger ledger, Seat seat) {
+    Ports ports = ledger.ports();
+    Founding founding = ledger.founding(seat.region);
+    List<String> neighbours = ledger.seatsOf(seat.region).stream().map(other -> address(ports, other)).toList();
+
+    var settings = new TreeMap<String, Object>();
+    settings.put("name", seat.name);
+    settings.put("region", seat.region);
+    settings.put("zone", zone(seat));
+    settings.put("data_dir", folder.data(seat).toString());
+    settings.put("network.host", Ports.HOST);
+    settings.put("network.port", ports.ternOf(seat.ordinal));
+    settings.put("network.http_port", ports.httpOf(seat.ordinal));
+    settings.put("network.seeds", neighbours);
+    settings.put("network.region_proxy", Ports.HOST + ":" + ports.emulatorProxy());
+    settings.put("host.loops", ledger.spec.region(seat.region).loops());
+    settings.put("store.founders", founding.founders().stream()
+        .map(founder -> Map.of("name", founder.name, "zone", zone(founder), "address", address(ports, founder)))
+        .toList());
+    settings.put("store.seeds", neighbours);
+    settings.put("store.directory", directory(ledger, seat, founding)
+        .map(member -> member.region + "/" + address(ports, member))
+        .distinct()
+        .toList());
+    settings.putAll(ledger.spec.settings());
+    try {
+      ConfigFile.write(folder.config(seat), settings);
+    } catch (BadConfig e) {
+      throw new LocalClusterException("The settings for " + seat.name + " are wrong: " + e.getMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A region that joined later is also told of today's nodes, since those it first knew may go. */
+  private static Stream<Seat> directory(Ledger ledger, Seat seat, Founding founding) {
+    Stream<Seat> others = ledger.seats.stream().filter(other -> founding.joined() && !other.region.equals(seat.region));
+    return Stream.concat(founding.directory().stream(), others);
+  }
+
+  private static String address(Ports ports, Seat seat) {
+    return Ports.HOST + ":" + ports.ternOf(seat.ordinal);
+  }
+
+  private static String zone(Seat seat) {
+    return "zone-" + (seat.zone + 1);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.tern.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Waits for nodes to come up, and says why if one does not. */
+record Readiness(LocalCluster cluster) {
+  private static final Duration LIMIT = Duration.ofMinutes(3);
+  private static final int LOG_LINES = 15;
+
+  void await(List<String> names, Predicate<NodeAdmin> probe) {
+    var waiting = new ArrayList<>(names);
+    boolean done = Waiting.until(LIMIT, () -> {
+      waiting.stream().map(cluster::node).forEach(Readiness::requireAlive);
+      // One slow node is enough to keep waiting, so the others need not be troubled meanwhile.
+      while (!waiting.isEmpty() && probe.test(new NodeAdmin(cluster.node(waiting.getFirst())))) {
+        waiting.removeFirst();
+      }
+      return waiting.isEmpty();
+    });
+    if (!done) {
+      throw failure(cluster.node(waiting.getFirst()), "is not ready after " + LIMIT.toSeconds() + " s");
+    }
+  }
+
+  private static void requireAlive(LocalNode node) {
+    if (!node.state().holdsProcess()) {
+      throw failure(node, "exited before it was ready");
+    }
+  }
+
+  private static LocalClusterException failure(LocalNode node, String what) {
+    return new LocalClusterException("%s %s. The end of %s:%n%s".formatted(node.name(), what, node.log(), endOfLog(node)));
+  }
+
+  private static String endOfLog(LocalNode node) {
+    try {
+      List<String> lines = new String(Files.readAllBytes(node.log()), UTF_8).lines().toList();
+      return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES), lines.size())).indent(2);
+    } catch (IOException e) {
+      return "  (it cannot be read)";
+    }
+  }
+}
