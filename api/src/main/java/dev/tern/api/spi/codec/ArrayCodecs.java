@@ -55,7 +55,18 @@ public final class ArrayCodecs {
 
   private ArrayCodecs() {}
 
-  static int lengthBytes(int count, Primitive element) {
+  /** Turns packed elements into single primitives, which are big-endian, or back. */
+  public static void swapByteOrder(byte[] bytes, int start, int end, Primitive element) {
+    for (int at = start; at < end; at += element.widthBytes) {
+      for (int low = at, high = at + element.widthBytes - 1; low < high; low++, high--) {
+        byte kept = bytes[low];
+        bytes[low] = bytes[high];
+        bytes[high] = kept;
+      }
+    }
+  }
+
+  public static int lengthBytes(int count, Primitive element) {
     long length = (long) count * element.widthBytes;
     if (length > Integer.MAX_VALUE) {
       throw new Malformed("an array of " + count + " " + element.describe() + "s is too long");

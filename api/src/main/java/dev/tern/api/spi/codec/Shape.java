@@ -42,6 +42,10 @@ public sealed interface Shape {
       this.code = code;
       this.widthBytes = widthBytes;
     }
+
+    public int widthBytes() {
+      return widthBytes;
+    }
   }
 
   /** A size, and that many bytes. */

@@ -26,6 +26,16 @@ public final class Sizes {
     return size;
   }
 
+  /** Passes over the next value if it is null, and returns whether it was. */
+  public static boolean skipNull(Input in) {
+    int start = in.position();
+    boolean isNull = read(new Input(in.array(), start, in.remaining())) == NULL;
+    if (isNull) {
+      read(in);
+    }
+    return isNull;
+  }
+
   static int capacityFor(int size) {
     return Math.min(size, TRUSTED_CAPACITY);
   }

@@ -1,0 +1,245 @@
+package dev.tern.server.json;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.ArrayCodecs;
+import dev.tern.api.spi.codec.Codecs;
+import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.Shape.Primitive;
+import dev.tern.api.spi.codec.Sizes;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Base64;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Encodes one JSON argument. Nothing is coerced: a value either is what the shape asks or fails. */
+final class FromJson {
+  private static final int QUOTED_CHARS = 40;
+  private static final Pattern DECIMAL = Pattern.compile("0|-?[1-9][0-9]{0,18}");
+
+  private final String argument;
+  private final Output out;
+
+  /** The indexes and names that lead from the argument to the value in hand. */
+  private final Deque<Object> path = new ArrayDeque<>();
+
+  FromJson(String argument, Output out) {
+    this.argument = argument;
+    this.out = out;
+  }
+
+  /** A few words for a value that may be huge. */
+  static String describe(JsonNode value) {
+    if (value.isContainerNode()) {
+      return value.isArray() ? "an array of " + value.size() : "an object";
+    }
+    return shorten(value.toString());
+  }
+
+  void write(Shape shape, JsonNode value) {
+    switch (shape) {
+      case Primitive primitive -> writePrimitive(primitive, value);
+      case Shape.Scalar scalar -> writeScalar(scalar, value);
+      case Shape.Boxed(Primitive primitive) -> {
+        Sizes.write(primitive.widthBytes(), out);
+        writePrimitive(primitive, value);
+      }
+      case Shape.ArrayOf(Primitive element) -> writeArray(element, value);
+      case Shape.EnumOf(_, List<String> constants) -> {
+        if (!value.isTextual() || !constants.contains(value.textValue())) {
+          throw mismatch("one of " + constants, value);
+        }
+        Codecs.STRING.write(value.textValue(), out, 0);
+      }
+      case Shape.Struct struct -> writeStruct(struct, value);
+      case Shape.ListOf(Shape element) -> writeElements(element, value);
+      case Shape.SetOf(Shape element) -> writeElements(element, value);
+      case Shape.MapOf map -> writeMap(map, value);
+      case Shape.OptionalOf(Shape content) -> {
+        Sizes.write(value.isNull() ? 0 : 1, out);
+        if (!value.isNull()) {
+          write(content, value);
+        }
+      }
+      case Shape.OrNull _ when value.isNull() -> Sizes.write(Sizes.NULL, out);
+      case Shape.OrNull(Shape content) -> write(content, value);
+    }
+  }
+
+  private void writeAt(Object step, Shape shape, JsonNode value) {
+    path.addLast(step);
+    write(shape, value);
+    path.removeLast();
+  }
+
+  private void writePrimitive(Primitive primitive, JsonNode value) {
+    switch (primitive) {
+      case VOID -> throw mismatch("absent", value);
+      case BOOLEAN -> {
+        require(value.isBoolean(), "true or false", value);
+        out.writeBoolean(value.booleanValue());
+      }
+      case CHAR -> {
+        require(value.isTextual() && value.textValue().length() == 1, "one character", value);
+        Codecs.CHAR.write(value.textValue().charAt(0), out, 0);
+      }
+      case BYTE -> Codecs.BYTE.write((byte) whole(value, Byte.MAX_VALUE), out, 0);
+      case SHORT -> Codecs.SHORT.write((short) whole(value, Short.MAX_VALUE), out, 0);
+      case INT -> Codecs.INT.write((int) whole(value, Integer.MAX_VALUE), out, 0);
+      case LONG -> Codecs.LONG.write(whole(value, Long.MAX_VALUE), out, 0);
+      case FLOAT -> {
+        require(value.isNumber() && Float.isFinite(value.floatValue()), "a finite float", value);
+        Codecs.FLOAT.write(value.floatValue(), out, 0);
+      }
+      case DOUBLE -> {
+        require(value.isNumber() && Double.isFinite(value.doubleValue()), "a finite double", value);
+        Codecs.DOUBLE.write(value.doubleValue(), out, 0);
+      }
+    }
+  }
+
+  private long whole(JsonNode value, long max) {
+    long min = -max - 1;
+    boolean fits = value.isIntegralNumber() && value.canConvertToLong();
+    if (!fits || value.longValue() < min || value.longValue() > max) {
+      throw mismatch("a whole number from " + min + " to " + max, value);
+    }
+    return value.longValue();
+  }
+
+  private void writeScalar(Shape.Scalar scalar, JsonNode value) {
+    switch (scalar) {
+      case STRING -> {
+        require(value.isTextual(), "a string", value);
+        require(isUnicode(value.textValue()), "a string with no unpaired surrogate", value);
+        Codecs.STRING.write(value.textValue(), out, 0);
+      }
+      case INSTANT ->
+          Codecs.INSTANT.write(
+              parse(value, Instant::parse, "a time such as \"2027-01-31T18:00:00Z\""), out, 0);
+      case DURATION ->
+          Codecs.DURATION.write(
+              parse(value, Duration::parse, "a duration such as \"PT1M30S\""), out, 0);
+      case UUID -> {
+        UUID id = parse(value, UUID::fromString, "a UUID");
+        require(id.toString().equalsIgnoreCase(value.textValue()), "a UUID", value);
+        Codecs.UNIQUE_ID.write(id, out, 0);
+      }
+    }
+  }
+
+  private void writeArray(Primitive element, JsonNode value) {
+    if (element == Primitive.BYTE) {
+      ArrayCodecs.BYTES.write(parse(value, Base64.getDecoder()::decode, "base64 text"), out, 0);
+      return;
+    }
+    writeElements(element, value);
+    int start = out.size() - value.size() * element.widthBytes();
+    ArrayCodecs.swapByteOrder(out.array(), start, out.size(), element);
+  }
+
+  private void writeElements(Shape element, JsonNode value) {
+    require(value.isArray(), "an array", value);
+    Sizes.write(value.size(), out);
+    for (int i = 0; i < value.size(); i++) {
+      writeAt(i, element, value.get(i));
+    }
+  }
+
+  private void writeMap(Shape.MapOf map, JsonNode value) {
+    MapKeys keys = MapKeys.of(map.key());
+    Sizes.write(value.size(), out);
+    if (keys == MapKeys.PAIRED) {
+      require(value.isArray(), "an array of [key, value] pairs", value);
+      for (int i = 0; i < value.size(); i++) {
+        JsonNode pair = value.get(i);
+        path.addLast(i);
+        require(pair.isArray() && pair.size() == 2, "a [key, value] pair", pair);
+        writeAt(0, map.key(), pair.get(0));
+        writeAt(1, map.value(), pair.get(1));
+        path.removeLast();
+      }
+      return;
+    }
+    require(value.isObject(), "an object", value);
+    for (Map.Entry<String, JsonNode> entry : value.properties()) {
+      writeAt("(a key)", map.key(), keyOf(entry.getKey(), keys));
+      writeAt(entry.getKey(), map.value(), entry.getValue());
+    }
+  }
+
+  private static JsonNode keyOf(String name, MapKeys keys) {
+    return keys == MapKeys.DECIMAL && DECIMAL.matcher(name).matches()
+        ? JsonNodeFactory.instance.numberNode(new BigInteger(name))
+        : JsonNodeFactory.instance.textNode(name);
+  }
+
+  private void writeStruct(Shape.Struct struct, JsonNode value) {
+    require(value.isObject(), "an object", value);
+    List<Field> fields = struct.fields().get();
+    List<String> names = fields.stream().map(Field::name).toList();
+    for (Map.Entry<String, JsonNode> entry : value.properties()) {
+      if (!names.contains(entry.getKey())) {
+        throw problem("has no field " + shorten(entry.getKey()) + "; its fields are " + names);
+      }
+    }
+    Sizes.write(fields.size(), out);
+    for (Field field : fields) {
+      JsonNode given = value.get(field.name());
+      boolean optional =
+          field.shape() instanceof Shape.OrNull || field.shape() instanceof Shape.OptionalOf;
+      if (given == null && !optional) {
+        throw problem("lacks its field " + field.shape().describe() + " " + field.name());
+      }
+      field.writeHeader(out);
+      writeAt(
+          field.name(), field.shape(), given == null ? JsonNodeFactory.instance.nullNode() : given);
+    }
+  }
+
+  private <T> T parse(JsonNode value, Function<String, T> parser, String expected) {
+    require(value.isTextual(), expected, value);
+    try {
+      return parser.apply(value.textValue());
+    } catch (IllegalArgumentException | DateTimeException e) {
+      throw mismatch(expected, value);
+    }
+  }
+
+  private void require(boolean holds, String expected, JsonNode value) {
+    if (!holds) {
+      throw mismatch(expected, value);
+    }
+  }
+
+  private Malformed mismatch(String expected, JsonNode value) {
+    return problem("must be " + expected + ", not " + describe(value));
+  }
+
+  private Malformed problem(String what) {
+    StringBuilder place = new StringBuilder(argument);
+    for (Object step : path) {
+      place.append(step instanceof Integer ? "[" + step + "]" : "." + shorten(step.toString()));
+    }
+    return new Malformed("the argument " + place + " " + what);
+  }
+
+  private static boolean isUnicode(String text) {
+    return text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE);
+  }
+
+  private static String shorten(String text) {
+    return text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
+  }
+}

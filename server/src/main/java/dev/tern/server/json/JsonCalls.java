@@ -1,0 +1,84 @@
+package dev.tern.server.json;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Codec;
+import java.io.IOException;
+import java.util.List;
+
+/** Turns a JSON array into a method's arguments, and its result into JSON. Safe on any thread. */
+public final class JsonCalls {
+  private static final ObjectMapper JSON =
+      new ObjectMapper(
+          JsonFactory.builder()
+              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              // Keys of maps are the caller's data, and must not fill a table that outlives the call.
+              .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+              .streamReadConstraints(
+                  StreamReadConstraints.builder().maxNestingDepth(Codec.MAX_DEPTH).build())
+              .build());
+
+  private JsonCalls() {}
+
+  /**
+   * Encodes the arguments in a request's body. An empty body means no arguments.
+   *
+   * @throws Malformed saying which argument is wrong, and what it should be
+   */
+  public static byte[] arguments(ActorMethod method, byte[] json) {
+    JsonNode given = parse(json);
+    List<ActorMethod.Parameter> parameters = method.parameters();
+    if (!given.isArray() || given.size() != parameters.size()) {
+      String expected =
+          parameters.stream()
+              .map(each -> each.shape().describe() + " " + each.name())
+              .collect(joining(", ", "[", "]"));
+      throw new Malformed(
+          "%s takes the JSON array %s, but got %s"
+              .formatted(method.name(), expected, FromJson.describe(given)));
+    }
+    Output out = new Output();
+    for (int i = 0; i < parameters.size(); i++) {
+      ActorMethod.Parameter parameter = parameters.get(i);
+      new FromJson(parameter.name(), out).write(parameter.shape(), given.get(i));
+    }
+    return out.toBytes();
+  }
+
+  /**
+   * Writes a result as one JSON value, which for a void method is null.
+   *
+   * @throws Malformed if the bytes are not a result of this method
+   */
+  public static void writeResult(ActorMethod method, byte[] result, JsonGenerator json)
+      throws IOException {
+    Input in = new Input(result);
+    new ToJson(in, json).copy(method.result(), 0);
+    in.expectEnd();
+  }
+
+  private static JsonNode parse(byte[] json) {
+    try (JsonParser parser = JSON.createParser(json)) {
+      JsonNode value = JSON.readTree(parser);
+      if (parser.nextToken() != null) {
+        throw new Malformed("the body goes on after its JSON array; send the array alone");
+      }
+      return value == null ? JSON.createArrayNode() : value;
+    } catch (IOException e) {
+      String problem = e instanceof JacksonException bad ? bad.getOriginalMessage() : e.getMessage();
+      throw new Malformed("the body is not valid JSON: " + problem);
+    }
+  }
+}

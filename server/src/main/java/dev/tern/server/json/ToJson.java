@@ -1,0 +1,145 @@
+package dev.tern.server.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.codec.ArrayCodecs;
+import dev.tern.api.spi.codec.Codec;
+import dev.tern.api.spi.codec.Codecs;
+import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.Shape.Primitive;
+import dev.tern.api.spi.codec.Sizes;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Streams encoded values out as JSON, in the forms that {@link FromJson} takes. */
+record ToJson(Input in, JsonGenerator json) {
+
+  void copy(Shape shape, int depth) throws IOException {
+    if (!(shape instanceof Primitive) && Sizes.skipNull(in)) {
+      json.writeNull();
+      return;
+    }
+    switch (shape) {
+      case Primitive primitive -> copyPrimitive(primitive);
+      case Shape.Scalar _, Shape.EnumOf _ -> json.writeString(text(shape));
+      case Shape.Boxed(Primitive primitive) -> {
+        Sizes.read(in);
+        copyPrimitive(primitive);
+      }
+      case Shape.ArrayOf(Primitive element) -> copyArray(element);
+      case Shape.Struct struct -> copyStruct(struct.fields().get(), depth);
+      case Shape.ListOf(Shape element) -> copyElements(element, Sizes.read(in), depth);
+      case Shape.SetOf(Shape element) -> copyElements(element, Sizes.read(in), depth);
+      case Shape.MapOf map -> copyMap(map, depth);
+      case Shape.OptionalOf(Shape content) ->
+          copy(Sizes.read(in) == 0 ? Primitive.VOID : content, depth);
+      case Shape.OrNull(Shape content) -> copy(content, depth);
+    }
+  }
+
+  private void copyPrimitive(Primitive primitive) throws IOException {
+    switch (primitive) {
+      case VOID -> json.writeNull();
+      case BOOLEAN -> json.writeBoolean(in.readBoolean());
+      case CHAR -> json.writeString(String.valueOf(Codecs.CHAR.read(in, 0)));
+      case BYTE, SHORT, INT, LONG -> json.writeNumber(whole(primitive));
+      case FLOAT -> json.writeNumber(Codecs.FLOAT.read(in, 0));
+      case DOUBLE -> json.writeNumber(Codecs.DOUBLE.read(in, 0));
+    }
+  }
+
+  private long whole(Primitive primitive) {
+    return switch (primitive) {
+      case BYTE -> Codecs.BYTE.read(in, 0);
+      case SHORT -> Codecs.SHORT.read(in, 0);
+      case INT -> in.readInt();
+      default -> in.readLong();
+    };
+  }
+
+  /** Reads a value that can be the name in an object. */
+  private String text(Shape shape) {
+    Object value =
+        switch (shape) {
+          case Shape.Boxed(Primitive primitive) ->
+              Sizes.read(in) == Sizes.NULL ? null : whole(primitive);
+          case Shape.Scalar.INSTANT -> Codecs.INSTANT.read(in, 0);
+          case Shape.Scalar.DURATION -> Codecs.DURATION.read(in, 0);
+          case Shape.Scalar.UUID -> Codecs.UNIQUE_ID.read(in, 0);
+          default -> Codecs.STRING.read(in, 0);
+        };
+    return String.valueOf(value);
+  }
+
+  private void copyArray(Primitive element) throws IOException {
+    int count = Sizes.read(in);
+    byte[] packed = in.readRaw(ArrayCodecs.lengthBytes(count, element));
+    if (element == Primitive.BYTE) {
+      json.writeBinary(packed);
+    } else {
+      ArrayCodecs.swapByteOrder(packed, 0, packed.length, element);
+      new ToJson(new Input(packed), json).copyElements(element, count, 0);
+    }
+  }
+
+  private void copyElements(Shape element, int count, int depth) throws IOException {
+    json.writeStartArray();
+    for (int i = 0; i < count; i++) {
+      copy(element, depth);
+    }
+    json.writeEndArray();
+  }
+
+  private void copyMap(Shape.MapOf map, int depth) throws IOException {
+    int size = Sizes.read(in);
+    if (MapKeys.of(map.key()) == MapKeys.PAIRED) {
+      json.writeStartArray();
+      for (int i = 0; i < size; i++) {
+        json.writeStartArray();
+        copy(map.key(), depth);
+        copy(map.value(), depth);
+        json.writeEndArray();
+      }
+      json.writeEndArray();
+    } else {
+      json.writeStartObject();
+      for (int i = 0; i < size; i++) {
+        json.writeFieldName(text(map.key()));
+        copy(map.value(), depth);
+      }
+      json.writeEndObject();
+    }
+  }
+
+  private void copyStruct(List<Field> fields, int depth) throws IOException {
+    if (depth > Codec.MAX_DEPTH) {
+      throw new Malformed("the result nests more than " + Codec.MAX_DEPTH + " deep");
+    }
+    json.writeStartObject();
+    for (int left = Sizes.read(in); left > 0; left--) {
+      int tag = in.readInt();
+      Field field = find(fields, tag);
+      if (field == null) {
+        // The actor's host runs a newer version of the application than this node.
+        Field.skip(tag, in);
+      } else {
+        field.readHeader(tag, in);
+        json.writeFieldName(field.name());
+        copy(field.shape(), depth + 1);
+      }
+    }
+    json.writeEndObject();
+  }
+
+  private static @Nullable Field find(List<Field> fields, int tag) {
+    for (Field field : fields) {
+      if (Field.idIn(field.tag()) == Field.idIn(tag)) {
+        return field;
+      }
+    }
+    return null;
+  }
+}
