@@ -61,7 +61,7 @@ public final class ActorProcessor extends AbstractProcessor {
     } catch (IOException e) {
       processingEnv.getMessager().printError("Tern could not write generated code: " + e);
     }
-    return true;
+    return false;
   }
 
   private void checkMethodsAreInActors(RoundEnvironment round) {
