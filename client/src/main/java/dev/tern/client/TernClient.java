@@ -31,8 +31,8 @@ import java.util.stream.IntStream;
 
 /**
  * A connection to one region of a cluster. Any number of threads may share it. Listeners run on its
- * one thread and must not block; only a call that is refused before it gets there is answered on the
- * thread that made it.
+ * one thread and must not block; only a call that is refused before it gets there is answered on
+ * the thread that made it.
  *
  * {@snippet :
  * try (TernClient tern = TernClient.connect("10.0.0.1:7000", "10.0.0.2:7000")) {
@@ -42,8 +42,11 @@ import java.util.stream.IntStream;
  */
 public final class TernClient implements Tern, AutoCloseable {
   private static final int MAX_HANDED_OVER = 1 << 20;
-  private static final Answer CLOSED = new Answer.Refused(Answer.Cause.NOT_OWNER, "this client is closed; connect another");
-  private static final Answer BEHIND = new Answer.Refused(Answer.Cause.OVERLOADED, "this client's thread is behind; call more slowly");
+  private static final Answer CLOSED =
+      new Answer.Refused(Answer.Cause.NOT_OWNER, "this client is closed; connect another");
+  private static final Answer BEHIND =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED, "this client's thread is behind; call more slowly");
 
   private final Transport transport;
   private final Endpoint endpoint;
@@ -54,7 +57,8 @@ public final class TernClient implements Tern, AutoCloseable {
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile int birthRegion;
 
-  private TernClient(Transport transport, Endpoint endpoint, List<Address> seeds, CallerSettings settings) {
+  private TernClient(
+      Transport transport, Endpoint endpoint, List<Address> seeds, CallerSettings settings) {
     this.transport = transport;
     this.endpoint = endpoint;
     this.routes = new RemoteRoutes(endpoint, endpoint, seeds);
@@ -146,7 +150,9 @@ public final class TernClient implements Tern, AutoCloseable {
 
   private void routesChanged() {
     birthRegion = Caller.birthRegion(routes.region(), routes.topology());
-    if (!routed.isDone() && birthRegion != 0 && IntStream.range(0, Limits.SHARDS).anyMatch(shard -> routes.owner(shard) != null)) {
+    if (!routed.isDone()
+        && birthRegion != 0
+        && IntStream.range(0, Limits.SHARDS).anyMatch(shard -> routes.owner(shard) != null)) {
       routed.complete(true);
     }
   }
@@ -166,9 +172,12 @@ public final class TernClient implements Tern, AutoCloseable {
       for (String seed : hostsAndPorts) {
         int colon = seed.lastIndexOf(':');
         if (colon < 1 || !seed.substring(colon + 1).matches("[0-9]{1,5}")) {
-          throw new IllegalArgumentException("the seed \"" + seed + "\" is not of the form host:port");
+          throw new IllegalArgumentException(
+              "the seed \"" + seed + "\" is not of the form host:port");
         }
-        seeds.add(new Address("", seed.substring(0, colon), Integer.parseInt(seed.substring(colon + 1)), 0));
+        seeds.add(
+            new Address(
+                "", seed.substring(0, colon), Integer.parseInt(seed.substring(colon + 1)), 0));
       }
       return this;
     }
@@ -191,8 +200,8 @@ public final class TernClient implements Tern, AutoCloseable {
     }
 
     /**
-     * The least time between two rounds of sending. Under load, a millisecond or two packs many calls
-     * into each message and saves CPU at both ends. A lone call still leaves at once.
+     * The least time between two rounds of sending. Under load, a millisecond or two packs many
+     * calls into each message and saves CPU at both ends. A lone call still leaves at once.
      */
     public Builder linger(Duration time) {
       linger = time;
@@ -213,17 +222,27 @@ public final class TernClient implements Tern, AutoCloseable {
       if (seeds.isEmpty()) {
         throw new IllegalStateException("give at least one seed, as host:port");
       }
-      Transport transport = Transport.client(TransportSettings.of(cluster, seeds.getFirst().region()));
+      Transport transport =
+          Transport.client(TransportSettings.of(cluster, seeds.getFirst().region()));
       try {
         Endpoint endpoint = transport.endpoint(0, linger.toNanos());
-        TernClient client = endpoint.submit(() -> new TernClient(transport, endpoint, List.copyOf(seeds), settings)).join();
-        if (client.routed.completeOnTimeout(false, connectTimeout.toMillis(), TimeUnit.MILLISECONDS).join()) {
+        TernClient client =
+            endpoint
+                .submit(() -> new TernClient(transport, endpoint, List.copyOf(seeds), settings))
+                .join();
+        if (client
+            .routed
+            .completeOnTimeout(false, connectTimeout.toMillis(), TimeUnit.MILLISECONDS)
+            .join()) {
           return client;
         }
         throw new UncheckedIOException(
             new IOException(
                 "no node of cluster \"%s\" answered at %s within %d ms; check that one is up, and that this is its Tern port and not its HTTP port"
-                    .formatted(cluster, seeds.stream().map(seed -> seed.host() + ":" + seed.port()).toList(), connectTimeout.toMillis())));
+                    .formatted(
+                        cluster,
+                        seeds.stream().map(seed -> seed.host() + ":" + seed.port()).toList(),
+                        connectTimeout.toMillis())));
       } catch (RuntimeException e) {
         transport.close();
         throw e;

@@ -29,9 +29,23 @@ final class ActorReader {
   /** What a generated reference or type needs for itself. */
   private static final Set<String> RESERVED =
       Set.of(
-          "of", "withIdempotencyKey", "ifVersion", "moveHere", "withView", "withVersion",
-          "tentatively", "instance", "clone", "equals", "finalize", "getClass", "hashCode",
-          "notify", "notifyAll", "toString", "wait");
+          "of",
+          "withIdempotencyKey",
+          "ifVersion",
+          "moveHere",
+          "withView",
+          "withVersion",
+          "tentatively",
+          "instance",
+          "clone",
+          "equals",
+          "finalize",
+          "getClass",
+          "hashCode",
+          "notify",
+          "notifyAll",
+          "toString",
+          "wait");
 
   private final ProcessingEnvironment environment;
   private final TypeElement actor;
@@ -191,6 +205,8 @@ final class ActorReader {
 
   private static boolean is(TypeMirror type, Class<?> expected) {
     return type instanceof DeclaredType declared
-        && ((TypeElement) declared.asElement()).getQualifiedName().contentEquals(expected.getName());
+        && ((TypeElement) declared.asElement())
+            .getQualifiedName()
+            .contentEquals(expected.getName());
   }
 }

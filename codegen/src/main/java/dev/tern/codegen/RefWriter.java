@@ -118,7 +118,10 @@ final class RefWriter {
       TypeSpec.Builder type, String method, String name, String javadoc, List<MethodSpec> calls) {
     ClassName face = ref.nestedClass(name);
     type.addMethod(
-            option(method, javadoc).returns(face).addStatement("return new $T(target)", face).build())
+            option(method, javadoc)
+                .returns(face)
+                .addStatement("return new $T(target)", face)
+                .build())
         .addType(
             holderOfTarget(face)
                 .addJavadoc("$L\n", javadoc)
@@ -147,7 +150,11 @@ final class RefWriter {
               .returns(Request.class)
               .addParameter(String.class, key)
               .addStatement(
-                  "return $T.of($L, $L, $L)", Request.class, constant(method), key, encoded(method));
+                  "return $T.of($L, $L, $L)",
+                  Request.class,
+                  constant(method),
+                  key,
+                  encoded(method));
       method.parameters().forEach(each -> request.addParameter(each.type().java(), each.name()));
       requests.addMethod(request.build());
     }

@@ -53,7 +53,11 @@ final class StructWriter {
     String label = name.simpleName() + "_" + member.name();
     CodeBlock field =
         CodeBlock.of(
-            "$T.of($S, $S, $L.shape())", Field.class, name.simpleName(), member.name(), codec(member));
+            "$T.of($S, $S, $L.shape())",
+            Field.class,
+            name.simpleName(),
+            member.name(),
+            codec(member));
     fields.put(member, constants.declare(ClassName.get(Field.class), label, field));
     if (!struct.isRecord()) {
       TypeName type = member.type().java();
@@ -127,7 +131,10 @@ final class StructWriter {
           .addStatement(set(member))
           .endControlFlow();
     }
-    method.addStatement("default -> $T.skip(tag, in)", Field.class).endControlFlow().endControlFlow();
+    method
+        .addStatement("default -> $T.skip(tag, in)", Field.class)
+        .endControlFlow()
+        .endControlFlow();
     if (!struct.isRecord()) {
       return method.addStatement("return value").build();
     }

@@ -226,7 +226,9 @@ final class TypeReader {
     boolean samePackage = elements.getPackageOf(element).equals(elements.getPackageOf(actor));
     for (Element at = element; at.getKind() != ElementKind.PACKAGE; at = at.getEnclosingElement()) {
       Set<Modifier> modifiers = at.getModifiers();
-      if (samePackage ? modifiers.contains(Modifier.PRIVATE) : !modifiers.contains(Modifier.PUBLIC)) {
+      if (samePackage
+          ? modifiers.contains(Modifier.PRIVATE)
+          : !modifiers.contains(Modifier.PUBLIC)) {
         return false;
       }
     }
@@ -240,7 +242,8 @@ final class TypeReader {
 
   private static boolean isNullable(AnnotatedConstruct annotated) {
     return annotated.getAnnotationMirrors().stream()
-        .anyMatch(each -> each.getAnnotationType().asElement().getSimpleName().contentEquals("Nullable"));
+        .anyMatch(
+            each -> each.getAnnotationType().asElement().getSimpleName().contentEquals("Nullable"));
   }
 
   private TypeName primitive(TypeMirror type) {

@@ -150,7 +150,8 @@ final class TypeWriter {
             .build(),
         override("readState", actor)
             .addParameter(Input.class, "in")
-            .addStatement("$T actor = in.remaining() == 0 ? create() : $L.read(in, 0)", actor, codec)
+            .addStatement(
+                "$T actor = in.remaining() == 0 ? create() : $L.read(in, 0)", actor, codec)
             .addStatement("in.expectEnd()")
             .beginControlFlow("if (actor == null)")
             .addStatement("throw new $T($S)", Malformed.class, "the state is null")

@@ -32,7 +32,10 @@ public final class ActorId {
 
   /** A key that names the region where its actor is born. */
   public static String mintKey(int region, RandomGenerator random) {
-    return "~" + region + "~" + HexFormat.of().toHexDigits(random.nextLong())
+    return "~"
+        + region
+        + "~"
+        + HexFormat.of().toHexDigits(random.nextLong())
         + HexFormat.of().toHexDigits(random.nextInt());
   }
 

@@ -31,7 +31,9 @@ public record CallId(boolean named, long client, long sequence) {
     }
   }
 
-  /** The id of a task's {@code ordinal}th update of one callee, the same each time the task runs. */
+  /**
+   * The id of a task's {@code ordinal}th update of one callee, the same each time the task runs.
+   */
   public CallId child(ActorId parent, int ordinal) {
     long derived = mix(client + ordinal);
     for (byte b : parent.bytes()) {

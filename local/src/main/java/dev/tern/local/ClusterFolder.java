@@ -22,10 +22,11 @@ import java.util.function.Function;
 
 /** Where everything lies in a cluster's folder, and the one way to change its ledger. */
 record ClusterFolder(Path root) {
-  private static final ObjectMapper JSON = JsonMapper.builder()
-      .visibility(PropertyAccessor.FIELD, Visibility.ANY)
-      .enable(SerializationFeature.INDENT_OUTPUT)
-      .build();
+  private static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+          .enable(SerializationFeature.INDENT_OUTPUT)
+          .build();
 
   /** A file lock keeps other processes out, but not other threads of this one. */
   private static final ReentrantLock THREADS = new ReentrantLock();
@@ -73,27 +74,37 @@ record ClusterFolder(Path root) {
   LocalNode describe(Ledger ledger, Seat seat) {
     Ports ports = ledger.ports();
     return new LocalNode(
-        seat.name, seat.region, seat.zone, ports.ternOf(seat.ordinal), ports.httpOf(seat.ordinal),
-        data(seat), log(seat), seat.process.pid(), seat.state());
+        seat.name,
+        seat.region,
+        seat.zone,
+        ports.ternOf(seat.ordinal),
+        ports.httpOf(seat.ordinal),
+        data(seat),
+        log(seat),
+        seat.process.pid(),
+        seat.state());
   }
 
   /** Needs no lock, since the file is only ever replaced whole. */
   Ledger read() {
     if (!holdsCluster()) {
-      throw new LocalClusterException("There is no cluster in %s. Start one with 'tern up --dir %s'.".formatted(root, root));
+      throw new LocalClusterException(
+          "There is no cluster in %s. Start one with 'tern up --dir %s'.".formatted(root, root));
     }
     try {
       return JSON.readValue(ledger().toFile(), Ledger.class);
     } catch (IOException e) {
-      throw new LocalClusterException("Cannot read " + ledger() + ". Delete the folder to start afresh.", e);
+      throw new LocalClusterException(
+          "Cannot read " + ledger() + ". Delete the folder to start afresh.", e);
     }
   }
 
   void change(Consumer<Ledger> change) {
-    changeAndGet(ledger -> {
-      change.accept(ledger);
-      return ledger;
-    });
+    changeAndGet(
+        ledger -> {
+          change.accept(ledger);
+          return ledger;
+        });
   }
 
   /** Saves the ledger even if the change throws, so that no process it started is forgotten. */
@@ -121,7 +132,9 @@ record ClusterFolder(Path root) {
 
   void save(Ledger ledger) {
     replace(ledger(), ledger);
-    replace(root.resolve("cluster.json"), new Listing(ledger.regions().stream().map(region -> list(ledger, region)).toList()));
+    replace(
+        root.resolve("cluster.json"),
+        new Listing(ledger.regions().stream().map(region -> list(ledger, region)).toList()));
   }
 
   private ListedRegion list(Ledger ledger, String region) {
@@ -129,7 +142,10 @@ record ClusterFolder(Path root) {
         region,
         ledger.seatsOf(region).stream()
             .map(seat -> describe(ledger, seat))
-            .map(node -> new ListedNode(node.name(), node.pid(), node.http().toString(), node.dataDir().toString()))
+            .map(
+                node ->
+                    new ListedNode(
+                        node.name(), node.pid(), node.http().toString(), node.dataDir().toString()))
             .toList());
   }
 

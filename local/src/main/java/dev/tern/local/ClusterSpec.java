@@ -15,7 +15,8 @@ import java.util.Optional;
  * @param mbitS the cap of each direction of each link
  * @param zones nodes are dealt to this many zones in turn
  * @param basePort the first HTTP port; a cluster takes 100 ports from here for each 48 nodes
- * @param apps jars of actors, beyond what is on the class path of the process that starts the cluster
+ * @param apps jars of actors, beyond what is on the class path of the process that starts the
+ *     cluster
  * @param settings more keys for each node's configuration file
  * @param faultShim whether nodes run under the shim that disk, clock and isolation faults need
  */
@@ -37,15 +38,20 @@ public record ClusterSpec(
 
   public ClusterSpec {
     regions = List.copyOf(regions);
-    require(regions.stream().anyMatch(region -> !region.absentAtStart()), "at least one region at the start");
-    require(regions.stream().map(RegionSpec::name).distinct().count() == regions.size(), "regions with different names");
+    require(
+        regions.stream().anyMatch(region -> !region.absentAtStart()),
+        "at least one region at the start");
+    require(
+        regions.stream().map(RegionSpec::name).distinct().count() == regions.size(),
+        "regions with different names");
     int size = rttMs.size();
     require(rttMs.stream().allMatch(row -> row.size() == size), "a square matrix of round trips");
     require(jitterMs >= 0 && mbitS > 0, "a jitter of 0 or more and a bandwidth above 0");
     require(lossPct >= 0 && lossPct <= 100, "a loss of 0 to 100 percent");
     require(zones >= 1, "at least one zone");
     require(basePort >= 1024 && basePort <= 65_000, "a base port from 1024 to 65000");
-    require(faultShim || syncDelay.equals(SyncDelay.NONE), "the fault shim in order to delay syncs");
+    require(
+        faultShim || syncDelay.equals(SyncDelay.NONE), "the fault shim in order to delay syncs");
   }
 
   private static void require(boolean holds, String what) {
@@ -72,13 +78,26 @@ public record ClusterSpec(
 
   /** The region as listed, or else one of the first region's size. */
   RegionSpec region(String name) {
-    Optional<RegionSpec> listed = regions.stream().filter(region -> region.name().equals(name)).findFirst();
+    Optional<RegionSpec> listed =
+        regions.stream().filter(region -> region.name().equals(name)).findFirst();
     return listed.orElseGet(() -> regions.getFirst().newcomer(name));
   }
 
   /** The same cluster, hosting other jars. */
   public ClusterSpec withApps(List<Path> others) {
-    return new ClusterSpec(regions, rttMs, jitterMs, lossPct, mbitS, zones, basePort, others, jvmOptions, settings, faultShim, syncDelay);
+    return new ClusterSpec(
+        regions,
+        rttMs,
+        jitterMs,
+        lossPct,
+        mbitS,
+        zones,
+        basePort,
+        others,
+        jvmOptions,
+        settings,
+        faultShim,
+        syncDelay);
   }
 
   /** Starts from good long-distance links, three zones and no shim. */
@@ -167,7 +186,19 @@ public record ClusterSpec(
     }
 
     public ClusterSpec build() {
-      return new ClusterSpec(regions, rttMs, jitterMs, lossPct, mbitS, zones, basePort, apps, jvmOptions, settings, faultShim, syncDelay);
+      return new ClusterSpec(
+          regions,
+          rttMs,
+          jitterMs,
+          lossPct,
+          mbitS,
+          zones,
+          basePort,
+          apps,
+          jvmOptions,
+          settings,
+          faultShim,
+          syncDelay);
     }
   }
 }

@@ -9,10 +9,12 @@ package dev.tern.local;
 public record Cut(String from, String to, boolean oneWay, long flapMs) {
   public Cut {
     if (from.equals(to)) {
-      throw new LocalClusterException("A cut needs two different regions, but both are " + from + ".");
+      throw new LocalClusterException(
+          "A cut needs two different regions, but both are " + from + ".");
     }
     if (flapMs < 0) {
-      throw new LocalClusterException("A link cannot flap every " + flapMs + " ms. Give 0 or more.");
+      throw new LocalClusterException(
+          "A link cannot flap every " + flapMs + " ms. Give 0 or more.");
     }
   }
 }

@@ -41,7 +41,8 @@ public final class FileTrees {
     try {
       return Files.createDirectories(folder).toRealPath();
     } catch (IOException e) {
-      throw new LocalClusterException("Cannot create the folder " + folder + ". Choose one that you may write to.", e);
+      throw new LocalClusterException(
+          "Cannot create the folder " + folder + ". Choose one that you may write to.", e);
     }
   }
 

@@ -2,9 +2,12 @@ package dev.tern.local;
 
 import java.util.List;
 
-/** Where regions are when a spec does not say: five real places, and made-up distances to others. */
+/**
+ * Where regions are when a spec does not say: five real places, and made-up distances to others.
+ */
 public final class Geography {
-  private static final List<String> PLACES = List.of("virginia", "oregon", "frankfurt", "singapore", "sydney");
+  private static final List<String> PLACES =
+      List.of("virginia", "oregon", "frankfurt", "singapore", "sydney");
   private static final int[][] RTT_MS = {
     {0, 70, 95, 220, 200},
     {70, 0, 150, 170, 140},

@@ -27,19 +27,25 @@ public final class Growth {
 
   /** Starts the region on empty disks, unless it has begun already, and waits until it serves. */
   public void join(String region, Consumer<String> progress) {
-    folder.change(ledger -> {
-      ledger.requireUp();
-      if (ledger.leaving.contains(region)) {
-        throw new LocalClusterException(region + " is leaving. Finish that with 'tern region leave', and then it can join anew.");
-      }
-      if (!ledger.regions().contains(region)) {
-        ledger.join(ledger.spec.region(region)).forEach(seat -> provision(ledger, seat));
-        cluster.links().publish(ledger);
-      }
-      ledger.seatsOf(region).stream().filter(seat -> !seat.state().holdsProcess()).forEach(seat -> launcher.start(ledger, seat));
-    });
+    folder.change(
+        ledger -> {
+          ledger.requireUp();
+          if (ledger.leaving.contains(region)) {
+            throw new LocalClusterException(
+                region
+                    + " is leaving. Finish that with 'tern region leave', and then it can join anew.");
+          }
+          if (!ledger.regions().contains(region)) {
+            ledger.join(ledger.spec.region(region)).forEach(seat -> provision(ledger, seat));
+            cluster.links().publish(ledger);
+          }
+          ledger.seatsOf(region).stream()
+              .filter(seat -> !seat.state().holdsProcess())
+              .forEach(seat -> launcher.start(ledger, seat));
+        });
     List<LocalNode> nodes = cluster.nodes(region);
-    progress.accept("waiting for " + String.join(", ", nodes.stream().map(LocalNode::name).toList()));
+    progress.accept(
+        "waiting for " + String.join(", ", nodes.stream().map(LocalNode::name).toList()));
     for (LocalNode node : nodes) {
       cluster.awaitReady(node.name());
       progress.accept(node.name() + " serves");
@@ -51,57 +57,74 @@ public final class Growth {
    * their disks. Waits for as long as that takes, through crashes and cuts.
    */
   public void leave(String region, Consumer<String> progress) {
-    folder.change(ledger -> {
-      ledger.requireUp();
-      ledger.requireRegion(region);
-      if (ledger.regions().stream().allMatch(other -> other.equals(region) || ledger.leaving.contains(other))) {
-        throw new LocalClusterException(region + " is the last region, so its actors have nowhere to go. Join another first.");
-      }
-    });
-    follow(progress, "no node of " + region + " answers; start one if they are down", () -> {
-      Optional<Progress> answer = cluster.nodes(region).stream()
-          .filter(node -> node.state() == NodeState.RUNNING)
-          .flatMap(node -> new NodeAdmin(node).leaveRegion().stream())
-          .findFirst();
-      if (answer.isPresent() && !folder.read().leaving.contains(region)) {
-        folder.change(ledger -> ledger.leaving.add(region));
-      }
-      return answer;
-    });
+    folder.change(
+        ledger -> {
+          ledger.requireUp();
+          ledger.requireRegion(region);
+          if (ledger.regions().stream()
+              .allMatch(other -> other.equals(region) || ledger.leaving.contains(other))) {
+            throw new LocalClusterException(
+                region
+                    + " is the last region, so its actors have nowhere to go. Join another first.");
+          }
+        });
+    follow(
+        progress,
+        "no node of " + region + " answers; start one if they are down",
+        () -> {
+          Optional<Progress> answer =
+              cluster.nodes(region).stream()
+                  .filter(node -> node.state() == NodeState.RUNNING)
+                  .flatMap(node -> new NodeAdmin(node).leaveRegion().stream())
+                  .findFirst();
+          if (answer.isPresent() && !folder.read().leaving.contains(region)) {
+            folder.change(ledger -> ledger.leaving.add(region));
+          }
+          return answer;
+        });
     destroyRegion(region);
   }
 
   /** Kills the region's nodes and deletes their disks, whether or not it has left. */
   public void destroyRegion(String region) {
-    folder.change(ledger -> {
-      if (!ledger.departed.contains(region) || ledger.regions().contains(region)) {
-        List<Seat> seats = ledger.seatsOf(region);
-        ledger.leaving.remove(region);
-        ledger.departed.add(region);
-        remove(ledger, seats);
-      }
-    });
+    folder.change(
+        ledger -> {
+          if (!ledger.departed.contains(region) || ledger.regions().contains(region)) {
+            List<Seat> seats = ledger.seatsOf(region);
+            ledger.leaving.remove(region);
+            ledger.departed.add(region);
+            remove(ledger, seats);
+          }
+        });
   }
 
   /** Starts one more node in the region, and waits until it serves. */
   public LocalNode addNode(String region) {
-    String name = folder.changeAndGet(ledger -> {
-      ledger.requireUp();
-      Seat seat = ledger.addNode(region);
-      provision(ledger, seat);
-      launcher.start(ledger, seat);
-      return seat.name;
-    });
+    String name =
+        folder.changeAndGet(
+            ledger -> {
+              ledger.requireUp();
+              Seat seat = ledger.addNode(region);
+              provision(ledger, seat);
+              launcher.start(ledger, seat);
+              return seat.name;
+            });
     cluster.awaitReady(name);
     return cluster.node(name);
   }
 
-  /** Has the node hand over its shards and replicas, and only then stops it and deletes its disk. */
+  /**
+   * Has the node hand over its shards and replicas, and only then stops it and deletes its disk.
+   */
   public void drainNode(String node, Consumer<String> progress) {
     if (cluster.nodes(cluster.node(node).region()).size() == 1) {
-      throw new LocalClusterException(node + " is the last node of its region. Use 'tern region leave' instead.");
+      throw new LocalClusterException(
+          node + " is the last node of its region. Use 'tern region leave' instead.");
     }
-    follow(progress, node + " does not answer; start it if it is down", () -> new NodeAdmin(cluster.node(node)).drain());
+    follow(
+        progress,
+        node + " does not answer; start it if it is down",
+        () -> new NodeAdmin(cluster.node(node)).drain());
     cluster.stop(node);
     folder.change(ledger -> remove(ledger, List.of(ledger.seat(node))));
   }

@@ -42,14 +42,16 @@ final class Launcher {
   void install(Ledger ledger) {
     for (Path app : ledger.spec.apps()) {
       if (!Files.exists(app)) {
-        throw new LocalClusterException("There is no " + app + ". Build it, or name another jar with --app.");
+        throw new LocalClusterException(
+            "There is no " + app + ". Build it, or name another jar with --app.");
       }
     }
     Path lib = FileTrees.renew(folder.lib());
-    Stream<Path> own = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-        .filter(entry -> !entry.isEmpty())
-        .map(Path::of)
-        .filter(Files::exists);
+    Stream<Path> own =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .filter(entry -> !entry.isEmpty())
+            .map(Path::of)
+            .filter(Files::exists);
     var copies = new ArrayList<String>();
     for (Path entry : Stream.concat(ledger.spec.apps().stream(), own).toList()) {
       Path copy = lib.resolve(copies.size() + "-" + entry.getFileName());
@@ -66,7 +68,8 @@ final class Launcher {
     try {
       ShimLibrary.compile(shimFolder());
     } catch (IOException e) {
-      throw new LocalClusterException("Cannot build the fault shim, which needs Linux and gcc: " + e.getMessage(), e);
+      throw new LocalClusterException(
+          "Cannot build the fault shim, which needs Linux and gcc: " + e.getMessage(), e);
     } catch (InterruptedException e) {
       throw Waiting.interrupted(e);
     }
@@ -125,7 +128,8 @@ final class Launcher {
     if (!ledger.spec.faultShim()) {
       return Map.of();
     }
-    return shim(seat).beginRun(ShimLibrary.in(shimFolder()), seat.ordinal, ledger.ports().ternOf(seat.ordinal));
+    return shim(seat)
+        .beginRun(ShimLibrary.in(shimFolder()), seat.ordinal, ledger.ports().ternOf(seat.ordinal));
   }
 
   /** Gives the node a machine with no fault but the spec's usual delay of syncs. */
@@ -155,9 +159,11 @@ final class Launcher {
   }
 
   private static List<String> java(Ledger ledger, List<String> options) {
-    var command = new ArrayList<>(List.of(
-        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-        "-Djava.net.preferIPv4Stack=true"));
+    var command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Djava.net.preferIPv4Stack=true"));
     command.addAll(options);
     command.addAll(List.of("-cp", String.join(File.pathSeparator, ledger.classPath)));
     return command;

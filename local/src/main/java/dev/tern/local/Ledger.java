@@ -1,16 +1,17 @@
 package dev.tern.local;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /** All that is known of a cluster between commands. It is changed only under the folder's lock. */
 final class Ledger {
@@ -48,7 +49,8 @@ final class Ledger {
   /**
    * What a region's nodes are told of its beginning, for all its life.
    *
-   * @param directory the directory's first members or, if the region joined later, nodes that lead to it
+   * @param directory the directory's first members or, if the region joined later, nodes that lead
+   *     to it
    */
   record Founding(List<Seat> founders, List<Seat> directory, boolean joined) {}
 
@@ -92,7 +94,8 @@ final class Ledger {
   void requireRegion(String name) {
     if (!regions().contains(name)) {
       throw new LocalClusterException(
-          "There is no region '%s'. The regions are: %s.".formatted(name, String.join(", ", regions())));
+          "There is no region '%s'. The regions are: %s."
+              .formatted(name, String.join(", ", regions())));
     }
   }
 
@@ -118,11 +121,13 @@ final class Ledger {
   /** Seats the first regions. The directory gets a member in each, and three at least if it can. */
   void found() {
     spec.regions().stream().filter(region -> !region.absentAtStart()).forEach(this::addRegion);
-    List<Seat> directory = seats.stream()
-        .sorted(Comparator.comparingInt(seat -> seatsOf(seat.region).indexOf(seat)))
-        .limit(Math.max(LEAST_DIRECTORY_MEMBERS, regions().size()))
-        .toList();
-    regions().forEach(region -> foundings.put(region, new Founding(seatsOf(region), directory, false)));
+    List<Seat> directory =
+        seats.stream()
+            .sorted(Comparator.comparingInt(seat -> seatsOf(seat.region).indexOf(seat)))
+            .limit(Math.max(LEAST_DIRECTORY_MEMBERS, regions().size()))
+            .toList();
+    regions()
+        .forEach(region -> foundings.put(region, new Founding(seatsOf(region), directory, false)));
   }
 
   List<Seat> join(RegionSpec region) {
@@ -139,10 +144,11 @@ final class Ledger {
   }
 
   Seat addNode(String region) {
-    int highest = Stream.concat(seatsOf(region).stream(), founding(region).founders().stream())
-        .mapToInt(seat -> Integer.parseInt(seat.name.substring(region.length() + 1)))
-        .max()
-        .orElseThrow();
+    int highest =
+        Stream.concat(seatsOf(region).stream(), founding(region).founders().stream())
+            .mapToInt(seat -> Integer.parseInt(seat.name.substring(region.length() + 1)))
+            .max()
+            .orElseThrow();
     return add(region, highest + 1);
   }
 

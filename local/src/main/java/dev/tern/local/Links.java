@@ -26,28 +26,35 @@ public final class Links {
 
   /** Adds to the cuts in force. A later cut of one direction replaces an earlier one. */
   public void cut(Cut cut) {
-    List<Route> routes = cut.oneWay() ? List.of(new Route(cut.from(), cut.to())) : bothWays(cut.from(), cut.to());
+    List<Route> routes =
+        cut.oneWay() ? List.of(new Route(cut.from(), cut.to())) : bothWays(cut.from(), cut.to());
     long nowMs = System.currentTimeMillis();
-    change(List.of(cut.from(), cut.to()), ledger -> {
-      ledger.cuts.removeIf(severed -> routes.contains(severed.route()));
-      routes.forEach(route -> ledger.cuts.add(new Severed(route, nowMs, cut.flapMs())));
-    });
+    change(
+        List.of(cut.from(), cut.to()),
+        ledger -> {
+          ledger.cuts.removeIf(severed -> routes.contains(severed.route()));
+          routes.forEach(route -> ledger.cuts.add(new Severed(route, nowMs, cut.flapMs())));
+        });
   }
 
   /** Cuts a region off from all the others. */
   public void cutOff(String region) {
     long nowMs = System.currentTimeMillis();
-    change(List.of(region), ledger -> {
-      ledger.cuts.removeIf(severed -> severed.route().touches(region));
-      routes(ledger).stream()
-          .filter(route -> route.touches(region))
-          .forEach(route -> ledger.cuts.add(new Severed(route, nowMs, 0)));
-    });
+    change(
+        List.of(region),
+        ledger -> {
+          ledger.cuts.removeIf(severed -> severed.route().touches(region));
+          routes(ledger).stream()
+              .filter(route -> route.touches(region))
+              .forEach(route -> ledger.cuts.add(new Severed(route, nowMs, 0)));
+        });
   }
 
   /** Ends the cuts between two regions. */
   public void heal(String a, String b) {
-    change(List.of(a, b), ledger -> ledger.cuts.removeIf(severed -> bothWays(a, b).contains(severed.route())));
+    change(
+        List.of(a, b),
+        ledger -> ledger.cuts.removeIf(severed -> bothWays(a, b).contains(severed.route())));
   }
 
   /** Ends all cuts. Degraded links stay so. */
@@ -56,21 +63,27 @@ public final class Links {
   }
 
   public void degrade(String a, String b, Degradation degradation) {
-    change(List.of(a, b), ledger -> {
-      ledger.degraded.removeIf(degraded -> bothWays(a, b).contains(degraded.route()));
-      bothWays(a, b).forEach(route -> ledger.degraded.add(new Degraded(route, degradation)));
-    });
+    change(
+        List.of(a, b),
+        ledger -> {
+          ledger.degraded.removeIf(degraded -> bothWays(a, b).contains(degraded.route()));
+          bothWays(a, b).forEach(route -> ledger.degraded.add(new Degraded(route, degradation)));
+        });
   }
 
   /** Ends a degradation. */
   public void restore(String a, String b) {
-    change(List.of(a, b), ledger -> ledger.degraded.removeIf(degraded -> bothWays(a, b).contains(degraded.route())));
+    change(
+        List.of(a, b),
+        ledger -> ledger.degraded.removeIf(degraded -> bothWays(a, b).contains(degraded.route())));
   }
 
   /** The cuts in force, one for each direction. */
   public List<Cut> cuts() {
     return folder.read().cuts.stream()
-        .map(severed -> new Cut(severed.route().from(), severed.route().to(), true, severed.flapMs()))
+        .map(
+            severed ->
+                new Cut(severed.route().from(), severed.route().to(), true, severed.flapMs()))
         .toList();
   }
 
@@ -79,20 +92,26 @@ public final class Links {
     ledger.requireUp();
     try {
       return control(ledger).traffic().stream()
-          .collect(Collectors.toMap(traffic -> new Route(traffic.from(), traffic.to()), EmulatorControl.Traffic::bytes));
+          .collect(
+              Collectors.toMap(
+                  traffic -> new Route(traffic.from(), traffic.to()),
+                  EmulatorControl.Traffic::bytes));
     } catch (IOException e) {
       throw silent(e);
     }
   }
 
   private void change(List<String> regions, Consumer<Ledger> change) {
-    folder.change(ledger -> {
-      ledger.requireUp();
-      // A region that is yet to join, or has left, still has links.
-      regions.stream().filter(region -> !known(ledger).contains(region)).forEach(ledger::requireRegion);
-      change.accept(ledger);
-      publish(ledger);
-    });
+    folder.change(
+        ledger -> {
+          ledger.requireUp();
+          // A region that is yet to join, or has left, still has links.
+          regions.stream()
+              .filter(region -> !known(ledger).contains(region))
+              .forEach(ledger::requireRegion);
+          change.accept(ledger);
+          publish(ledger);
+        });
   }
 
   /** Gives the emulator the whole picture, so that it needs no memory of its own. */
@@ -106,16 +125,18 @@ public final class Links {
 
   private static LinkPlan plan(Ledger ledger, Route route) {
     ClusterSpec spec = ledger.spec;
-    Degradation worse = ledger.degraded.stream()
-        .filter(degraded -> degraded.route().equals(route))
-        .map(Degraded::degradation)
-        .findFirst()
-        .orElse(new Degradation(0, spec.lossPct(), 0));
-    LinkPlan.Outage outage = ledger.cuts.stream()
-        .filter(severed -> severed.route().equals(route))
-        .map(severed -> new LinkPlan.Outage(severed.sinceEpochMs(), severed.flapMs()))
-        .findFirst()
-        .orElse(null);
+    Degradation worse =
+        ledger.degraded.stream()
+            .filter(degraded -> degraded.route().equals(route))
+            .map(Degraded::degradation)
+            .findFirst()
+            .orElse(new Degradation(0, spec.lossPct(), 0));
+    LinkPlan.Outage outage =
+        ledger.cuts.stream()
+            .filter(severed -> severed.route().equals(route))
+            .map(severed -> new LinkPlan.Outage(severed.sinceEpochMs(), severed.flapMs()))
+            .findFirst()
+            .orElse(null);
     return new LinkPlan(
         route.from(),
         route.to(),
@@ -136,7 +157,8 @@ public final class Links {
   private static List<Route> routes(Ledger ledger) {
     List<String> names = known(ledger);
     return names.stream()
-        .flatMap(from -> names.stream().filter(to -> !to.equals(from)).map(to -> new Route(from, to)))
+        .flatMap(
+            from -> names.stream().filter(to -> !to.equals(from)).map(to -> new Route(from, to)))
         .toList();
   }
 
@@ -150,6 +172,8 @@ public final class Links {
 
   private LocalClusterException silent(IOException cause) {
     return new LocalClusterException(
-        "The link emulator does not answer; see %s. 'tern up' starts it again.".formatted(folder.emulatorLog()), cause);
+        "The link emulator does not answer; see %s. 'tern up' starts it again."
+            .formatted(folder.emulatorLog()),
+        cause);
   }
 }

@@ -17,7 +17,9 @@ import java.util.Map;
 public final class LocalCluster {
   private static final Duration STOP_LIMIT = Duration.ofSeconds(60);
 
-  /** When all stop together there is nobody to hand over to, and nothing confirmed depends on it. */
+  /**
+   * When all stop together there is nobody to hand over to, and nothing confirmed depends on it.
+   */
   private static final Duration DOWN_LIMIT = Duration.ofSeconds(3);
 
   private final ClusterFolder folder;
@@ -37,12 +39,14 @@ public final class LocalCluster {
   /** Lays out a new cluster in the folder, and starts nothing. */
   public static LocalCluster create(Path dir, ClusterSpec spec) {
     if (exists(dir)) {
-      throw new LocalClusterException(dir + " already holds a cluster. Open it, or choose another folder.");
+      throw new LocalClusterException(
+          dir + " already holds a cluster. Open it, or choose another folder.");
     }
     var ledger = new Ledger(spec.withApps(absolute(spec.apps())));
     ledger.found();
     if (Files.exists(new ClusterFolder(dir).lib())) {
-      throw new LocalClusterException(dir + " has a 'lib' of its own, which a cluster would replace. Choose an empty folder.");
+      throw new LocalClusterException(
+          dir + " has a 'lib' of its own, which a cluster would replace. Choose an empty folder.");
     }
     var cluster = new LocalCluster(FileTrees.create(dir));
     // Ports are fixed for life, so a cluster must not be born with some that are taken.
@@ -58,53 +62,63 @@ public final class LocalCluster {
     return new LocalCluster(FileTrees.create(dir));
   }
 
-  /** Starts whatever is not running, on the data that is there, and waits until the cluster serves. */
+  /**
+   * Starts whatever is not running, on the data that is there, and waits until the cluster serves.
+   */
   public void up() {
-    folder.change(ledger -> {
-      List<Seat> idle = ledger.seats.stream().filter(seat -> !seat.state().holdsProcess()).toList();
-      if (idle.isEmpty() && ledger.emulator.alive()) {
-        throw new LocalClusterException(
-            "The cluster in %s is already up. 'tern status' shows it, and 'tern down' stops it.".formatted(dir()));
-      }
-      launcher.kill(idle);
-      idle.forEach(seat -> launcher.requireFreePorts(ledger, seat));
-      if (ledger.processes().stream().noneMatch(OsProcess::alive)) {
-        launcher.install(ledger);
-        ledger.cuts.clear();
-        ledger.degraded.clear();
-        ledger.seats.forEach(seat -> launcher.clearFaults(ledger, seat));
-      }
-      ledger.up = true;
-      if (!ledger.emulator.alive()) {
-        launcher.startEmulator(ledger);
-      }
-      links.publish(ledger);
-      idle.forEach(seat -> launcher.start(ledger, seat));
-    });
+    folder.change(
+        ledger -> {
+          List<Seat> idle =
+              ledger.seats.stream().filter(seat -> !seat.state().holdsProcess()).toList();
+          if (idle.isEmpty() && ledger.emulator.alive()) {
+            throw new LocalClusterException(
+                "The cluster in %s is already up. 'tern status' shows it, and 'tern down' stops it."
+                    .formatted(dir()));
+          }
+          launcher.kill(idle);
+          idle.forEach(seat -> launcher.requireFreePorts(ledger, seat));
+          if (ledger.processes().stream().noneMatch(OsProcess::alive)) {
+            launcher.install(ledger);
+            ledger.cuts.clear();
+            ledger.degraded.clear();
+            ledger.seats.forEach(seat -> launcher.clearFaults(ledger, seat));
+          }
+          ledger.up = true;
+          if (!ledger.emulator.alive()) {
+            launcher.startEmulator(ledger);
+          }
+          links.publish(ledger);
+          idle.forEach(seat -> launcher.start(ledger, seat));
+        });
     awaitServing();
   }
 
   /** Stops every process and keeps the data. Does nothing to a cluster that is down. */
   public void down() {
-    folder.change(ledger -> {
-      ledger.up = false;
-      List<OsProcess> running = ledger.seats.stream()
-          .filter(seat -> seat.intended == NodeState.RUNNING)
-          .map(seat -> seat.process)
-          .toList();
-      running.forEach(OsProcess::terminate);
-      Waiting.until(DOWN_LIMIT, () -> running.stream().noneMatch(OsProcess::alive));
-      killAll(ledger);
-    });
+    folder.change(
+        ledger -> {
+          ledger.up = false;
+          List<OsProcess> running =
+              ledger.seats.stream()
+                  .filter(seat -> seat.intended == NodeState.RUNNING)
+                  .map(seat -> seat.process)
+                  .toList();
+          running.forEach(OsProcess::terminate);
+          Waiting.until(DOWN_LIMIT, () -> running.stream().noneMatch(OsProcess::alive));
+          killAll(ledger);
+        });
   }
 
-  /** Kills every process and deletes the folder. Safe to repeat, and to call from a shutdown hook. */
+  /**
+   * Kills every process and deletes the folder. Safe to repeat, and to call from a shutdown hook.
+   */
   public synchronized void destroy() {
     if (folder.holdsCluster()) {
-      folder.change(ledger -> {
-        killAll(ledger);
-        FileTrees.delete(dir());
-      });
+      folder.change(
+          ledger -> {
+            killAll(ledger);
+            FileTrees.delete(dir());
+          });
     }
   }
 
@@ -125,32 +139,37 @@ public final class LocalCluster {
 
   /** Starts a node on whatever its data folder now holds, and returns at once. */
   public void start(String node) {
-    folder.change(ledger -> {
-      Seat seat = ledger.seat(node);
-      // A node that was sent SIGKILL a moment ago takes a little while to go.
-      if (seat.state().holdsProcess() && !seat.process.awaitExit(DOWN_LIMIT)) {
-        throw new LocalClusterException("%s is already running, as process %d.".formatted(node, seat.process.pid()));
-      }
-      launcher.start(ledger, seat);
-    });
+    folder.change(
+        ledger -> {
+          Seat seat = ledger.seat(node);
+          // A node that was sent SIGKILL a moment ago takes a little while to go.
+          if (seat.state().holdsProcess() && !seat.process.awaitExit(DOWN_LIMIT)) {
+            throw new LocalClusterException(
+                "%s is already running, as process %d.".formatted(node, seat.process.pid()));
+          }
+          launcher.start(ledger, seat);
+        });
   }
 
   /** Sends SIGTERM, and waits for the node to hand over and exit. */
   public void stop(String node) {
-    OsProcess process = folder.changeAndGet(ledger -> {
-      Seat seat = ledger.seat(node);
-      if (seat.intended == NodeState.RUNNING) {
-        seat.intended = NodeState.STOPPED;
-        seat.process.terminate();
-      } else {
-        launcher.kill(List.of(seat));
-      }
-      return seat.process;
-    });
+    OsProcess process =
+        folder.changeAndGet(
+            ledger -> {
+              Seat seat = ledger.seat(node);
+              if (seat.intended == NodeState.RUNNING) {
+                seat.intended = NodeState.STOPPED;
+                seat.process.terminate();
+              } else {
+                launcher.kill(List.of(seat));
+              }
+              return seat.process;
+            });
     if (!process.awaitExit(STOP_LIMIT)) {
       OsProcess.kill(List.of(process));
-      throw new LocalClusterException("%s did not stop within %d s of SIGTERM, and was killed. See %s."
-          .formatted(node, STOP_LIMIT.toSeconds(), node(node).log()));
+      throw new LocalClusterException(
+          "%s did not stop within %d s of SIGTERM, and was killed. See %s."
+              .formatted(node, STOP_LIMIT.toSeconds(), node(node).log()));
     }
   }
 
@@ -166,10 +185,11 @@ public final class LocalCluster {
 
   /** Waits until every node that should be running is ready. */
   public void awaitServing() {
-    List<String> expected = nodes().stream()
-        .filter(node -> node.state() == NodeState.RUNNING || node.state() == NodeState.CRASHED)
-        .map(LocalNode::name)
-        .toList();
+    List<String> expected =
+        nodes().stream()
+            .filter(node -> node.state() == NodeState.RUNNING || node.state() == NodeState.CRASHED)
+            .map(LocalNode::name)
+            .toList();
     new Readiness(this).await(expected, NodeAdmin::ready);
   }
 

@@ -11,7 +11,15 @@ import java.nio.file.Path;
  * @param pid of its latest process, or 0 if it never ran
  */
 public record LocalNode(
-    String name, String region, int zone, int port, int httpPort, Path dataDir, Path log, long pid, NodeState state) {
+    String name,
+    String region,
+    int zone,
+    int port,
+    int httpPort,
+    Path dataDir,
+    Path log,
+    long pid,
+    NodeState state) {
 
   public URI http() {
     return Ports.http(httpPort);

@@ -47,13 +47,18 @@ record NodeAdmin(LocalNode node) {
     try {
       HttpURLConnection request = open("POST", path);
       int status = request.getResponseCode();
-      try (InputStream body = status == HttpURLConnection.HTTP_OK ? request.getInputStream() : request.getErrorStream()) {
+      try (InputStream body =
+          status == HttpURLConnection.HTTP_OK
+              ? request.getInputStream()
+              : request.getErrorStream()) {
         JsonNode answer = body == null ? JSON.missingNode() : JSON.readTree(body);
         if (status == HttpURLConnection.HTTP_OK) {
-          return Optional.of(new Progress(answer.path("done").asBoolean(), answer.path("progress").asText()));
+          return Optional.of(
+              new Progress(answer.path("done").asBoolean(), answer.path("progress").asText()));
         }
         if (status < HttpURLConnection.HTTP_INTERNAL_ERROR) {
-          throw new LocalClusterException(node.name() + " will not do that: " + answer.path("reason").asText("HTTP " + status));
+          throw new LocalClusterException(
+              node.name() + " will not do that: " + answer.path("reason").asText("HTTP " + status));
         }
         return Optional.empty();
       }
@@ -63,7 +68,8 @@ record NodeAdmin(LocalNode node) {
   }
 
   private HttpURLConnection open(String method, String path) throws IOException {
-    var request = (HttpURLConnection) node.http().resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    var request =
+        (HttpURLConnection) node.http().resolve(path).toURL().openConnection(Proxy.NO_PROXY);
     request.setRequestMethod(method);
     request.setConnectTimeout(TIMEOUT_MS);
     request.setReadTimeout(TIMEOUT_MS);

@@ -18,7 +18,8 @@ final class NodeConfigFile {
   static void write(ClusterFolder folder, Ledger ledger, Seat seat) {
     Ports ports = ledger.ports();
     Founding founding = ledger.founding(seat.region);
-    List<String> neighbours = ledger.seatsOf(seat.region).stream().map(other -> address(ports, other)).toList();
+    List<String> neighbours =
+        ledger.seatsOf(seat.region).stream().map(other -> address(ports, other)).toList();
 
     var settings = new TreeMap<String, Object>();
     settings.put("name", seat.name);
@@ -31,19 +32,32 @@ final class NodeConfigFile {
     settings.put("network.seeds", neighbours);
     settings.put("network.region_proxy", Ports.HOST + ":" + ports.emulatorProxy());
     settings.put("host.loops", ledger.spec.region(seat.region).loops());
-    settings.put("store.founders", founding.founders().stream()
-        .map(founder -> Map.of("name", founder.name, "zone", zone(founder), "address", address(ports, founder)))
-        .toList());
+    settings.put(
+        "store.founders",
+        founding.founders().stream()
+            .map(
+                founder ->
+                    Map.of(
+                        "name",
+                        founder.name,
+                        "zone",
+                        zone(founder),
+                        "address",
+                        address(ports, founder)))
+            .toList());
     settings.put("store.seeds", neighbours);
-    settings.put("store.directory", directory(ledger, seat, founding)
-        .map(member -> member.region + "/" + address(ports, member))
-        .distinct()
-        .toList());
+    settings.put(
+        "store.directory",
+        directory(ledger, seat, founding)
+            .map(member -> member.region + "/" + address(ports, member))
+            .distinct()
+            .toList());
     settings.putAll(ledger.spec.settings());
     try {
       ConfigFile.write(folder.config(seat), settings);
     } catch (BadConfig e) {
-      throw new LocalClusterException("The settings for " + seat.name + " are wrong: " + e.getMessage(), e);
+      throw new LocalClusterException(
+          "The settings for " + seat.name + " are wrong: " + e.getMessage(), e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -51,7 +65,9 @@ final class NodeConfigFile {
 
   /** A region that joined later is also told of today's nodes, since those it first knew may go. */
   private static Stream<Seat> directory(Ledger ledger, Seat seat, Founding founding) {
-    Stream<Seat> others = ledger.seats.stream().filter(other -> founding.joined() && !other.region.equals(seat.region));
+    Stream<Seat> others =
+        ledger.seats.stream()
+            .filter(other -> founding.joined() && !other.region.equals(seat.region));
     return Stream.concat(founding.directory().stream(), others);
   }
 

@@ -31,11 +31,12 @@ public final class NodeFaults {
 
   /** Kills the node and empties its disk. */
   public void wipe(String node) {
-    folder.change(ledger -> {
-      Seat seat = ledger.seat(node);
-      launcher.kill(List.of(seat));
-      FileTrees.renew(folder.data(seat));
-    });
+    folder.change(
+        ledger -> {
+          Seat seat = ledger.seat(node);
+          launcher.kill(List.of(seat));
+          FileTrees.renew(folder.data(seat));
+        });
   }
 
   /**
@@ -43,31 +44,34 @@ public final class NodeFaults {
    * so their processes are frozen, and only killed when the nodes are started again.
    */
   public void powerLoss(Collection<String> nodes) {
-    folder.change(ledger -> {
-      requireShim(ledger);
-      List<Seat> seats = nodes.stream().map(ledger::seat).toList();
-      OsProcess.freeze(seats.stream().map(seat -> seat.process).toList());
-      for (Seat seat : seats) {
-        seat.intended = NodeState.POWERED_OFF;
-        launcher.shim(seat).dropUnsyncedWrites();
-      }
-    });
+    folder.change(
+        ledger -> {
+          requireShim(ledger);
+          List<Seat> seats = nodes.stream().map(ledger::seat).toList();
+          OsProcess.freeze(seats.stream().map(seat -> seat.process).toList());
+          for (Seat seat : seats) {
+            seat.intended = NodeState.POWERED_OFF;
+            launcher.shim(seat).dropUnsyncedWrites();
+          }
+        });
   }
 
   public void pause(String node) {
-    folder.change(ledger -> {
-      Seat seat = living(ledger, node);
-      OsProcess.freeze(List.of(seat.process));
-      seat.intended = NodeState.PAUSED;
-    });
+    folder.change(
+        ledger -> {
+          Seat seat = living(ledger, node);
+          OsProcess.freeze(List.of(seat.process));
+          seat.intended = NodeState.PAUSED;
+        });
   }
 
   public void resume(String node) {
-    folder.change(ledger -> {
-      Seat seat = living(ledger, node);
-      seat.process.thaw();
-      seat.intended = NodeState.RUNNING;
-    });
+    folder.change(
+        ledger -> {
+          Seat seat = living(ledger, node);
+          seat.process.thaw();
+          seat.intended = NodeState.RUNNING;
+        });
   }
 
   /** Cuts the node off from all other servers, silently, or ends that. Clients still reach it. */
@@ -95,11 +99,12 @@ public final class NodeFaults {
   }
 
   private void steer(String node, Consumer<Shim> fault) {
-    folder.change(ledger -> {
-      ledger.requireUp();
-      requireShim(ledger);
-      fault.accept(launcher.shim(ledger.seat(node)));
-    });
+    folder.change(
+        ledger -> {
+          ledger.requireUp();
+          requireShim(ledger);
+          fault.accept(launcher.shim(ledger.seat(node)));
+        });
   }
 
   private static Seat living(Ledger ledger, String node) {

@@ -31,13 +31,16 @@ record OsProcess(long pid, String birth) {
 
   /** Starts a command out of reach of the terminal's Ctrl-C and hang-up. */
   static OsProcess detach(List<String> command, Map<String, String> environment, Path log) {
-    var line = new ArrayList<>(List.of(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "setsid" : "nohup"));
+    var line =
+        new ArrayList<>(
+            List.of(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "setsid" : "nohup"));
     line.addAll(command);
-    var builder = new ProcessBuilder(line)
-        .directory(log.resolveSibling(".").toFile())
-        .redirectInput(Path.of("/dev/null").toFile())
-        .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
-        .redirectErrorStream(true);
+    var builder =
+        new ProcessBuilder(line)
+            .directory(log.resolveSibling(".").toFile())
+            .redirectInput(Path.of("/dev/null").toFile())
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+            .redirectErrorStream(true);
     builder.environment().putAll(environment);
     try {
       long pid = builder.start().pid();
@@ -53,7 +56,9 @@ record OsProcess(long pid, String birth) {
 
   private static Optional<String> birthOf(long pid) {
     if (!HAS_PROC) {
-      return ProcessHandle.of(pid).flatMap(process -> process.info().startInstant()).map(String::valueOf);
+      return ProcessHandle.of(pid)
+          .flatMap(process -> process.info().startInstant())
+          .map(String::valueOf);
     }
     // An orphan stays a zombie where nobody reaps it, as in many containers. But it holds its ports
     // and files until its last thread has gone.
@@ -74,7 +79,9 @@ record OsProcess(long pid, String birth) {
   /** Whether every thread has stopped, so that no system call is still under way. */
   boolean frozen() {
     try (Stream<Path> tasks = Files.list(PROC.resolve(pid + "/task"))) {
-      return tasks.flatMap(task -> stat(task).stream()).allMatch(stat -> stat.get(STATE).equals("T"));
+      return tasks
+          .flatMap(task -> stat(task).stream())
+          .allMatch(stat -> stat.get(STATE).equals("T"));
     } catch (IOException | UncheckedIOException gone) {
       return false;
     }
@@ -98,7 +105,8 @@ record OsProcess(long pid, String birth) {
         .forEach(ProcessHandle::destroyForcibly);
     for (OsProcess process : processes) {
       if (!process.awaitExit(SIGNAL_LIMIT)) {
-        throw new LocalClusterException("Process " + process.pid + " outlived SIGKILL. Check whether its disk hangs.");
+        throw new LocalClusterException(
+            "Process " + process.pid + " outlived SIGKILL. Check whether its disk hangs.");
       }
     }
   }
@@ -108,7 +116,8 @@ record OsProcess(long pid, String birth) {
     signal("STOP", processes);
     for (OsProcess process : processes) {
       if (HAS_PROC && !Waiting.until(SIGNAL_LIMIT, () -> process.frozen() || !process.alive())) {
-        throw new LocalClusterException("Process " + process.pid + " ignores SIGSTOP. Check whether its disk hangs.");
+        throw new LocalClusterException(
+            "Process " + process.pid + " ignores SIGSTOP. Check whether its disk hangs.");
       }
     }
   }
@@ -118,13 +127,19 @@ record OsProcess(long pid, String birth) {
   }
 
   private static void signal(String name, Collection<OsProcess> processes) {
-    List<String> pids = processes.stream().filter(OsProcess::alive).map(process -> Long.toString(process.pid)).toList();
+    List<String> pids =
+        processes.stream()
+            .filter(OsProcess::alive)
+            .map(process -> Long.toString(process.pid))
+            .toList();
     if (pids.isEmpty()) {
       return;
     }
     try {
       // The shell's own kill, since small systems have no such program.
-      new ProcessBuilder("sh", "-c", "kill -" + name + " " + String.join(" ", pids)).start().waitFor();
+      new ProcessBuilder("sh", "-c", "kill -" + name + " " + String.join(" ", pids))
+          .start()
+          .waitFor();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

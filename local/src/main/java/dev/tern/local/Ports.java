@@ -53,7 +53,10 @@ record Ports(int base) {
         .map(block -> block * BLOCK)
         .filter(first -> IntStream.range(first, first + BLOCK).allMatch(Ports::isFree))
         .findFirst()
-        .orElseThrow(() -> new LocalClusterException("Found no 100 free ports in a row. Stop some servers first."));
+        .orElseThrow(
+            () ->
+                new LocalClusterException(
+                    "Found no 100 free ports in a row. Stop some servers first."));
   }
 
   private static boolean isFree(int port) {

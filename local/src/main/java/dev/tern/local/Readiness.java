@@ -16,16 +16,22 @@ record Readiness(LocalCluster cluster) {
 
   void await(List<String> names, Predicate<NodeAdmin> probe) {
     var waiting = new ArrayList<>(names);
-    boolean done = Waiting.until(LIMIT, () -> {
-      waiting.stream().map(cluster::node).forEach(Readiness::requireAlive);
-      // One slow node is enough to keep waiting, so the others need not be troubled meanwhile.
-      while (!waiting.isEmpty() && probe.test(new NodeAdmin(cluster.node(waiting.getFirst())))) {
-        waiting.removeFirst();
-      }
-      return waiting.isEmpty();
-    });
+    boolean done =
+        Waiting.until(
+            LIMIT,
+            () -> {
+              waiting.stream().map(cluster::node).forEach(Readiness::requireAlive);
+              // One slow node is enough to keep waiting, so the others need not be troubled
+              // meanwhile.
+              while (!waiting.isEmpty()
+                  && probe.test(new NodeAdmin(cluster.node(waiting.getFirst())))) {
+                waiting.removeFirst();
+              }
+              return waiting.isEmpty();
+            });
     if (!done) {
-      throw failure(cluster.node(waiting.getFirst()), "is not ready after " + LIMIT.toSeconds() + " s");
+      throw failure(
+          cluster.node(waiting.getFirst()), "is not ready after " + LIMIT.toSeconds() + " s");
     }
   }
 
@@ -36,13 +42,15 @@ record Readiness(LocalCluster cluster) {
   }
 
   private static LocalClusterException failure(LocalNode node, String what) {
-    return new LocalClusterException("%s %s. The end of %s:%n%s".formatted(node.name(), what, node.log(), endOfLog(node)));
+    return new LocalClusterException(
+        "%s %s. The end of %s:%n%s".formatted(node.name(), what, node.log(), endOfLog(node)));
   }
 
   private static String endOfLog(LocalNode node) {
     try {
       List<String> lines = new String(Files.readAllBytes(node.log()), UTF_8).lines().toList();
-      return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES), lines.size())).indent(2);
+      return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES), lines.size()))
+          .indent(2);
     } catch (IOException e) {
       return "  (it cannot be read)";
     }

@@ -12,7 +12,9 @@ final class Waiting {
   /** Says whether the condition came to hold within the limit. */
   static boolean until(Duration limit, BooleanSupplier condition) {
     long startNanos = System.nanoTime();
-    for (long pauseMs = 1; !condition.getAsBoolean(); pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
+    for (long pauseMs = 1;
+        !condition.getAsBoolean();
+        pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       if (System.nanoTime() - startNanos > limit.toNanos()) {
         return false;
       }

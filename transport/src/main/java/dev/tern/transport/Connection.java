@@ -130,7 +130,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     switch (cause) {
-      case Malformed _ -> LOG.warn("Dropping the connection with {}: {}", owner, cause.getMessage());
+      case Malformed _ ->
+          LOG.warn("Dropping the connection with {}: {}", owner, cause.getMessage());
       case IOException _ -> LOG.debug("The connection with {} broke", owner, cause);
       default -> LOG.error("Dropping the connection with {}", owner, cause);
     }

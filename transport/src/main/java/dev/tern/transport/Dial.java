@@ -82,7 +82,9 @@ final class Dial extends ByteToMessageDecoder {
     Bootstrap bootstrap =
         new Bootstrap().group(endpoint.eventLoop()).channelFactory(channels).handler(this);
     ChannelFuture connected =
-        proxy != null ? bootstrap.connect(proxy) : bootstrap.connect(address.host(), address.port());
+        proxy != null
+            ? bootstrap.connect(proxy)
+            : bootstrap.connect(address.host(), address.port());
     channel = connected.channel();
     connected.addListener(
         outcome -> {

@@ -25,6 +25,7 @@ public final class Traffic {
   Totals with(String region) {
     boolean fits = regions.size() < MOST_REGIONS || regions.containsKey(region);
     return regions.computeIfAbsent(
-        fits ? region : "other", _ -> new Totals(new LongAdder(), new LongAdder(), new LongAdder()));
+        fits ? region : "other",
+        _ -> new Totals(new LongAdder(), new LongAdder(), new LongAdder()));
   }
 }

@@ -99,7 +99,9 @@ public record Target(
     return new Request(method, key, arguments, view, idempotencyKey, ifVersion, moveHere);
   }
 
-  /** Nothing may be thrown into the event loop that brought the answer, or the future would hang. */
+  /**
+   * Nothing may be thrown into the event loop that brought the answer, or the future would hang.
+   */
   private static <T> void settle(
       CompletableFuture<T> future, Answer answer, Function<Answer, T> reader) {
     try {

@@ -27,17 +27,26 @@ public final class Answers {
         out.writeVarLong(it.epoch()).writeVarLong(it.position()).writeVarLong(it.staleMs());
       }
       case Answer.Rejected it -> out.writeByte(2).writeString(it.reason()).writeBoolean(it.lost());
-      case Answer.Refused it -> out.writeByte(3).writeByte(it.cause().ordinal()).writeString(it.reason());
+      case Answer.Refused it ->
+          out.writeByte(3).writeByte(it.cause().ordinal()).writeString(it.reason());
       case Answer.InDoubt it -> out.writeByte(4).writeString(it.reason());
-      case Answer.Invalid it -> out.writeByte(5).writeByte(it.flaw().ordinal()).writeString(it.reason());
+      case Answer.Invalid it ->
+          out.writeByte(5).writeByte(it.flaw().ordinal()).writeString(it.reason());
     }
   }
 
   public static Answer read(Input in) {
     return switch (in.readByte()) {
       case 0 -> new Answer.Confirmed(in.readVarLong(), readResult(in), in.readVarLong());
-      case 1 -> new Answer.Tentative(in.readVarLong(), readResult(in), in.readBoolean() ? in.readString() : null,
-          in.readVarLong(), in.readVarLong(), in.readVarLong(), null);
+      case 1 ->
+          new Answer.Tentative(
+              in.readVarLong(),
+              readResult(in),
+              in.readBoolean() ? in.readString() : null,
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readVarLong(),
+              null);
       case 2 -> new Answer.Rejected(in.readString(), in.readBoolean());
       case 3 -> new Answer.Refused(in.readEnum(Answer.Cause.values()), in.readString());
       case 4 -> new Answer.InDoubt(in.readString());

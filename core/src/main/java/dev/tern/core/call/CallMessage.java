@@ -11,7 +11,10 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import java.util.List;
 
-/** The {@link Protocol#CALL} protocol. A caller sends to the owner of the actor's shard in its own region. */
+/**
+ * The {@link Protocol#CALL} protocol. A caller sends to the owner of the actor's shard in its own
+ * region.
+ */
 public sealed interface CallMessage extends Message {
   /** A running host replies to every {@link Call} and {@link Inquiry} within this time. */
   long REPLY_WITHIN_MS = 1700;
@@ -24,7 +27,16 @@ public sealed interface CallMessage extends Message {
    *     that it still cares about. Outcomes below it are forgotten, and calls below it never run.
    *     Numbers should be consecutive while calls overlap, because queued ids are kept as ranges.
    */
-  record Call(long ticket, ActorId actor, int method, CallId id, long floor, View view, long ifVersion, boolean moveHere, byte[] arguments)
+  record Call(
+      long ticket,
+      ActorId actor,
+      int method,
+      CallId id,
+      long floor,
+      View view,
+      long ifVersion,
+      boolean moveHere,
+      byte[] arguments)
       implements CallMessage {
     private static final View[] VIEWS = View.values();
 
@@ -38,7 +50,16 @@ public sealed interface CallMessage extends Message {
       int method = in.readInt();
       CallId id = CallId.read(in);
       long floor = id.sequence() - in.readVarLong();
-      return new Call(ticket, actor, method, id, floor, in.readEnum(VIEWS), in.readVarLong() - 1, in.readBoolean(), in.readBytes());
+      return new Call(
+          ticket,
+          actor,
+          method,
+          id,
+          floor,
+          in.readEnum(VIEWS),
+          in.readVarLong() - 1,
+          in.readBoolean(),
+          in.readBytes());
     }
 
     public void writeFields(Output out) {
@@ -70,9 +91,11 @@ public sealed interface CallMessage extends Message {
    * yields a bounded number of verdicts at once: send it again while the oldest update stays open.
    *
    * @param from no higher than the client's floor needs to be; it does not move the floor
-   * @param except sorted numbers in the range that have had no tentative answer and are being retried
+   * @param except sorted numbers in the range that have had no tentative answer and are being
+   *     retried
    */
-  record Track(ActorId actor, long client, long from, long to, List<Long> except) implements CallMessage {}
+  record Track(ActorId actor, long client, long from, long to, List<Long> except)
+      implements CallMessage {}
 
   /** Asks what became of one update. If the reply is tentative, a {@link Verdict} follows. */
   record Inquiry(long ticket, UpdateReceipt receipt) implements CallMessage {}
@@ -109,7 +132,13 @@ public sealed interface CallMessage extends Message {
       case 0 -> Call.readFields(in);
       case 1 -> new Reply(in.readVarLong(), Answers.read(in), in.readVarLong());
       case 2 -> new Verdict(ActorId.read(in), CallId.read(in), Answers.read(in));
-      case 3 -> new Track(ActorId.read(in), in.readLong(), in.readVarLong(), in.readVarLong(), in.readList(Input::readVarLong));
+      case 3 ->
+          new Track(
+              ActorId.read(in),
+              in.readLong(),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readList(Input::readVarLong));
       case 4 -> new Inquiry(in.readVarLong(), UpdateReceipt.read(in));
       default -> throw new Malformed("unknown kind of call message");
     };

@@ -14,7 +14,8 @@ import java.util.zip.CRC32C;
  *
  * @param issuedAtS on the shard's clock; tells an update that was lost from one long forgotten
  */
-public record UpdateReceipt(int region, ActorId actor, int method, CallId id, long issuedAtS) implements Receipt {
+public record UpdateReceipt(int region, ActorId actor, int method, CallId id, long issuedAtS)
+    implements Receipt {
   /** Reads a token, or throws {@link Malformed}. */
   public static UpdateReceipt parse(String token) {
     Input in;
@@ -41,7 +42,8 @@ public record UpdateReceipt(int region, ActorId actor, int method, CallId id, lo
   }
 
   static UpdateReceipt read(Input in) {
-    return new UpdateReceipt(in.readVarInt(), ActorId.read(in), in.readInt(), CallId.read(in), in.readVarLong());
+    return new UpdateReceipt(
+        in.readVarInt(), ActorId.read(in), in.readInt(), CallId.read(in), in.readVarLong());
   }
 
   void write(Output out) {

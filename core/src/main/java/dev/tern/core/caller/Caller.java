@@ -24,8 +24,10 @@ import java.util.function.Consumer;
  */
 public final class Caller implements Tern {
   private static final Answer TOO_MANY =
-      new Answer.Refused(Answer.Cause.OVERLOADED, "this caller has too many calls open; let some end first");
-  private static final Answer CLOSED = new Answer.Refused(Answer.Cause.NOT_OWNER, "this caller is closed; use another");
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED, "this caller has too many calls open; let some end first");
+  private static final Answer CLOSED =
+      new Answer.Refused(Answer.Cause.NOT_OWNER, "this caller is closed; use another");
 
   private final Loop loop;
   private final Routes routes;
@@ -82,7 +84,10 @@ public final class Caller implements Tern {
       return;
     }
     String key = request.idempotencyKey();
-    CallId id = key != null ? CallId.named(key) : new CallId(true, loop.random().nextLong(), loop.random().nextLong());
+    CallId id =
+        key != null
+            ? CallId.named(key)
+            : new CallId(true, loop.random().nextLong(), loop.random().nextLong());
     callAs(request, id, 0, awaitVerdict ? Interest.VERDICT_BY_DEADLINE : Interest.FIRST, listener);
   }
 
@@ -95,7 +100,10 @@ public final class Caller implements Tern {
         courier.open(inquiry);
       }
     } catch (Malformed e) {
-      decline(listener, new Answer.Invalid(Answer.Flaw.MALFORMED, e.getMessage() + "; pass it exactly as it was issued"));
+      decline(
+          listener,
+          new Answer.Invalid(
+              Answer.Flaw.MALFORMED, e.getMessage() + "; pass it exactly as it was issued"));
     }
   }
 
@@ -107,14 +115,17 @@ public final class Caller implements Tern {
   /** The region itself while it is active, and otherwise its heir. */
   public static int birthRegion(int region, Topology topology) {
     Topology.Region it = topology.region(region);
-    return it == null || it.standing() == Topology.Standing.ACTIVE ? region : birthRegion(it.heir(), topology);
+    return it == null || it.standing() == Topology.Standing.ACTIVE
+        ? region
+        : birthRegion(it.heir(), topology);
   }
 
   /** Takes a reply or a verdict. Other messages are for hosts, and are ignored. */
   public void receive(CallMessage message) {
     switch (message) {
       case CallMessage.Reply reply -> courier.receive(reply);
-      case CallMessage.Verdict verdict when numbered.issued(verdict.id()) -> numbered.receive(verdict);
+      case CallMessage.Verdict verdict when numbered.issued(verdict.id()) ->
+          numbered.receive(verdict);
       case CallMessage.Verdict verdict -> watched.receive(verdict);
       default -> {}
     }
@@ -134,19 +145,22 @@ public final class Caller implements Tern {
   public void close() {
     closed = true;
     courier.abandonAll();
-    Answer unknown = new Answer.InDoubt("the caller closed before the verdict came; inquire with the receipt");
+    Answer unknown =
+        new Answer.InDoubt("the caller closed before the verdict came; inquire with the receipt");
     numbered.abandonAll(unknown);
     watched.abandonAll(unknown);
   }
 
   private void callNumbered(Request request, Consumer<Answer> listener) {
     ActorId actor = actorOf(request);
-    if (admits(actor, request, listener) && !numbered.submit(actor, request, settings.maxTentative(), listener)) {
+    if (admits(actor, request, listener)
+        && !numbered.submit(actor, request, settings.maxTentative(), listener)) {
       decline(listener, TOO_MANY);
     }
   }
 
-  private void callAs(Request request, CallId id, long floor, Interest interest, Consumer<Answer> listener) {
+  private void callAs(
+      Request request, CallId id, long floor, Interest interest, Consumer<Answer> listener) {
     ActorId actor = actorOf(request);
     if (!admits(actor, request, listener)) {
       return;
@@ -164,7 +178,9 @@ public final class Caller implements Tern {
       return false;
     }
     if (request.arguments().length > Limits.ARGUMENT_BYTES) {
-      decline(listener, tooLarge("the arguments have", request.arguments().length, Limits.ARGUMENT_BYTES));
+      decline(
+          listener,
+          tooLarge("the arguments have", request.arguments().length, Limits.ARGUMENT_BYTES));
       return false;
     }
     return hasRoom(mayBeTentative(request), listener);
@@ -189,7 +205,8 @@ public final class Caller implements Tern {
   }
 
   private static Answer tooLarge(String what, int bytes, int limit) {
-    return new Answer.Invalid(Answer.Flaw.TOO_LARGE, what + " " + bytes + " bytes; use at most " + limit);
+    return new Answer.Invalid(
+        Answer.Flaw.TOO_LARGE, what + " " + bytes + " bytes; use at most " + limit);
   }
 
   private static ActorId actorOf(Request request) {

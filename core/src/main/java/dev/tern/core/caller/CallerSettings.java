@@ -23,7 +23,8 @@ public record CallerSettings(
    * @param jitter waits uniform(0, backoff x 2^retry) in place of the backoff itself
    * @param budgeted lets only a tenth of calls be retried while hosts say that they are overloaded
    */
-  public record Retries(long timeoutMs, int count, long backoffMs, boolean jitter, boolean budgeted) {
+  public record Retries(
+      long timeoutMs, int count, long backoffMs, boolean jitter, boolean budgeted) {
     public Retries {
       if (timeoutMs <= 0 || count < 0 || count > 20 || backoffMs < 0) {
         throw new IllegalArgumentException(
@@ -44,12 +45,14 @@ public record CallerSettings(
 
   /** For a client: every call is answered within 2 s. */
   public static CallerSettings defaults() {
-    return new CallerSettings(1900, new Retries(1900, 3, 100, true, true), 1 << 20, 1 << 24, false, AttemptObserver.NONE);
+    return new CallerSettings(
+        1900, new Retries(1900, 3, 100, true, true), 1 << 20, 1 << 24, false, AttemptObserver.NONE);
   }
 
   /** For the HTTP gateway and tasks, which must leave time to pass the answer on. */
   public static CallerSettings withinHost() {
-    return new CallerSettings(1800, new Retries(1800, 2, 50, true, true), 1 << 17, 1 << 20, false, AttemptObserver.NONE);
+    return new CallerSettings(
+        1800, new Retries(1800, 2, 50, true, true), 1 << 17, 1 << 20, false, AttemptObserver.NONE);
   }
 
   public CallerSettings withDeadlineMs(long ms) {
@@ -59,7 +62,8 @@ public record CallerSettings(
   /** Retries exactly so, with no budget, under a deadline that leaves room for every attempt. */
   public CallerSettings withRetries(long timeoutMs, int count, long backoffMs, boolean jitter) {
     Retries exact = new Retries(timeoutMs, count, backoffMs, jitter, false);
-    return new CallerSettings(exact.longestMs(), exact, maxOutstanding, maxTentative, resubmitsLost, observer);
+    return new CallerSettings(
+        exact.longestMs(), exact, maxOutstanding, maxTentative, resubmitsLost, observer);
   }
 
   public CallerSettings withBounds(int outstanding, int tentative) {
@@ -67,10 +71,12 @@ public record CallerSettings(
   }
 
   public CallerSettings withResubmitsLost(boolean resubmits) {
-    return new CallerSettings(deadlineMs, retries, maxOutstanding, maxTentative, resubmits, observer);
+    return new CallerSettings(
+        deadlineMs, retries, maxOutstanding, maxTentative, resubmits, observer);
   }
 
   public CallerSettings withObserver(AttemptObserver other) {
-    return new CallerSettings(deadlineMs, retries, maxOutstanding, maxTentative, resubmitsLost, other);
+    return new CallerSettings(
+        deadlineMs, retries, maxOutstanding, maxTentative, resubmitsLost, other);
   }
 }

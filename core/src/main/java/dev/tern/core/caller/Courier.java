@@ -32,10 +32,13 @@ final class Courier {
   private static final int MAX_RETRY_CREDIT = 100 * CALLS_PER_RETRY;
 
   private static final Refused NO_OWNER =
-      new Refused(Cause.NOT_OWNER, "no host in this region could be reached for the actor; try again");
-  private static final Refused TIMED_OUT = new Refused(Cause.TIMED_OUT, "the actor's host did not answer in time; try again");
+      new Refused(
+          Cause.NOT_OWNER, "no host in this region could be reached for the actor; try again");
+  private static final Refused TIMED_OUT =
+      new Refused(Cause.TIMED_OUT, "the actor's host did not answer in time; try again");
   private static final Answer IN_DOUBT =
-      new Answer.InDoubt("an attempt may have been applied; a retry with the same idempotency key tells");
+      new Answer.InDoubt(
+          "an attempt may have been applied; a retry with the same idempotency key tells");
 
   /** The way to one host. */
   static final class Link {
@@ -217,7 +220,9 @@ final class Courier {
       exchange.refusal = TIMED_OUT;
     }
     if (settings.observer() != AttemptObserver.NONE && exchange.request != null) {
-      settings.observer().ended(exchange.request, link.address, loop.nanos() - exchange.sentNanos, answer);
+      settings
+          .observer()
+          .ended(exchange.request, link.address, loop.nanos() - exchange.sentNanos, answer);
     }
   }
 
@@ -245,9 +250,13 @@ final class Courier {
 
   private void retry(Exchange exchange) {
     CallerSettings.Retries retries = settings.retries();
-    long pauseMs = retries.jitter() ? loop.random().nextLong((retries.backoffMs() << exchange.retries) + 1) : retries.backoffMs();
+    long pauseMs =
+        retries.jitter()
+            ? loop.random().nextLong((retries.backoffMs() << exchange.retries) + 1)
+            : retries.backoffMs();
     exchange.dueMs = loop.millis() + pauseMs;
-    if (++exchange.retries > retries.count() || exchange.dueMs >= exchange.openedMs + settings.deadlineMs()) {
+    if (++exchange.retries > retries.count()
+        || exchange.dueMs >= exchange.openedMs + settings.deadlineMs()) {
       giveUp(exchange);
     } else {
       waiting.add(exchange);
@@ -256,7 +265,8 @@ final class Courier {
 
   private void giveUp(Exchange exchange) {
     land(exchange, null);
-    boolean writes = exchange.request != null && exchange.request.method().kind() != ActorMethod.Kind.QUERY;
+    boolean writes =
+        exchange.request != null && exchange.request.method().kind() != ActorMethod.Kind.QUERY;
     Answer refusal = exchange.refusal == null ? TIMED_OUT : exchange.refusal;
     finish(exchange, writes && exchange.doubtful ? IN_DOUBT : refusal, 0);
   }
@@ -289,7 +299,8 @@ final class Courier {
       if (ageMs < Math.min(timeoutMs, settings.deadlineMs())) {
         break;
       }
-      if (ageMs >= settings.deadlineMs() || (exchange.inFlight && toMs(nanos - exchange.sentNanos) >= timeoutMs)) {
+      if (ageMs >= settings.deadlineMs()
+          || (exchange.inFlight && toMs(nanos - exchange.sentNanos) >= timeoutMs)) {
         late.add(exchange);
       }
     }

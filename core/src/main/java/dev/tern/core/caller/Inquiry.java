@@ -23,6 +23,7 @@ final class Inquiry extends Exchange {
 
   @Override
   void answered(Answer answer, long issuedAtS) {
-    Submission.tell(listener, answer instanceof Answer.Tentative it ? it.withReceipt(receipt) : answer);
+    Submission.tell(
+        listener, answer instanceof Answer.Tentative it ? it.withReceipt(receipt) : answer);
   }
 }

@@ -57,7 +57,9 @@ final class NumberedUpdates {
     return !id.named() && id.client() == client;
   }
 
-  /** Starts an update, unless {@code maxSpan} have been started since the actor's oldest open one. */
+  /**
+   * Starts an update, unless {@code maxSpan} have been started since the actor's oldest open one.
+   */
   boolean submit(ActorId actor, Request request, int maxSpan, Consumer<Answer> listener) {
     Lane lane = lanes.get(actor);
     if (lane == null) {
@@ -122,7 +124,9 @@ final class NumberedUpdates {
     }
   }
 
-  /** One actor's open updates. A slot holds an update until it is tentative, then just its listener. */
+  /**
+   * One actor's open updates. A slot holds an update until it is tentative, then just its listener.
+   */
   private final class Lane {
     final ActorId actor;
     final Window<Consumer<Answer>> window;
@@ -190,7 +194,10 @@ final class NumberedUpdates {
       }
       retriedFrom = retried.isEmpty() ? number : retried.getFirst();
       trackedTo = highestTentative;
-      host = courier.post(actor.shard(), new CallMessage.Track(actor, client, window.first(), trackedTo, retried));
+      host =
+          courier.post(
+              actor.shard(),
+              new CallMessage.Track(actor, client, window.first(), trackedTo, retried));
       expectProgressWithin(thenQuietMs);
     }
 

@@ -42,7 +42,16 @@ class Submission extends Exchange {
   @Override
   final CallMessage message(long ticket) {
     Request it = Objects.requireNonNull(request);
-    return new CallMessage.Call(ticket, actor, it.method().id(), id, floor(), it.view(), it.ifVersion(), it.moveHere(), it.arguments());
+    return new CallMessage.Call(
+        ticket,
+        actor,
+        it.method().id(),
+        id,
+        floor(),
+        it.view(),
+        it.ifVersion(),
+        it.moveHere(),
+        it.arguments());
   }
 
   @Override
@@ -51,6 +60,7 @@ class Submission extends Exchange {
   }
 
   final UpdateReceipt receipt(int region, long issuedAtS) {
-    return new UpdateReceipt(region, actor, Objects.requireNonNull(request).method().id(), id, issuedAtS);
+    return new UpdateReceipt(
+        region, actor, Objects.requireNonNull(request).method().id(), id, issuedAtS);
   }
 }

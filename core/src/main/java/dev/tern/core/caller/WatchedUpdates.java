@@ -60,7 +60,13 @@ final class WatchedUpdates {
     return count;
   }
 
-  void submit(ActorId actor, Request request, CallId id, long floor, Interest interest, Consumer<Answer> listener) {
+  void submit(
+      ActorId actor,
+      Request request,
+      CallId id,
+      long floor,
+      Interest interest,
+      Consumer<Answer> listener) {
     Watch watch = new Watch(new Key(actor, id), interest, listener);
     Submission submission =
         new Submission(actor, request, id, floor, listener) {
@@ -82,7 +88,8 @@ final class WatchedUpdates {
   }
 
   void receive(CallMessage.Verdict verdict) {
-    for (Watch watch : List.copyOf(watches.getOrDefault(new Key(verdict.actor(), verdict.id()), List.of()))) {
+    for (Watch watch :
+        List.copyOf(watches.getOrDefault(new Key(verdict.actor(), verdict.id()), List.of()))) {
       if (watch.submission != null) {
         courier.finish(watch.submission, verdict.answer(), 0);
       } else {
@@ -193,7 +200,8 @@ final class WatchedUpdates {
       if (!ended) {
         ended = true;
         count--;
-        watches.computeIfPresent(key, (_, same) -> same.remove(this) && same.isEmpty() ? null : same);
+        watches.computeIfPresent(
+            key, (_, same) -> same.remove(this) && same.isEmpty() ? null : same);
         Submission.tell(listener, answer);
       }
     }

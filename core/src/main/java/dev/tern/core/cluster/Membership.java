@@ -11,21 +11,29 @@ import dev.tern.core.store.Store;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One host's part in its region. Every method must be called on the host's loop. Signatures only, so far. */
+/**
+ * One host's part in its region. Every method must be called on the host's loop. Signatures only,
+ * so far.
+ */
 public final class Membership implements Cluster {
-  public Membership(Loop loop, Network network, Store store, Directory directory, MembershipSettings settings) {}
+  public Membership(
+      Loop loop, Network network, Store store, Directory directory, MembershipSettings settings) {}
 
   /** Joins the region and starts to direct the tenant. */
   public void start(Tenant tenant) {
     throw new UnsupportedOperationException();
   }
 
-  /** Gives this host's shards to others and takes no more. {@code done} runs within a few seconds. */
+  /**
+   * Gives this host's shards to others and takes no more. {@code done} runs within a few seconds.
+   */
   public void drain(Runnable done) {
     throw new UnsupportedOperationException();
   }
 
-  /** Whether the region has joined, and this host is in it, not draining, and serves all its shards. */
+  /**
+   * Whether the region has joined, and this host is in it, not draining, and serves all its shards.
+   */
   public boolean ready() {
     throw new UnsupportedOperationException();
   }
@@ -43,12 +51,43 @@ public final class Membership implements Cluster {
     throw new UnsupportedOperationException();
   }
 
-  @Override public int region() { throw new UnsupportedOperationException(); }
-  @Override public Topology topology() { throw new UnsupportedOperationException(); }
-  @Override public @Nullable Address owner(int shard) { throw new UnsupportedOperationException(); }
-  @Override public void doubt(int shard) { throw new UnsupportedOperationException(); }
-  @Override public void onChange(Runnable listener) { throw new UnsupportedOperationException(); }
-  @Override public @Nullable Peer owner(int region, int shard) { throw new UnsupportedOperationException(); }
-  @Override public long silenceMs(int region, int shard) { throw new UnsupportedOperationException(); }
-  @Override public boolean isolated() { throw new UnsupportedOperationException(); }
+  @Override
+  public int region() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Topology topology() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public @Nullable Address owner(int shard) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void doubt(int shard) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public @Nullable Peer owner(int region, int shard) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long silenceMs(int region, int shard) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean isolated() {
+    throw new UnsupportedOperationException();
+  }
 }

@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param self where this host's loop listens; its region is the region's name
  * @param node the name of the process, shared by all its loops
- * @param seeds hosts of this region to ask at start, such as loop 0 of a few nodes; may include {@code self}
+ * @param seeds hosts of this region to ask at start, such as loop 0 of a few nodes; may include
+ *     {@code self}
  */
 public record MembershipSettings(Address self, String node, String zone, List<Address> seeds) {
   public MembershipSettings {

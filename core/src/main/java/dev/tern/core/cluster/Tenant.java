@@ -3,8 +3,8 @@ package dev.tern.core.cluster;
 /** The shards of one host, as membership directs them. */
 public interface Tenant {
   /**
-   * Takes the shard and keeps it, fencing again if need be. Called again, harmlessly, with each later
-   * assignment that leaves the shard here. Only called once the region's id is known.
+   * Takes the shard and keeps it, fencing again if need be. Called again, harmlessly, with each
+   * later assignment that leaves the shard here. Only called once the region's id is known.
    */
   void acquire(int shard, long assignment);
 
@@ -14,7 +14,9 @@ public interface Tenant {
    */
   void expect(int shard);
 
-  /** Stops taking calls, and runs {@code released} once all that was accepted is committed or lost. */
+  /**
+   * Stops taking calls, and runs {@code released} once all that was accepted is committed or lost.
+   */
   void release(int shard, Runnable released);
 
   /** Whether the shard is fenced and takes calls. */

@@ -21,6 +21,8 @@ public interface Directory {
   /** A committed topology, perhaps not the latest, from the nearest replica that answers. */
   void topology(Consumer<Result<Topology>> done);
 
-  /** Installs {@code next} if its version is one above the latest. Answers with the one that stands. */
+  /**
+   * Installs {@code next} if its version is one above the latest. Answers with the one that stands.
+   */
   void propose(Topology next, Consumer<Result<Topology>> done);
 }

@@ -25,10 +25,11 @@ public record Topology(long version, List<Region> regions) {
    * @param id counts from 1 and is never used again, even by a region of the same name
    * @param heir 0 while active
    * @param seeds hosts to ask for the region's assignment
-   * @param token drawn at random and saved in the region's own store before it asks to join, so that
-   *     it can tell its own entry from that of another incarnation of its name
+   * @param token drawn at random and saved in the region's own store before it asks to join, so
+   *     that it can tell its own entry from that of another incarnation of its name
    */
-  public record Region(int id, String name, Standing standing, int heir, List<Address> seeds, long token) {
+  public record Region(
+      int id, String name, Standing standing, int heir, List<Address> seeds, long token) {
     public Region(int id, String name, Standing standing, int heir, List<Address> seeds) {
       this(id, name, standing, heir, seeds, 0);
     }
@@ -54,7 +55,13 @@ public record Topology(long version, List<Region> regions) {
   }
 
   private static Region readRegion(Input in) {
-    return new Region(in.readVarInt(), in.readString(), in.readEnum(Standing.values()), in.readVarInt(), in.readList(Address::read), in.readLong());
+    return new Region(
+        in.readVarInt(),
+        in.readString(),
+        in.readEnum(Standing.values()),
+        in.readVarInt(),
+        in.readList(Address::read),
+        in.readLong());
   }
 
   public void write(Output out) {
@@ -63,6 +70,8 @@ public record Topology(long version, List<Region> regions) {
 
   private static void writeRegion(Region region, Output out) {
     out.writeVarLong(region.id()).writeString(region.name()).writeByte(region.standing().ordinal());
-    out.writeVarLong(region.heir()).writeList(region.seeds(), Address::write).writeLong(region.token());
+    out.writeVarLong(region.heir())
+        .writeList(region.seeds(), Address::write)
+        .writeLong(region.token());
   }
 }

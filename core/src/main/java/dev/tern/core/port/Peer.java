@@ -6,7 +6,8 @@ public interface Peer {
    * Queues a message, to leave with the others of this turn. It may be lost, and across a reconnect
    * also overtaken; protocols must also bear duplicates.
    *
-   * @return false if it was dropped at once, because the queue is full or the peer is known to be down
+   * @return false if it was dropped at once, because the queue is full or the peer is known to be
+   *     down
    */
   boolean send(Message message);
 }

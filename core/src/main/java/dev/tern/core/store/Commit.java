@@ -25,11 +25,13 @@ public record Commit(byte[] bytes) {
     boolean batch(int shard, long epoch, long sequence);
 
     /** One write, whose key and value lie in {@code bytes}. Later writes of a key win. */
-    void write(Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength);
+    void write(
+        Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength);
   }
 
   /** Adds a write to a batch's writes. */
-  public static void addWrite(Output writes, Operation operation, byte[] key, byte[] value, int valueLength) {
+  public static void addWrite(
+      Output writes, Operation operation, byte[] key, byte[] value, int valueLength) {
     writes.writeByte(operation.ordinal()).writeBytes(key).writeBytes(value, 0, valueLength);
   }
 

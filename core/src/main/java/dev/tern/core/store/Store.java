@@ -43,15 +43,16 @@ public interface Store {
   void fence(int shard, long assignment, Consumer<Result<Long>> done);
 
   /**
-   * Applies each batch of the commit atomically, if its epoch is the shard's and its sequence is the
-   * epoch's next, counting from 1. A repeated batch is skipped. A batch that comes too early is not
-   * applied and fails the commit. Answers, once all is durable, with the shards whose epoch was stale.
+   * Applies each batch of the commit atomically, if its epoch is the shard's and its sequence is
+   * the epoch's next, counting from 1. A repeated batch is skipped. A batch that comes too early is
+   * not applied and fails the commit. Answers, once all is durable, with the shards whose epoch was
+   * stale.
    */
   void commit(int group, Commit commit, Consumer<Result<int[]>> done);
 
   /**
-   * For a commit with no writes: answers with the shards whose epoch was stale at some instant after
-   * this call began.
+   * For a commit with no writes: answers with the shards whose epoch was stale at some instant
+   * after this call began.
    */
   void check(int group, Commit commit, Consumer<Result<int[]>> done);
 
@@ -59,8 +60,8 @@ public interface Store {
   void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done);
 
   /**
-   * Reads the keys in {@code [from, to)}, as {@link #read} does, stopping after the entry that takes
-   * the page to {@code maxBytes}.
+   * Reads the keys in {@code [from, to)}, as {@link #read} does, stopping after the entry that
+   * takes the page to {@code maxBytes}.
    */
   void scan(Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done);
 }

@@ -13,7 +13,8 @@ import java.util.List;
 
 /** Compiles the shim from the sources beside this class, so that no binary has to be shipped. */
 public final class ShimLibrary {
-  private static final List<String> SOURCES = List.of("control.c", "journal.c", "disk.c", "isolation.c", "clock.c");
+  private static final List<String> SOURCES =
+      List.of("control.c", "journal.c", "disk.c", "isolation.c", "clock.c");
   private static final String HEADER = "shim.h";
 
   private ShimLibrary() {}
@@ -32,10 +33,12 @@ public final class ShimLibrary {
     for (String source : SOURCES) {
       extract(source, folder);
     }
-    var command = new ArrayList<>(List.of("gcc", "-O2", "-Wall", "-shared", "-fPIC", "-fvisibility=hidden"));
+    var command =
+        new ArrayList<>(List.of("gcc", "-O2", "-Wall", "-shared", "-fPIC", "-fvisibility=hidden"));
     command.addAll(SOURCES);
     command.addAll(List.of("-o", in(folder).toString(), "-ldl", "-lm", "-lpthread"));
-    Process gcc = new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
+    Process gcc =
+        new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
     String output = new String(gcc.getInputStream().readAllBytes(), UTF_8);
     if (gcc.waitFor() != 0) {
       throw new IOException("gcc failed:\n" + output);

@@ -47,15 +47,20 @@ final class UndoJournal {
         Slot slot = slot(journal, index);
         Path file = files.get(slot.inode());
         if (file != null) {
-          restore(file, slot.syncedLength(), newestFirst.stream()
-              .filter(write -> write.slot() == index && write.sequence() > slot.syncedSequence())
-              .toList());
+          restore(
+              file,
+              slot.syncedLength(),
+              newestFirst.stream()
+                  .filter(
+                      write -> write.slot() == index && write.sequence() > slot.syncedSequence())
+                  .toList());
         }
       }
     }
   }
 
-  private static void restore(Path file, long syncedLength, List<Overwrite> newestFirst) throws IOException {
+  private static void restore(Path file, long syncedLength, List<Overwrite> newestFirst)
+      throws IOException {
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
       for (Overwrite write : newestFirst) {
         ByteBuffer bytes = write.oldBytes().asByteBuffer();
@@ -77,7 +82,9 @@ final class UndoJournal {
     MemorySegment rest = journal.asSlice(LOG_AT, journal.get(JAVA_LONG, LOG_USED_AT));
     while (rest.byteSize() > 0) {
       long length = word(rest, 3);
-      writes.add(new Overwrite(word(rest, 0), word(rest, 1), word(rest, 2), rest.asSlice(RECORD_BYTES, length)));
+      writes.add(
+          new Overwrite(
+              word(rest, 0), word(rest, 1), word(rest, 2), rest.asSlice(RECORD_BYTES, length)));
       rest = rest.asSlice(RECORD_BYTES + Math.ceilDiv(length, Long.BYTES) * Long.BYTES);
     }
     return writes;

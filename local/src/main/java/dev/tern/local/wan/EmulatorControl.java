@@ -9,7 +9,9 @@ import java.net.Proxy;
 import java.net.URI;
 import java.util.List;
 
-/** Steers a running emulator: {@code PUT /links} takes plans, and {@code GET /links} counts bytes. */
+/**
+ * Steers a running emulator: {@code PUT /links} takes plans, and {@code GET /links} counts bytes.
+ */
 public record EmulatorControl(URI base) {
   static final String PATH = "/links";
   static final ObjectMapper JSON = new ObjectMapper();

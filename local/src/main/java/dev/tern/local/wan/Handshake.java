@@ -27,7 +27,8 @@ import java.util.regex.Pattern;
 final class Handshake extends ByteToMessageDecoder {
   private static final int MOST_BYTES = 64 << 10;
   private static final ByteBuf END_OF_HEAD = Unpooled.unreleasableBuffer(ascii("\r\n\r\n"));
-  private static final Pattern TARGET = Pattern.compile("^CONNECT (?:127\\.0\\.0\\.1|localhost):([1-9]\\d{0,4}) HTTP/1\\.[01]\r\n");
+  private static final Pattern TARGET =
+      Pattern.compile("^CONNECT (?:127\\.0\\.0\\.1|localhost):([1-9]\\d{0,4}) HTTP/1\\.[01]\r\n");
   private static final Pattern FROM = Pattern.compile("(?im)^Tern-From: *(\\S+)");
   private static final Pattern TO = Pattern.compile("(?im)^Tern-To: *(\\S+)");
 
@@ -40,7 +41,9 @@ final class Handshake extends ByteToMessageDecoder {
     this.dialer = dialer;
   }
 
-  /** Bytes sent ahead of the answer wait in the decoder, which passes them on when it is removed. */
+  /**
+   * Bytes sent ahead of the answer wait in the decoder, which passes them on when it is removed.
+   */
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
     if (asked) {
@@ -76,25 +79,39 @@ final class Handshake extends ByteToMessageDecoder {
       refuse(caller, "404 No link joins those regions");
       return;
     }
-    dialAfterFlight(caller, new InetSocketAddress("127.0.0.1", Integer.parseInt(target.group(1))), there, back, 0);
+    dialAfterFlight(
+        caller,
+        new InetSocketAddress("127.0.0.1", Integer.parseInt(target.group(1))),
+        there,
+        back,
+        0);
   }
 
-  private void dialAfterFlight(Channel caller, InetSocketAddress target, Link there, Link back, long pauseNanos) {
-    Runnable arrive = () -> {
-      if (!caller.isActive()) {
-        return;
-      }
-      if (there.isCut() || back.isCut()) {
-        dialAfterFlight(caller, target, there, back, Pipe.RETRY_NANOS);
-        return;
-      }
-      dialer.clone(caller.eventLoop())
-          .option(ChannelOption.AUTO_READ, false)
-          .handler(new ChannelInboundHandlerAdapter())
-          .connect(target)
-          .addListener((ChannelFutureListener) dialed -> join(caller, dialed, there, back));
-    };
-    var _ = caller.eventLoop().schedule(arrive, pauseNanos + there.flightNanos(1, ThreadLocalRandom.current()), NANOSECONDS);
+  private void dialAfterFlight(
+      Channel caller, InetSocketAddress target, Link there, Link back, long pauseNanos) {
+    Runnable arrive =
+        () -> {
+          if (!caller.isActive()) {
+            return;
+          }
+          if (there.isCut() || back.isCut()) {
+            dialAfterFlight(caller, target, there, back, Pipe.RETRY_NANOS);
+            return;
+          }
+          dialer
+              .clone(caller.eventLoop())
+              .option(ChannelOption.AUTO_READ, false)
+              .handler(new ChannelInboundHandlerAdapter())
+              .connect(target)
+              .addListener((ChannelFutureListener) dialed -> join(caller, dialed, there, back));
+        };
+    var _ =
+        caller
+            .eventLoop()
+            .schedule(
+                arrive,
+                pauseNanos + there.flightNanos(1, ThreadLocalRandom.current()),
+                NANOSECONDS);
   }
 
   private void join(Channel caller, ChannelFuture dialed, Link there, Link back) {

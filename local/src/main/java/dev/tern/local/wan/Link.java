@@ -25,13 +25,15 @@ final class Link {
   boolean isCut() {
     LinkPlan current = plan;
     LinkPlan.Outage outage = current.outage();
-    return current.lossPct() >= 100 || (outage != null && outage.cutsAt(System.currentTimeMillis()));
+    return current.lossPct() >= 100
+        || (outage != null && outage.cutsAt(System.currentTimeMillis()));
   }
 
   /** Takes the link's next free time for these bytes, and says when the last of them has left. */
   long departureNanos(int bytes, long nowNanos) {
     long busyNanos = (long) (bytes * 8e3 / plan.mbitS());
-    return idleFromNanos.accumulateAndGet(nowNanos, (idleFrom, now) -> Math.max(idleFrom, now) + busyNanos);
+    return idleFromNanos.accumulateAndGet(
+        nowNanos, (idleFrom, now) -> Math.max(idleFrom, now) + busyNanos);
   }
 
   /**

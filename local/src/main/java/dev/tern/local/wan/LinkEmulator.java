@@ -38,35 +38,41 @@ public final class LinkEmulator implements AutoCloseable {
     int threads = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_A_THREAD);
     loops = new MultiThreadIoEventLoopGroup(threads, NioIoHandler.newFactory());
     var buffers = new AdaptiveRecvByteBufAllocator(256, 2048, 256 << 10);
-    Bootstrap dialer = new Bootstrap()
-        .channel(NioSocketChannel.class)
-        .option(ChannelOption.TCP_NODELAY, true)
-        .option(ChannelOption.RECVBUF_ALLOCATOR, buffers);
+    Bootstrap dialer =
+        new Bootstrap()
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, buffers);
     if (!source.equals(LOOPBACK)) {
       dialer.localAddress(source, 0);
     }
-    proxy = new ServerBootstrap()
-        .group(loops)
-        .channel(NioServerSocketChannel.class)
-        .option(ChannelOption.SO_REUSEADDR, true)
-        .childOption(ChannelOption.TCP_NODELAY, true)
-        .childOption(ChannelOption.RECVBUF_ALLOCATOR, buffers)
-        .childHandler(new ChannelInitializer<>() {
-          @Override
-          protected void initChannel(Channel channel) {
-            channel.pipeline().addLast(new Handshake(links, dialer));
-          }
-        })
-        .bind(LOOPBACK, proxyPort)
-        .syncUninterruptibly()
-        .channel();
-    control = HttpServer.create(new InetSocketAddress(LOOPBACK, controlPort), 0, EmulatorControl.PATH, this::serve);
+    proxy =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, buffers)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new Handshake(links, dialer));
+                  }
+                })
+            .bind(LOOPBACK, proxyPort)
+            .syncUninterruptibly()
+            .channel();
+    control =
+        HttpServer.create(
+            new InetSocketAddress(LOOPBACK, controlPort), 0, EmulatorControl.PATH, this::serve);
     control.start();
   }
 
   /** Takes the proxy's port, the control port, and the address to connect to nodes from. */
   public static void main(String[] args) throws IOException {
-    try (var emulator = new LinkEmulator(Integer.parseInt(args[0]), Integer.parseInt(args[1]), args[2])) {
+    try (var emulator =
+        new LinkEmulator(Integer.parseInt(args[0]), Integer.parseInt(args[1]), args[2])) {
       emulator.proxy.closeFuture().syncUninterruptibly();
     }
   }
@@ -83,7 +89,8 @@ public final class LinkEmulator implements AutoCloseable {
     try (exchange) {
       try {
         if (exchange.getRequestMethod().equals("PUT")) {
-          links.follow(List.of(EmulatorControl.JSON.readValue(exchange.getRequestBody(), LinkPlan[].class)));
+          links.follow(
+              List.of(EmulatorControl.JSON.readValue(exchange.getRequestBody(), LinkPlan[].class)));
         }
         answer(exchange, 200, links.traffic());
       } catch (JacksonException e) {

@@ -11,7 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param mbitS shared by all the connections that cross it
  */
 public record LinkPlan(
-    String from, String to, double delayMs, double jitterMs, double lossPct, double mbitS, @Nullable Outage outage) {
+    String from,
+    String to,
+    double delayMs,
+    double jitterMs,
+    double lossPct,
+    double mbitS,
+    @Nullable Outage outage) {
 
   /**
    * A cut.

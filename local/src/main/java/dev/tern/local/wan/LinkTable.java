@@ -12,7 +12,11 @@ final class LinkTable {
   private final Map<Ends, Link> links = new ConcurrentHashMap<>();
 
   void follow(List<LinkPlan> plans) {
-    plans.forEach(plan -> links.computeIfAbsent(new Ends(plan.from(), plan.to()), _ -> new Link(plan)).follow(plan));
+    plans.forEach(
+        plan ->
+            links
+                .computeIfAbsent(new Ends(plan.from(), plan.to()), _ -> new Link(plan))
+                .follow(plan));
   }
 
   @Nullable Link find(String from, String to) {

@@ -65,14 +65,18 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     long nowNanos = System.nanoTime();
     int size = bytes.readableBytes();
     long departureNanos = link.departureNanos(size, nowNanos);
-    flights.add(new Flight(bytes, departureNanos + link.flightNanos(size, ThreadLocalRandom.current()), last));
+    flights.add(
+        new Flight(
+            bytes, departureNanos + link.flightNanos(size, ThreadLocalRandom.current()), last));
     heldBytes += size;
     if (!backlogged && departureNanos - nowNanos > BACKLOG_NANOS) {
       backlogged = true;
-      after(departureNanos - nowNanos - BACKLOG_NANOS / 2, () -> {
-        backlogged = false;
-        paceSource();
-      });
+      after(
+          departureNanos - nowNanos - BACKLOG_NANOS / 2,
+          () -> {
+            backlogged = false;
+            paceSource();
+          });
     }
     paceSource();
     if (!timerSet) {
@@ -100,13 +104,18 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     while (!flights.isEmpty() && flights.getFirst().arrivalNanos <= nowNanos) {
       Flight flight = flights.removeFirst();
       int size = flight.bytes.readableBytes();
-      sink.write(flight.bytes).addListener(flight.last ? ChannelFutureListener.CLOSE : (ChannelFutureListener) written -> {
-        if (written.isSuccess()) {
-          link.delivered(size);
-        }
-        heldBytes -= size;
-        paceSource();
-      });
+      sink.write(flight.bytes)
+          .addListener(
+              flight.last
+                  ? ChannelFutureListener.CLOSE
+                  : (ChannelFutureListener)
+                      written -> {
+                        if (written.isSuccess()) {
+                          link.delivered(size);
+                        }
+                        heldBytes -= size;
+                        paceSource();
+                      });
     }
     sink.flush();
     if (!flights.isEmpty()) {

@@ -46,7 +46,7 @@ public final class ConfigFile {
           int dot = key.indexOf('.');
           String heading = dot < 0 ? "" : "\n[" + key.substring(0, dot) + "]\n";
           tables
-              .computeIfAbsent(heading, StringBuilder::new)
+              .computeIfAbsent(heading, _ -> new StringBuilder(heading))
               .append(key.substring(dot + 1))
               .append(" = ")
               .append(toml(value))

@@ -22,7 +22,8 @@ public final class JvmOptions {
         "-XX:+UseCompactObjectHeaders",
         // A dead node is replaced in seconds; one that limps on is not.
         "-XX:+ExitOnOutOfMemoryError",
-        // Otherwise the JVM writes its counters to a mapped file, and a slow disk stalls safepoints.
+        // Otherwise the JVM writes its counters to a mapped file, and a slow disk stalls
+        // safepoints.
         "-XX:+PerfDisableSharedMem");
   }
 }

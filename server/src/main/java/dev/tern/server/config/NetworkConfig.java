@@ -36,7 +36,9 @@ public record NetworkConfig(
     }
     if (host.equals("0.0.0.0") || host.equals("::")) {
       throw new BadConfig(
-          "network.host must be an address that others can reach; put " + host + " in network.bind");
+          "network.host must be an address that others can reach; put "
+              + host
+              + " in network.bind");
     }
     if (port == httpPort) {
       throw new BadConfig("network.port and network.http_port are both " + port + "; change one");
@@ -56,7 +58,9 @@ public record NetworkConfig(
       return InetAddress.getByName(host);
     } catch (UnknownHostException e) {
       throw new BadConfig(
-          "cannot listen on " + host + ", which does not resolve; mend network.host or network.bind",
+          "cannot listen on "
+              + host
+              + ", which does not resolve; mend network.host or network.bind",
           e);
     }
   }

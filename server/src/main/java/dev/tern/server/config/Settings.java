@@ -103,7 +103,8 @@ final class Settings {
   void rejectUnknown() {
     for (String key : values.keySet()) {
       if (!known.contains(key)) {
-        throw new BadConfig(key + " is not a setting; the settings are " + String.join(", ", known));
+        throw new BadConfig(
+            key + " is not a setting; the settings are " + String.join(", ", known));
       }
     }
   }

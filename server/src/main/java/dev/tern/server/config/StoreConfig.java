@@ -25,7 +25,8 @@ public record StoreConfig(
     String region = self.region();
     String name = settings.required("name", Values::name);
     Node alone = new Node(name, settings.get("zone", name, Values::name), self);
-    List<Node> founders = settings.list("store.founders", List.of(alone), it -> founder(it, region));
+    List<Node> founders =
+        settings.list("store.founders", List.of(alone), it -> founder(it, region));
     if (founders.isEmpty()
         || founders.stream().map(Node::address).distinct().count() < founders.size()
         || founders.stream().map(Node::name).distinct().count() < founders.size()) {

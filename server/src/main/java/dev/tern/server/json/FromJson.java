@@ -23,7 +23,9 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
-/** Encodes one JSON argument. Nothing is coerced: a value either is what the shape asks or fails. */
+/**
+ * Encodes one JSON argument. Nothing is coerced: a value either is what the shape asks or fails.
+ */
 final class FromJson {
   private static final int QUOTED_CHARS = 40;
   private static final Pattern DECIMAL = Pattern.compile("0|-?[1-9][0-9]{0,18}");

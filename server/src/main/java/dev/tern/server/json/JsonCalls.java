@@ -24,7 +24,8 @@ public final class JsonCalls {
       new ObjectMapper(
           JsonFactory.builder()
               .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              // Keys of maps are the caller's data, and must not fill a table that outlives the call.
+              // Keys of maps are the caller's data, and must not fill a table that outlives the
+              // call.
               .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
               .streamReadConstraints(
                   StreamReadConstraints.builder().maxNestingDepth(Codec.MAX_DEPTH).build())
@@ -77,7 +78,8 @@ public final class JsonCalls {
       }
       return value == null ? JSON.createArrayNode() : value;
     } catch (IOException e) {
-      String problem = e instanceof JacksonException bad ? bad.getOriginalMessage() : e.getMessage();
+      String problem =
+          e instanceof JacksonException bad ? bad.getOriginalMessage() : e.getMessage();
       throw new Malformed("the body is not valid JSON: " + problem);
     }
   }

@@ -14,7 +14,12 @@ public final class StoreAdapters {
   private StoreAdapters() {}
 
   public static StoreAdapters connect(
-      Loop loop, Network network, Address self, List<Address> seeds, int groups, List<Address> directorySeeds) {
+      Loop loop,
+      Network network,
+      Address self,
+      List<Address> seeds,
+      int groups,
+      List<Address> directorySeeds) {
     throw new UnsupportedOperationException("not built yet");
   }
 

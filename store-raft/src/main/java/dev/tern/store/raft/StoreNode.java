@@ -17,7 +17,9 @@ public final class StoreNode {
     throw new UnsupportedOperationException("not built yet");
   }
 
-  /** Whether every replica of the region's groups here has caught up. The directory does not count. */
+  /**
+   * Whether every replica of the region's groups here has caught up. The directory does not count.
+   */
   public boolean ready() {
     throw new UnsupportedOperationException("not built yet");
   }

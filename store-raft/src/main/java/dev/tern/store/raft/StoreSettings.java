@@ -53,7 +53,8 @@ public record StoreSettings(
       throw new IllegalArgumentException("list the region's founding store nodes");
     }
     if (directoryFounders.isEmpty()) {
-      throw new IllegalArgumentException("list at least one store node that leads to the directory");
+      throw new IllegalArgumentException(
+          "list at least one store node that leads to the directory");
     }
     if (groups < 1 || groups > Limits.SHARDS) {
       throw new IllegalArgumentException(
@@ -68,34 +69,73 @@ public record StoreSettings(
   }
 
   public static StoreSettings defaults(
-      Node self, List<Node> founders, int groups, List<Address> directoryFounders, long memoryBytes) {
+      Node self,
+      List<Node> founders,
+      int groups,
+      List<Address> directoryFounders,
+      long memoryBytes) {
     return new StoreSettings(
-        self, founders, List.of(), groups, directoryFounders, memoryBytes, 300_000, 256 << 20,
+        self,
+        founders,
+        List.of(),
+        groups,
+        directoryFounders,
+        memoryBytes,
+        300_000,
+        256 << 20,
         WritePath.FOLDED);
   }
 
   public StoreSettings withSeeds(List<Address> others) {
     return new StoreSettings(
-        self, founders, others, groups, directoryFounders, memoryBytes, replaceAfterMs,
-        snapshotLogBytes, writePath);
+        self,
+        founders,
+        others,
+        groups,
+        directoryFounders,
+        memoryBytes,
+        replaceAfterMs,
+        snapshotLogBytes,
+        writePath);
   }
 
   public StoreSettings withReplaceAfterMs(long silenceMs) {
     return new StoreSettings(
-        self, founders, seeds, groups, directoryFounders, memoryBytes, silenceMs, snapshotLogBytes,
+        self,
+        founders,
+        seeds,
+        groups,
+        directoryFounders,
+        memoryBytes,
+        silenceMs,
+        snapshotLogBytes,
         writePath);
   }
 
   public StoreSettings withSnapshotLogBytes(long bytes) {
     return new StoreSettings(
-        self, founders, seeds, groups, directoryFounders, memoryBytes, replaceAfterMs, bytes,
+        self,
+        founders,
+        seeds,
+        groups,
+        directoryFounders,
+        memoryBytes,
+        replaceAfterMs,
+        bytes,
         writePath);
   }
 
   public StoreSettings withWritePath(WritePath path) {
     return new StoreSettings(
-        self, founders, seeds, groups, directoryFounders, memoryBytes, replaceAfterMs,
-        snapshotLogBytes, path);
+        self,
+        founders,
+        seeds,
+        groups,
+        directoryFounders,
+        memoryBytes,
+        replaceAfterMs,
+        snapshotLogBytes,
+        path);
   }
 
   static List<Address> atEndpoint(List<Address> addresses) {

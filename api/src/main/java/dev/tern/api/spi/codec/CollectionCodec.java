@@ -49,7 +49,9 @@ public record CollectionCodec<E, C extends Collection<E>>(
   @Override
   public @Nullable C read(Input in, int depth) {
     int size = Sizes.read(in);
-    return size == Sizes.NULL ? null : fill(factory.apply(Sizes.capacityFor(size)), size, in, depth);
+    return size == Sizes.NULL
+        ? null
+        : fill(factory.apply(Sizes.capacityFor(size)), size, in, depth);
   }
 
   /** Reads into the collection that a final field already holds. */

@@ -44,7 +44,9 @@ public record MapCodec<K, V, M extends Map<K, V>>(
   @Override
   public @Nullable M read(Input in, int depth) {
     int size = Sizes.read(in);
-    return size == Sizes.NULL ? null : fill(factory.apply(Sizes.capacityFor(size)), size, in, depth);
+    return size == Sizes.NULL
+        ? null
+        : fill(factory.apply(Sizes.capacityFor(size)), size, in, depth);
   }
 
   /** Reads into the map that a final field already holds. */
