@@ -1,0 +1,111 @@
+package dev.tern.server;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.tern.server.config.BadConfig;
+import dev.tern.server.config.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+
+/** A node's folder, locked against other processes and marked against other nodes. */
+final class DataFolder implements AutoCloseable {
+  /** The mark is a file's name and not its content, which a power cut could leave half written. */
+  private static final String MARK = "belongs-to@";
+
+  /** A process that was just killed holds its lock for a moment longer. */
+  private static final int LOCK_TRIES = 40;
+
+  private static final long LOCK_RETRY_NANOS = 50_000_000;
+
+  /** A second open and close of the lock file within this process would release its lock. */
+  private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private final FileChannel lock;
+
+  private DataFolder(Path path, FileChannel lock) {
+    this.path = path;
+    this.lock = lock;
+  }
+
+  static DataFolder open(NodeConfig config) {
+    try {
+      DataFolder folder = hold(Files.createDirectories(config.dataDir()).toRealPath());
+      try {
+        folder.lock();
+        folder.mark(String.join("@", config.cluster(), config.region(), config.name()));
+        return folder;
+      } catch (IOException | RuntimeException e) {
+        folder.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new BadConfig(
+          "cannot use " + config.dataDir() + " (" + e + "); check data_dir and its permissions", e);
+    }
+  }
+
+  private static DataFolder hold(Path path) throws IOException {
+    if (!HELD_HERE.add(path)) {
+      throw inUse(path);
+    }
+    try {
+      return new DataFolder(path, FileChannel.open(path.resolve("node.lock"), CREATE, WRITE));
+    } catch (IOException e) {
+      HELD_HERE.remove(path);
+      throw e;
+    }
+  }
+
+  private void lock() throws IOException {
+    for (int tries = 1; lock.tryLock() == null; tries++) {
+      if (tries == LOCK_TRIES) {
+        throw inUse(path);
+      }
+      LockSupport.parkNanos(LOCK_RETRY_NANOS);
+    }
+  }
+
+  private static BadConfig inUse(Path path) {
+    return new BadConfig(path + " is in use by a running node; stop it, or pick another data_dir");
+  }
+
+  private void mark(String owner) throws IOException {
+    try (DirectoryStream<Path> marks = Files.newDirectoryStream(path, MARK + "*")) {
+      for (Path mark : marks) {
+        String found = mark.getFileName().toString().substring(MARK.length());
+        if (!found.equals(owner)) {
+          throw new BadConfig(
+              "%s belongs to %s, but this is %s (cluster@region@node); give each node its own data_dir"
+                  .formatted(path, found, owner));
+        }
+      }
+    }
+    if (Files.notExists(path.resolve(MARK + owner))) {
+      Files.createFile(path.resolve(MARK + owner));
+    }
+  }
+
+  Path store() {
+    return path.resolve("store");
+  }
+
+  @Override
+  public void close() {
+    try {
+      lock.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      HELD_HERE.remove(path);
+    }
+  }
+}

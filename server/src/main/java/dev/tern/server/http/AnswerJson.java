@@ -1,0 +1,101 @@
+package dev.tern.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Malformed;
+import dev.tern.server.json.JsonCalls;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The status code and body of each kind of answer. */
+final class AnswerJson {
+  private static final Logger LOG = LoggerFactory.getLogger(AnswerJson.class);
+
+  private AnswerJson() {}
+
+  static Response of(ActorMethod method, Answer answer) {
+    try {
+      return render(method, answer);
+    } catch (Malformed | UncheckedIOException e) {
+      // The call has run, so neither "refused" nor "invalid" would be true.
+      LOG.error(
+          "The result of {}.{} has no JSON form here", method.type().name(), method.name(), e);
+      return Response.failure(
+          504,
+          "in_doubt",
+          "this node cannot read the result; check that all nodes run the same application, and"
+              + " retry with the same Idempotency-Key");
+    }
+  }
+
+  private static Response render(ActorMethod method, Answer answer) {
+    return switch (answer) {
+      case Answer.Confirmed it -> Response.json(200, json -> confirmed(method, it, json));
+      case Answer.Tentative it ->
+          Response.json(
+              method.kind() == ActorMethod.Kind.UPDATE ? 202 : 200,
+              json -> tentative(method, it, json));
+      case Answer.Rejected it -> Response.json(409, json -> rejected(it, json));
+      case Answer.Refused it ->
+          it.cause() == Answer.Cause.OVERLOADED
+              ? Response.overloaded(it.reason())
+              : Response.unavailable(it.reason());
+      case Answer.InDoubt it -> Response.failure(504, "in_doubt", it.reason());
+      case Answer.Invalid it ->
+          switch (it.flaw()) {
+            case MALFORMED -> BadRequest.malformed(it.reason()).response();
+            case NOT_FOUND -> BadRequest.notFound(it.reason()).response();
+            case TOO_LARGE -> BadRequest.tooLarge(it.reason()).response();
+          };
+    };
+  }
+
+  private static void confirmed(ActorMethod method, Answer.Confirmed answer, JsonGenerator json)
+      throws IOException {
+    json.writeStringField("status", "confirmed");
+    result(method, answer.result(), json);
+    version(answer.version(), answer.staleMs(), json);
+  }
+
+  private static void tentative(ActorMethod method, Answer.Tentative answer, JsonGenerator json)
+      throws IOException {
+    json.writeStringField("status", "tentative");
+    result(method, answer.result(), json);
+    version(answer.version(), answer.staleMs(), json);
+    if (answer.receipt() != null) {
+      json.writeStringField("receipt", answer.receipt().token());
+    }
+    if (answer.objection() != null) {
+      json.writeStringField("objection", answer.objection());
+    }
+  }
+
+  private static void rejected(Answer.Rejected answer, JsonGenerator json) throws IOException {
+    json.writeStringField("status", "rejected");
+    json.writeStringField("reason", answer.reason());
+    if (answer.lost()) {
+      json.writeBooleanField("lost", true);
+    }
+  }
+
+  private static void result(ActorMethod method, byte @Nullable [] result, JsonGenerator json)
+      throws IOException {
+    json.writeFieldName("result");
+    if (result == null) {
+      json.writeNull();
+    } else {
+      JsonCalls.writeResult(method, result, json);
+    }
+  }
+
+  private static void version(long version, long staleMs, JsonGenerator json) throws IOException {
+    json.writeNumberField("version", version);
+    if (staleMs > 0) {
+      json.writeNumberField("staleMs", staleMs);
+    }
+  }
+}

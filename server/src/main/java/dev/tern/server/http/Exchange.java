@@ -1,0 +1,113 @@
+package dev.tern.server.http;
+
+import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** One request on its way to a response, and its share of the node's memory budget. */
+final class Exchange {
+  /** Room for the largest arguments, which take more bytes as JSON. */
+  private static final int LARGEST_BODY_BYTES = 2 * Limits.ARGUMENT_BYTES;
+
+  private static final int OVERHEAD_BYTES = 2048;
+
+  private final HttpRequest request;
+  private final Semaphore budget;
+  private Output body = new Output(0);
+  private int chargedBytes;
+  private boolean continueOwed;
+  private @Nullable Response response;
+
+  Exchange(HttpRequest request, Semaphore budget) {
+    this.request = request;
+    this.budget = budget;
+    this.continueOwed = HttpUtil.is100ContinueExpected(request);
+    charge(HttpUtil.getContentLength(request, 0L), OVERHEAD_BYTES);
+  }
+
+  HttpRequest request() {
+    return request;
+  }
+
+  /** Adds to the body. Once there is a response, the rest of the body is read and dropped. */
+  void append(ByteBuf more) {
+    continueOwed = false;
+    if (response == null
+        && charge(body.size() + (long) more.readableBytes(), more.readableBytes())) {
+      body.writeRaw(ByteBufUtil.getBytes(more));
+    }
+  }
+
+  private boolean charge(long bodyBytes, int moreBytes) {
+    if (bodyBytes > LARGEST_BODY_BYTES) {
+      String reason = "the body is too large; send at most " + LARGEST_BODY_BYTES + " bytes";
+      respond(BadRequest.tooLarge(reason).response());
+    } else if (budget.tryAcquire(moreBytes)) {
+      chargedBytes += moreBytes;
+    } else {
+      respond(Response.overloaded("this node has too many requests open; retry shortly"));
+    }
+    return response == null;
+  }
+
+  byte[] takeBody() {
+    byte[] whole = body.toBytes();
+    body = new Output(0);
+    return whole;
+  }
+
+  /** True at most once, if the client waits for leave to send its body. */
+  boolean takeContinue() {
+    boolean owed = continueOwed;
+    continueOwed = false;
+    return owed;
+  }
+
+  /** The first response stands. */
+  void respond(Response given) {
+    if (response == null) {
+      response = given;
+      release();
+    }
+  }
+
+  void release() {
+    budget.release(chargedBytes);
+    chargedBytes = 0;
+  }
+
+  boolean answered() {
+    return response != null;
+  }
+
+  FullHttpResponse encode(boolean keepAlive) {
+    Response given = Objects.requireNonNull(response);
+    FullHttpResponse encoded =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(given.code()),
+            request.method().equals(HttpMethod.HEAD)
+                ? Unpooled.EMPTY_BUFFER
+                : Unpooled.wrappedBuffer(given.body()));
+    encoded
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, given.contentType())
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, given.body().length)
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
+    return encoded;
+  }
+}

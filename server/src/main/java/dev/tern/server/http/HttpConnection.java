@@ -1,0 +1,215 @@
+package dev.tern.server.http;
+
+import dev.tern.core.port.Loop;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection. Pipelined requests start as they arrive, so that each is answered within
+ * its own deadline, and their responses leave in the order of the requests.
+ */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+  /** With this many requests open, the client's socket is not read. */
+  private static final int MOST_PIPELINED = 64;
+
+  /** A connection is closed if a whole such period passes without a request being completed. */
+  private static final long IDLE_MS = 120_000;
+
+  private final Channel channel;
+  private final Loop loop;
+  private final Router router;
+  private final Semaphore budget;
+  private final Queue<Exchange> open = new ArrayDeque<>();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private @Nullable Exchange reading;
+  private Loop.@Nullable Timer idleCheck;
+  private boolean active;
+  private boolean finishing;
+  private boolean hangingUp;
+  private boolean flushDue;
+
+  HttpConnection(Channel channel, Loop loop, Router router, Semaphore budget) {
+    this.channel = channel;
+    this.loop = loop;
+    this.router = router;
+    this.budget = budget;
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    channel.closeFuture().addListener(_ -> closed.complete(null));
+  }
+
+  /** Answers the requests that are open, starts no more, and closes. Any thread may call this. */
+  CompletableFuture<Void> finish() {
+    loop.execute(
+        () -> {
+          finishing = true;
+          flush();
+        });
+    return closed;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    active = true;
+    checkIdle();
+  }
+
+  private void checkIdle() {
+    if (active) {
+      active = false;
+      idleCheck = loop.scheduleMs(IDLE_MS, this::checkIdle);
+    } else {
+      channel.close();
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (part instanceof HttpRequest request && !finishing) {
+      begin(request);
+    }
+    Exchange exchange = reading;
+    if (exchange == null) {
+      return;
+    }
+    if (part.decoderResult().isFailure()) {
+      finishing = true;
+      respond(exchange, unreadable(part.decoderResult().cause()).response());
+      return;
+    }
+    if (part instanceof HttpContent content) {
+      exchange.append(content.content());
+    }
+    if (part instanceof LastHttpContent) {
+      reading = null;
+      active = true;
+      if (!exchange.answered()) {
+        router.route(exchange.request(), exchange.takeBody(), given -> respond(exchange, given));
+      }
+    }
+  }
+
+  private void begin(HttpRequest request) {
+    if (request.decoderResult().isFailure()) {
+      request.headers().clear();
+    }
+    reading = new Exchange(request, budget);
+    open.add(reading);
+    finishing = !HttpUtil.isKeepAlive(request);
+  }
+
+  private static BadRequest unreadable(Throwable cause) {
+    return cause instanceof TooLongFrameException
+        ? BadRequest.tooLarge("the path or the headers are too long; a key has at most 1024 bytes")
+        : BadRequest.malformed("this is not HTTP/1.1: " + cause.getMessage());
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    flush();
+  }
+
+  private void respond(Exchange exchange, Response response) {
+    exchange.respond(response);
+    if (!flushDue) {
+      flushDue = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushDue = false;
+    while (!open.isEmpty() && open.element().answered()) {
+      Exchange exchange = open.remove();
+      // A client that was refused before it sent its body may or may not send it now.
+      finishing |= exchange.takeContinue();
+      boolean keepAlive = !finishing || !open.isEmpty();
+      channel.write(exchange.encode(keepAlive), channel.voidPromise());
+    }
+    if (!open.isEmpty() && open.element().takeContinue()) {
+      channel.write(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE),
+          channel.voidPromise());
+    }
+    if (finishing && open.isEmpty()) {
+      hangUp();
+    } else {
+      channel.flush();
+      pace();
+    }
+  }
+
+  private void hangUp() {
+    channel.flush();
+    if (hangingUp) {
+      return;
+    }
+    hangingUp = true;
+    // Closing with a body unread would reset the connection, and could take the response with it.
+    long delayMs = reading == null ? 0 : 1000;
+    loop.scheduleMs(
+        delayMs,
+        () ->
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE));
+  }
+
+  private void pace() {
+    channel.config().setAutoRead(open.size() < MOST_PIPELINED && channel.isWritable());
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    pace();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      finishing = true;
+      if (reading != null) {
+        reading.respond(BadRequest.malformed("the request ends early; send all of it").response());
+        reading = null;
+      }
+      flush();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    open.forEach(Exchange::release);
+    if (idleCheck != null) {
+      idleCheck.cancel();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.error("Dropping the HTTP connection with {}", channel.remoteAddress(), cause);
+    }
+    channel.close();
+  }
+}

@@ -1,0 +1,30 @@
+package dev.tern.server.http;
+
+import dev.tern.core.port.Address;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator may ask of a node. No method blocks. A future that fails with {@link
+ * IllegalArgumentException} means that the request is wrong; any other failure is worth a retry.
+ */
+public interface Operations {
+  /** How far a long operation has come. Asking again is harmless, and is how one waits. */
+  record Progress(boolean done, String progress) {}
+
+  /** What keeps the node from being ready, in words; nothing if it is. */
+  CompletableFuture<List<String>> waitingFor();
+
+  /** A JSON object. */
+  CompletableFuture<byte[]> status();
+
+  /** Prometheus text. */
+  CompletableFuture<String> metrics();
+
+  CompletableFuture<Progress> leaveRegion(@Nullable String heir);
+
+  CompletableFuture<Progress> drainNode();
+
+  CompletableFuture<Progress> declareGone(Address node);
+}

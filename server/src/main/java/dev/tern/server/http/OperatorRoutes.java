@@ -1,0 +1,104 @@
+package dev.tern.server.http;
+
+import dev.tern.server.config.Values;
+import dev.tern.server.http.Operations.Progress;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+
+/** The paths that an operator uses. Each future completes, normally, on any thread, within 2 s. */
+final class OperatorRoutes {
+  private static final long DEADLINE_MS = 1800;
+  private static final String TEXT = "text/plain; charset=utf-8";
+
+  static final Response HEALTHY = Response.text(200, TEXT, "ok\n");
+  static final Response CONSOLE = new Response(200, "text/html; charset=utf-8", consolePage());
+
+  private final Operations operations;
+  private final String region;
+
+  OperatorRoutes(Operations operations, String region) {
+    this.operations = operations;
+    this.region = region;
+  }
+
+  CompletableFuture<Response> ready() {
+    return respond(
+        operations.waitingFor(),
+        waits ->
+            waits.isEmpty()
+                ? Response.text(200, TEXT, "ready\n")
+                : Response.text(503, TEXT, String.join("\n", waits) + "\n"));
+  }
+
+  CompletableFuture<Response> status() {
+    return respond(operations.status(), json -> new Response(200, Response.JSON, json));
+  }
+
+  CompletableFuture<Response> metrics() {
+    return respond(
+        operations.metrics(),
+        text -> Response.text(200, "text/plain; version=0.0.4; charset=utf-8", text));
+  }
+
+  CompletableFuture<Response> leaveRegion(Target target) {
+    target.allowOnly(List.of("heir"));
+    return respond(operations.leaveRegion(target.parameters().get("heir")), OperatorRoutes::tell);
+  }
+
+  CompletableFuture<Response> drainNode(Target target) {
+    target.allowOnly(List.of());
+    return respond(operations.drainNode(), OperatorRoutes::tell);
+  }
+
+  CompletableFuture<Response> declareGone(Target target) {
+    target.allowOnly(List.of("node"));
+    try {
+      var node = Values.address(target.parameters().getOrDefault("node", ""), region);
+      return respond(operations.declareGone(node), OperatorRoutes::tell);
+    } catch (IllegalArgumentException e) {
+      throw BadRequest.malformed("the parameter node: " + e.getMessage());
+    }
+  }
+
+  private static Response tell(Progress progress) {
+    return Response.json(
+        200,
+        json -> {
+          json.writeBooleanField("done", progress.done());
+          json.writeStringField("progress", progress.progress());
+        });
+  }
+
+  private static <T> CompletableFuture<Response> respond(
+      CompletableFuture<T> outcome, Function<T, Response> render) {
+    return outcome
+        .thenApply(render)
+        .orTimeout(DEADLINE_MS, TimeUnit.MILLISECONDS)
+        .exceptionally(OperatorRoutes::failed);
+  }
+
+  private static Response failed(Throwable failure) {
+    return switch (failure) {
+      case CompletionException e when e.getCause() != null -> failed(e.getCause());
+      case IllegalArgumentException e ->
+          BadRequest.malformed(String.valueOf(e.getMessage())).response();
+      case TimeoutException _ -> Response.unavailable("no answer came in time; ask again");
+      default -> Response.unavailable(failure.getMessage() + "; ask again");
+    };
+  }
+
+  private static byte[] consolePage() {
+    try (InputStream page = OperatorRoutes.class.getResourceAsStream("console.html")) {
+      return page.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package dev.tern.server.http;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.Catalog;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import dev.tern.lanternfall.probe.MultiLogType;
+import dev.tern.lanternfall.probe.SingleLogType;
+import dev.tern.server.Loopback;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.transport.Endpoint;
+import dev.tern.transport.Transport;
+import dev.tern.transport.TransportSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/** The real HTTP server and caller, in front of a host that answers what it is told to. */
+final class ScriptedNode implements Routes, Operations, AutoCloseable {
+  final int port = Loopback.freePort();
+  final BlockingQueue<CallMessage.Call> calls = new LinkedBlockingQueue<>();
+  final HttpServer server;
+
+  /** Given to every call, except that the key "silent" is never answered. */
+  volatile Answer answer = new Answer.Rejected("as scripted", false);
+
+  private final Transport transport =
+      Transport.listening(TransportSettings.of("test", "east"), "127.0.0.1", 0);
+
+  ScriptedNode() {
+    transport.endpoint(0).listen(Protocol.CALL, (from, in) -> host(from, CallMessage.read(in)));
+    Endpoint loop = transport.endpoint(1);
+    Caller caller =
+        loop.submit(() -> new Caller(loop, loop, this, CallerSettings.withinHost())).join();
+    loop.listen(Protocol.CALL, (_, in) -> caller.receive(CallMessage.read(in)));
+    server =
+        new HttpServer(
+            NodeConfig.of(
+                Map.of("name", "n", "region", "east", "data_dir", "-", "network.http_port", port)),
+            transport,
+            List.of(new Gateway(loop, caller, this)),
+            new Catalog(List.of(SingleLogType.INSTANCE, MultiLogType.INSTANCE)),
+            this);
+  }
+
+  private void host(Peer from, CallMessage message) {
+    if (message instanceof CallMessage.Call call) {
+      calls.add(call);
+      if (!call.actor().key().equals("silent")) {
+        from.send(new CallMessage.Reply(call.ticket(), answer, 1));
+      }
+    } else if (message instanceof CallMessage.Inquiry inquiry) {
+      from.send(new CallMessage.Reply(inquiry.ticket(), answer, 1));
+    }
+  }
+
+  @Override
+  public int region() {
+    return 1;
+  }
+
+  @Override
+  public Topology topology() {
+    return new Topology(
+        1, List.of(new Topology.Region(1, "east", Topology.Standing.ACTIVE, 0, List.of())));
+  }
+
+  @Override
+  public Address owner(int shard) {
+    return transport.address(0);
+  }
+
+  @Override
+  public void doubt(int shard) {}
+
+  @Override
+  public void onChange(Runnable listener) {}
+
+  @Override
+  public CompletableFuture<List<String>> waitingFor() {
+    return CompletableFuture.completedFuture(List.of("the tide"));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> status() {
+    return new CompletableFuture<>();
+  }
+
+  @Override
+  public CompletableFuture<String> metrics() {
+    return new CompletableFuture<>();
+  }
+
+  @Override
+  public CompletableFuture<Progress> leaveRegion(@Nullable String heir) {
+    return CompletableFuture.failedFuture(new IllegalArgumentException("not to " + heir));
+  }
+
+  @Override
+  public CompletableFuture<Progress> drainNode() {
+    return CompletableFuture.completedFuture(new Progress(false, "draining"));
+  }
+
+  @Override
+  public CompletableFuture<Progress> declareGone(Address node) {
+    return CompletableFuture.completedFuture(new Progress(true, node.toString()));
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+}
