@@ -1,45 +1,120 @@
 package dev.tern.core.cluster;
 
+import dev.tern.api.spi.Input;
+import dev.tern.core.Limits;
+import dev.tern.core.cluster.ClusterMessage.Ask;
+import dev.tern.core.cluster.ClusterMessage.Heartbeat;
+import dev.tern.core.cluster.ClusterMessage.Ping;
+import dev.tern.core.cluster.ClusterMessage.Released;
+import dev.tern.core.cluster.ClusterMessage.Report;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Store;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One host's part in its region. Every method must be called on the host's loop. Signatures only,
- * so far.
- */
+/** One host's part in its region. Every method must be called on the host's loop. */
 public final class Membership implements Cluster {
-  public Membership(
-      Loop loop, Network network, Store store, Directory directory, MembershipSettings settings) {}
+  /** The silence of a region that has never been heard of. */
+  private static final long UNKNOWN_MS = Integer.MAX_VALUE;
+
+  /** What exists only once there is a tenant. */
+  private record Running(Holdings holdings, Attendance attendance) {}
+
+  private final Loop loop;
+  private final Member self;
+  private final Chart chart = new Chart(this::chartChanged);
+  private final Abroad abroad;
+  private final Watchers watchers;
+  private final Attendance.Parts parts;
+  private final List<Runnable> listeners = new ArrayList<>();
+  private @Nullable Running running;
+  private boolean servedAll;
+
+  public Membership(Loop loop, Network network, Store store, Directory directory, MembershipSettings settings) {
+    this.loop = loop;
+    this.self = new Member(settings.self(), loop.random().nextLong(), settings.node(), settings.zone());
+    this.abroad = new Abroad(loop, network, self, chart, this::tellListeners);
+    this.watchers = new Watchers(loop);
+    this.parts = new Attendance.Parts(loop, network, store, directory, settings, self, chart, abroad);
+  }
 
   /** Joins the region and starts to direct the tenant. */
   public void start(Tenant tenant) {
-    throw new UnsupportedOperationException();
+    if (running != null) {
+      throw new IllegalStateException("This host has already started. Make a new Membership for each run.");
+    }
+    Holdings holdings = new Holdings(loop, parts.network(), self, tenant);
+    Running started = new Running(holdings, new Attendance(parts, tenant, holdings));
+    running = started;
+    parts.network().listen(Protocol.CLUSTER, (from, in) -> receive(started, from, in));
+    parts.network().onDisconnect(started.attendance()::disconnected);
+    started.attendance().tickSoon();
   }
 
-  /**
-   * Gives this host's shards to others and takes no more. {@code done} runs within a few seconds.
-   */
+  /** Gives this host's shards to others and takes no more. {@code done} runs within five seconds. */
   public void drain(Runnable done) {
-    throw new UnsupportedOperationException();
+    if (running instanceof Running(Holdings holdings, Attendance attendance)) {
+      attendance.drain();
+      new Drain(loop, holdings, () -> attendance.office() instanceof Office office && !office.vacancy(), done).poll();
+    } else {
+      loop.execute(done);
+    }
   }
 
   /**
-   * Whether the region has joined, and this host is in it, not draining, and serves all its shards.
+   * Whether this host is a member of a region that has joined, is neither draining nor isolated,
+   * and has come to serve all its shards. Shards that arrive later do not make it flicker.
    */
   public boolean ready() {
-    throw new UnsupportedOperationException();
+    if (running == null || !chart.assignment().members().contains(self)) {
+      servedAll = false;
+      return false;
+    }
+    servedAll = servedAll || running.holdings().servesAll();
+    return servedAll && !running.attendance().draining() && !isolated();
   }
 
   public MembershipStatus status() {
-    throw new UnsupportedOperationException();
+    Office office = running == null ? null : running.attendance().office();
+    boolean left = topology().is(region(), Topology.Standing.LEFT);
+    return new MembershipStatus(
+        region(),
+        topology(),
+        chart.assignment().number(),
+        office == null ? null : office.holder(),
+        hosts(),
+        abroad.others().map(this::link).toList(),
+        ready(),
+        running != null && running.attendance().draining(),
+        isolated(),
+        left ? Limits.SHARDS : office == null ? 0 : office.emptiedShards(),
+        office == null || office.problem().isEmpty() ? null : office.problem());
+  }
+
+  private List<MembershipStatus.Host> hosts() {
+    Assignment assignment = chart.assignment();
+    int[] shards = new int[assignment.members().size()];
+    IntStream.range(0, Limits.SHARDS).map(assignment.owners()::get).filter(owner -> owner != ShardMap.NONE).forEach(owner -> shards[owner]++);
+    List<MembershipStatus.Host> hosts = new ArrayList<>();
+    for (Member member : assignment.members()) {
+      hosts.add(new MembershipStatus.Host(member.address(), member.node(), member.zone(), shards[hosts.size()]));
+    }
+    return List.copyOf(hosts);
+  }
+
+  private MembershipStatus.Link link(FarRegion far) {
+    String name = topology().regions().get(far.id - 1).name();
+    return new MembershipStatus.Link(far.id, name, far.roundTripMs(), loop.millis() - far.echoedAtMs());
   }
 
   /**
@@ -48,46 +123,109 @@ public final class Membership implements Cluster {
    * @param heir the name of the region to inherit, or null for the nearest
    */
   public void requestLeave(@Nullable String heir, Consumer<Result<Topology>> done) {
-    throw new UnsupportedOperationException();
+    new LeaveRequest(parts.directory(), chart, heir, this::distanceMs, done).start();
+  }
+
+  /** A region that is not answering makes a poor heir, however near it was. */
+  private long distanceMs(int region) {
+    FarRegion far = abroad.region(region);
+    if (far == null || far.roundTripMs() < 0) {
+      return UNKNOWN_MS;
+    }
+    long silenceMs = loop.millis() - far.echoedAtMs();
+    return far.roundTripMs() + (silenceMs > Pace.ISOLATED_MS ? silenceMs : 0);
   }
 
   @Override
   public int region() {
-    throw new UnsupportedOperationException();
+    return chart.region();
   }
 
   @Override
   public Topology topology() {
-    throw new UnsupportedOperationException();
+    return chart.topology();
   }
 
   @Override
   public @Nullable Address owner(int shard) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void doubt(int shard) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void onChange(Runnable listener) {
-    throw new UnsupportedOperationException();
+    return chart.assignment().ownerAddress(shard);
   }
 
   @Override
   public @Nullable Peer owner(int region, int shard) {
-    throw new UnsupportedOperationException();
+    if (region == region()) {
+      return owner(shard) instanceof Address owner ? parts.network().peer(owner) : null;
+    }
+    return abroad.region(region) instanceof FarRegion far && far.owner(shard) instanceof Counterpart owner ? owner.peer() : null;
   }
 
   @Override
   public long silenceMs(int region, int shard) {
-    throw new UnsupportedOperationException();
+    if (region == region()) {
+      return 0;
+    }
+    return abroad.region(region) instanceof FarRegion far ? loop.millis() - far.echoedAtMs(shard) : UNKNOWN_MS;
   }
 
   @Override
   public boolean isolated() {
-    throw new UnsupportedOperationException();
+    return running != null && running.attendance().isolated();
+  }
+
+  @Override
+  public void doubt(int shard) {
+    if (running != null) {
+      running.attendance().refresh();
+    }
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  private void receive(Running started, Peer from, Input in) {
+    switch (ClusterMessage.read(in)) {
+      case Heartbeat heartbeat -> {
+        if (isNeighbour(heartbeat.from().address())) {
+          started.attendance().heard(heartbeat);
+        }
+      }
+      case Report report -> {
+        if (isNeighbour(report.from())) {
+          started.attendance().heard(report);
+        }
+      }
+      case Ask ask -> {
+        if (ask.watcher() != 0) {
+          watchers.renew(ask.watcher(), from);
+        }
+        from.send(started.attendance().report(ask.known()));
+      }
+      case Released released -> started.holdings().released(released);
+      case Ping ping -> abroad.heard(ping);
+    }
+  }
+
+  /** A seed that is mistyped, or whose port was reused, must not draw a host into another region. */
+  private boolean isNeighbour(Address other) {
+    return other.region().equals(self.address().region());
+  }
+
+  private void chartChanged(Known before) {
+    if (running instanceof Running(Holdings holdings, Attendance attendance)) {
+      Report report = attendance.report(before);
+      attendance.announce(report);
+      watchers.tell(report);
+      abroad.chartChanged();
+      if (report.news().assignment() instanceof Assignment assignment) {
+        holdings.apply(assignment);
+      }
+    }
+    tellListeners();
+  }
+
+  private void tellListeners() {
+    listeners.forEach(Runnable::run);
   }
 }

@@ -1,41 +1,147 @@
 package dev.tern.core.cluster;
 
+import dev.tern.api.spi.Input;
+import dev.tern.core.cluster.ClusterMessage.Ask;
+import dev.tern.core.cluster.ClusterMessage.Report;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes for a loop that hosts nothing. Construct it on its loop; it starts by itself. Signatures
- * only, so far.
+ * Routes for a loop that hosts nothing, such as a client's. It asks a few of the region's nodes in
+ * turn, and each pushes changes for a while after being asked, so one that is paused or isolated
+ * delays nothing. Construct it on its loop; it starts by itself.
  */
 public final class RemoteRoutes implements Routes {
-  public RemoteRoutes(Loop loop, Network network, List<Address> seeds) {}
+  /** How many nodes are watched while all is well. */
+  private static final int WATCHED = 3;
+
+  private static final long REFRESH_MS = Watchers.WATCH_MS / (WATCHED + 1);
+  private static final long SEARCH_MS = 200;
+  private static final long DOUBT_GAP_MS = 100;
+
+  private final Loop loop;
+  private final Network network;
+  private final List<Address> seeds;
+  private final long watcher;
+  private final Chart chart = new Chart(this::changed);
+  private final List<Runnable> listeners = new ArrayList<>();
+  private List<Address> nodes;
+
+  /** The watched nodes are {@link #WATCHED} in a row from here. It moves on when they fail. */
+  private int firstWatched;
+
+  private int refreshes;
+  private int doubts;
+  private long doubtedAtMs = Pace.NEVER;
+  private @Nullable Address unanswered;
+
+  public RemoteRoutes(Loop loop, Network network, List<Address> seeds) {
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("No seeds were given. Name at least one node of the region.");
+    }
+    this.loop = loop;
+    this.network = network;
+    this.seeds = List.copyOf(seeds);
+    this.nodes = this.seeds;
+    this.watcher = loop.random().nextLong() | 1;
+    this.firstWatched = loop.random().nextInt(1 << 20);
+    network.listen(Protocol.CLUSTER, this::receive);
+    network.onDisconnect(this::suspect);
+    loop.execute(this::refresh);
+  }
 
   @Override
   public int region() {
-    throw new UnsupportedOperationException();
+    return chart.region();
   }
 
   @Override
   public Topology topology() {
-    throw new UnsupportedOperationException();
+    return chart.topology();
   }
 
   @Override
   public @Nullable Address owner(int shard) {
-    throw new UnsupportedOperationException();
+    return chart.assignment().ownerAddress(shard);
   }
 
   @Override
   public void doubt(int shard) {
-    throw new UnsupportedOperationException();
+    suspect(owner(shard));
   }
 
   @Override
   public void onChange(Runnable listener) {
-    throw new UnsupportedOperationException();
+    listeners.add(listener);
+  }
+
+  /** Asks the next node but the suspect, going round them all for as long as doubts keep coming. */
+  private void suspect(@Nullable Address suspect) {
+    if (loop.millis() - doubtedAtMs < DOUBT_GAP_MS) {
+      return;
+    }
+    if (loop.millis() - doubtedAtMs > REFRESH_MS) {
+      doubts = 0;
+    }
+    doubtedAtMs = loop.millis();
+    Address node = node(doubts++);
+    ask(suspect != null && Member.sameProcess(node, suspect) ? node(doubts++) : node);
+  }
+
+  private void refresh() {
+    if (unanswered != null) {
+      firstWatched++;
+    }
+    if (region() == 0) {
+      watchAll();
+      unanswered = node(0);
+    } else {
+      refreshes = (refreshes + 1) % WATCHED;
+      unanswered = node(refreshes);
+      ask(unanswered);
+    }
+    loop.scheduleMs(region() == 0 ? SEARCH_MS : REFRESH_MS, this::refresh);
+  }
+
+  private void watchAll() {
+    for (int i = 0; i < Math.min(WATCHED, nodes.size()); i++) {
+      ask(node(i));
+    }
+  }
+
+  private Address node(int offset) {
+    return nodes.get(Math.floorMod(firstWatched + offset, nodes.size()));
+  }
+
+  private void ask(Address node) {
+    network.peer(node).send(new Ask(watcher, chart.known()));
+  }
+
+  private void receive(Peer from, Input in) {
+    if (ClusterMessage.read(in) instanceof Report report) {
+      if (unanswered != null && Member.sameProcess(unanswered, report.from())) {
+        unanswered = null;
+      }
+      chart.learn(report.news());
+    }
+  }
+
+  private void changed(Known before) {
+    // Seeds stay on the list, in case every member is one day replaced at once.
+    List<Address> now =
+        Stream.concat(seeds.stream(), chart.assignment().processes().stream()).distinct().toList();
+    if (!now.equals(nodes) || before.region() != region()) {
+      nodes = now;
+      watchAll();
+    }
+    listeners.forEach(Runnable::run);
   }
 }

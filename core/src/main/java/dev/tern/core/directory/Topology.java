@@ -3,6 +3,7 @@ package dev.tern.core.directory;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,17 @@ public record Topology(long version, List<Region> regions) {
   public int successor(int id) {
     Region region = region(id);
     return region != null && region.standing() == Standing.LEFT ? successor(region.heir()) : id;
+  }
+
+  /** The next version, in which this entry is added, or replaces the one with its id. */
+  public Topology with(Region region) {
+    List<Region> next = new ArrayList<>(regions);
+    if (region.id() == regions.size() + 1) {
+      next.add(region);
+    } else {
+      next.set(region.id() - 1, region);
+    }
+    return new Topology(version + 1, List.copyOf(next));
   }
 
   public static Topology read(Input in) {

@@ -1,0 +1,139 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.Limits;
+import dev.tern.core.cluster.ClusterMessage.Ping;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This host's dealings with other regions. It pings only the hosts that own the same shard numbers,
+ * and their pings carry their region's assignment. Where that brings no word it asks its
+ * coordinator, which alone goes to a region's seeds, so no seed is called on by a thousand hosts.
+ */
+final class Abroad {
+  private static final long QUIET_MS = 700;
+  private static final long SCOUT_MS = 400;
+
+  private final Loop loop;
+  private final Network network;
+  private final Member self;
+  private final Chart chart;
+  private final Runnable ownersChanged;
+  private final BitSet ownShards = new BitSet();
+
+  /** By id, less one. This host's own region has an entry that is never used. */
+  private final List<FarRegion> regions = new ArrayList<>();
+
+  private long scoutedAtMs = Pace.NEVER;
+  private int scouts;
+
+  Abroad(Loop loop, Network network, Member self, Chart chart, Runnable ownersChanged) {
+    this.loop = loop;
+    this.network = network;
+    this.self = self;
+    this.chart = chart;
+    this.ownersChanged = ownersChanged;
+  }
+
+  @Nullable FarRegion region(int id) {
+    return id >= 1 && id <= regions.size() ? regions.get(id - 1) : null;
+  }
+
+  /** The other regions that have not left. */
+  Stream<FarRegion> others() {
+    return regions.stream().filter(far -> chart.region() != 0 && far.id != chart.region() && !chart.topology().is(far.id, Topology.Standing.LEFT));
+  }
+
+  /** Follows a change of the chart, and makes it known abroad at once. */
+  void chartChanged() {
+    while (regions.size() < chart.topology().regions().size()) {
+      regions.add(new FarRegion(regions.size() + 1, network, loop.millis()));
+    }
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      ownShards.set(shard, self.equals(chart.assignment().owner(shard)));
+    }
+    others().forEach(far -> far.match(ownShards, loop.millis()));
+    pingAll();
+  }
+
+  void pingAll() {
+    others().forEach(far -> far.pinged().forEach(host -> ping(far, host, false)));
+  }
+
+  /** For the coordinator: tries one more host of each region that is unknown or has gone quiet. */
+  void scout() {
+    if (loop.millis() - scoutedAtMs < SCOUT_MS) {
+      return;
+    }
+    scoutedAtMs = loop.millis();
+    scouts++;
+    others()
+        .filter(far -> far.assignment().number() == 0 || loop.millis() - far.echoedAtMs() > QUIET_MS)
+        .forEach(far -> {
+          if (chart.topology().region(far.id) instanceof Topology.Region region && !region.seeds().isEmpty()) {
+            Address seed = region.seeds().get(Math.floorMod(scouts, region.seeds().size()));
+            ping(far, far.host(seed), false);
+          }
+        });
+  }
+
+  /** The regions of which this host's own pings may not be bringing the latest. */
+  List<Known> wanted() {
+    long quietSinceMs = loop.millis() - QUIET_MS;
+    return others()
+        .filter(far -> far.pinged().isEmpty() || far.pinged().stream().anyMatch(host -> host.echoedAtMs() < quietSinceMs))
+        .map(this::known)
+        .toList();
+  }
+
+  List<Assignment> newerThan(List<Known> wanted) {
+    List<Assignment> newer = new ArrayList<>();
+    for (Known known : wanted) {
+      if (region(known.region()) instanceof FarRegion far && far.assignment().number() > known.assignment()) {
+        newer.add(far.assignment());
+      }
+    }
+    return newer;
+  }
+
+  void learn(Assignment heard) {
+    if (heard.region() != chart.region() && region(heard.region()) instanceof FarRegion far && far.learn(heard)) {
+      List<Counterpart> before = far.pinged();
+      far.match(ownShards, loop.millis());
+      far.pinged().stream().filter(host -> !before.contains(host)).forEach(host -> ping(far, host, false));
+      ownersChanged.run();
+    }
+  }
+
+  void heard(Ping ping) {
+    if (ping.news().topology() instanceof Topology topology) {
+      chart.learn(topology);
+    }
+    if (ping.news().assignment() instanceof Assignment assignment) {
+      learn(assignment);
+    }
+    if (chart.region() != 0 && region(ping.region()) instanceof FarRegion far) {
+      Counterpart from = far.host(ping.from());
+      far.heard(from, ping, loop.millis());
+      boolean getsRoutinePings = from.pinged() && !chart.topology().is(far.id, Topology.Standing.LEFT);
+      if (ping.kind() == Ping.Kind.QUESTION || (ping.kind() == Ping.Kind.ROUTINE && !getsRoutinePings)) {
+        ping(far, from, true);
+      }
+    }
+  }
+
+  private void ping(FarRegion far, Counterpart host, boolean answer) {
+    host.ping(self.address(), chart, known(far), answer, loop.millis());
+  }
+
+  private Known known(FarRegion far) {
+    return new Known(far.id, far.assignment().number(), chart.topology().version());
+  }
+}

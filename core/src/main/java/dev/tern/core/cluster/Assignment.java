@@ -1,0 +1,57 @@
+package dev.tern.core.cluster;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which host should own each of a region's shards.
+ *
+ * @param number rises strictly within a region, across coordinators
+ * @param members every live host, those without shards too
+ * @param givers for each shard that this assignment moves gracefully, the member letting go of it
+ */
+record Assignment(int region, long number, List<Member> members, ShardMap owners, ShardMap givers) {
+  static final Assignment NONE = new Assignment(0, 0, List.of(), ShardMap.EMPTY, ShardMap.EMPTY);
+
+  @Nullable Member owner(int shard) {
+    return member(owners.get(shard));
+  }
+
+  @Nullable Address ownerAddress(int shard) {
+    Member owner = owner(shard);
+    return owner == null ? null : owner.address();
+  }
+
+  @Nullable Member giver(int shard) {
+    return member(givers.get(shard));
+  }
+
+  private @Nullable Member member(int position) {
+    return position == ShardMap.NONE ? null : members.get(position);
+  }
+
+  List<Address> processes() {
+    return members.stream().map(member -> Member.processOf(member.address())).distinct().toList();
+  }
+
+  /** A later incarnation of the region's name counts from 1 again, and still comes after. */
+  boolean isAfter(int otherRegion, long otherNumber) {
+    return region != otherRegion ? region > otherRegion : number > otherNumber;
+  }
+
+  static Assignment read(Input in) {
+    int region = in.readVarInt();
+    long number = in.readVarLong();
+    List<Member> members = in.readList(Member::read);
+    return new Assignment(region, number, members, ShardMap.read(in, members.size()), ShardMap.read(in, members.size()));
+  }
+
+  void write(Output out) {
+    out.writeVarLong(region).writeVarLong(number).writeList(members, Member::write);
+    owners.write(out);
+    givers.write(out);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.Limits;
+import dev.tern.core.port.Address;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses where shards go. Every move makes a shard's actors cold, and every extra run of shards
+ * costs its host messages to more store groups and more hosts abroad, so it is sparing with both.
+ */
+final class Balancer {
+  /** How many hosts share the shards of one that is lost: enough to keep each within the band. */
+  private static final int HEIRS_PER_HOST = 6;
+
+  /** A host gains or sheds a whole share in this many rounds. */
+  private static final int ROUNDS_PER_SHARE = 12;
+
+  /** A host is levelled once it has been this far from the mean for {@link #PATIENCE_ROUNDS}... */
+  private static final double BAND = 0.2;
+
+  private static final int PATIENCE_ROUNDS = 3;
+
+  /** ...until it is this near... */
+  private static final double LEVEL = 0.04;
+
+  /** ...and those it trades with are pushed no farther than this. */
+  private static final double PARTNER_BAND = 0.12;
+
+  /** The price of one more run, and of taking a shard from its home, in shares of a mean load. */
+  private static final double RUN_COST = 0.15;
+
+  private static final double UPROOT_COST = 0.2;
+  private static final double SMOOTHING = 0.25;
+
+  private record Move(int shard, int to, double cost) {}
+
+  private final double[] workPerS = new double[Limits.SHARDS];
+  private final BitSet measured = new BitSet();
+  private Map<Address, Integer> roundsOutOfBand = new HashMap<>();
+  private List<Address> setAside = List.of();
+
+  void observe(int shard, long latestPerS) {
+    workPerS[shard] += (latestPerS - workPerS[shard]) * (measured.get(shard) ? SMOOTHING : 1);
+    measured.set(shard);
+  }
+
+  /** Finds an owner for every shard that has none. */
+  void place(Layout layout, List<Address> hosts) {
+    if (layout.home(0) == null) {
+      for (int shard = 0; shard < Limits.SHARDS; shard++) {
+        layout.setHome(shard, hosts.get(shard * hosts.size() / Limits.SHARDS));
+      }
+    }
+    Scales scales = new Scales(layout, hosts, workPerS, setAside);
+    List<Integer> orphans = new ArrayList<>();
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      if (layout.owner(shard) == null && scales.home(shard) != ShardMap.NONE) {
+        scales.lend(shard, scales.home(shard));
+      } else if (layout.owner(shard) == null) {
+        orphans.add(shard);
+      }
+    }
+    if (!orphans.isEmpty()) {
+      spread(scales, orphans);
+    }
+  }
+
+  /** Fills the lightest few hosts to one level, each with one stretch of the orphans. */
+  private static void spread(Scales scales, List<Integer> orphans) {
+    double left = orphans.stream().mapToDouble(scales::weight).sum();
+    List<Integer> pool = scales.poolLightestFirst();
+    int wanted = (int) Math.ceil(HEIRS_PER_HOST * left / scales.mean());
+    List<Integer> heirs = pool.subList(0, Math.min(wanted, Math.min(pool.size(), orphans.size())));
+    double total = left + heirs.stream().mapToDouble(scales::load).sum();
+    int next = 0;
+    for (int i = 0; i < heirs.size(); i++) {
+      int heir = heirs.get(i);
+      double level = total / (heirs.size() - i);
+      while (next < orphans.size()
+          && (i == heirs.size() - 1 || scales.load(heir) + scales.weight(orphans.get(next)) / 2 <= level)) {
+        scales.lend(orphans.get(next++), heir);
+      }
+      total -= scales.load(heir);
+    }
+  }
+
+  /** Makes one round's few moves, if any is worth making. Every shard must have an owner in the list. */
+  void improve(Layout layout, List<Address> hosts) {
+    Scales scales = new Scales(layout, hosts, workPerS, setAside);
+    setAside = scales.setAside();
+    int step = Math.ceilDiv(Limits.SHARDS, hosts.size() * ROUNDS_PER_SHARE);
+    if (!sendHome(scales, step) && !clearAroundHotShards(scales, 2 * step)) {
+      level(scales, step);
+    }
+  }
+
+  private static boolean sendHome(Scales scales, int step) {
+    int[] received = new int[scales.hosts()];
+    boolean moved = false;
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      int home = scales.home(shard);
+      if (home != ShardMap.NONE && home != scales.owner(shard) && !scales.pinned(shard) && received[home]++ < step) {
+        scales.lend(shard, home);
+        moved = true;
+      }
+    }
+    return moved;
+  }
+
+  private static boolean clearAroundHotShards(Scales scales, int step) {
+    boolean moved = false;
+    for (int host = 0; host < scales.hosts(); host++) {
+      for (int i = 0; i < step && !scales.inPool(host) && cheapestFrom(scales, host) instanceof Move move; i++) {
+        scales.give(move.shard(), move.to());
+        moved = true;
+      }
+    }
+    return moved;
+  }
+
+  private void level(Scales scales, int step) {
+    Map<Address, Integer> stillOut = new HashMap<>();
+    for (int host : scales.poolLightestFirst()) {
+      int rounds = roundsOutOfBand.getOrDefault(scales.address(host), 0);
+      boolean out = rounds < PATIENCE_ROUNDS ? Math.abs(excess(scales, host)) > BAND : levelHost(scales, host, step);
+      if (out) {
+        stillOut.put(scales.address(host), rounds + 1);
+      }
+    }
+    roundsOutOfBand = stillOut;
+  }
+
+  /** Returns whether there is more to do for the host. */
+  private static boolean levelHost(Scales scales, int host, int step) {
+    for (int i = 0; i < step; i++) {
+      double excess = excess(scales, host);
+      Move move = excess > LEVEL ? cheapestFrom(scales, host) : excess < -LEVEL ? cheapestTo(scales, host) : null;
+      if (move == null) {
+        return false;
+      }
+      scales.give(move.shard(), move.to());
+    }
+    return true;
+  }
+
+  private static @Nullable Move cheapestFrom(Scales scales, int giver) {
+    int lightest = scales.poolLightestFirst().getFirst();
+    Move best = null;
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      if (scales.owner(shard) != giver || scales.pinned(shard)) {
+        continue;
+      }
+      for (int taker : new int[] {scales.owner(shard - 1), scales.owner(shard + 1), lightest}) {
+        if (scales.inPool(taker) && (!scales.inPool(giver) || helps(scales, shard, taker, excess(scales, taker)))) {
+          best = cheaper(best, scales, shard, taker, excess(scales, taker));
+        }
+      }
+    }
+    return best;
+  }
+
+  private static @Nullable Move cheapestTo(Scales scales, int taker) {
+    Move best = null;
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      int giver = scales.owner(shard);
+      if (scales.inPool(giver) && !scales.pinned(shard) && helps(scales, shard, taker, -excess(scales, giver))) {
+        best = cheaper(best, scales, shard, taker, -excess(scales, giver));
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Whether a move clearly narrows the gap between two hosts, which rules out its being undone.
+   *
+   * @param strain how far the partner already is from the mean, in the direction the move pushes it
+   */
+  private static boolean helps(Scales scales, int shard, int taker, double strain) {
+    double weight = scales.weight(shard);
+    return weight <= 0.6 * (scales.load(scales.owner(shard)) - scales.load(taker))
+        && (strain <= 0 || strain + weight / scales.mean() <= PARTNER_BAND);
+  }
+
+  private static Move cheaper(@Nullable Move best, Scales scales, int shard, int taker, double strain) {
+    double cost = strain + RUN_COST * scales.runsAdded(shard, taker) + (scales.home(shard) == ShardMap.NONE ? 0 : UPROOT_COST);
+    return best == null || cost < best.cost() ? new Move(shard, taker, cost) : best;
+  }
+
+  private static double excess(Scales scales, int host) {
+    return scales.load(host) / scales.mean() - 1;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.directory.Topology;
+import java.util.function.Consumer;
+
+/**
+ * The latest topology and own-region assignment heard of. Both were durable before anyone was told
+ * of them, so they may be taken from anyone, and they only move forward.
+ */
+final class Chart {
+  private final Consumer<Known> changed;
+  private Topology topology = Topology.EMPTY;
+  private Assignment assignment = Assignment.NONE;
+
+  /** The listener is told of each change, with what was known before it. */
+  Chart(Consumer<Known> changed) {
+    this.changed = changed;
+  }
+
+  Topology topology() {
+    return topology;
+  }
+
+  Assignment assignment() {
+    return assignment;
+  }
+
+  int region() {
+    return assignment.region();
+  }
+
+  Known known() {
+    return new Known(region(), assignment.number(), topology.version());
+  }
+
+  News newsFor(Known known) {
+    return new News(
+        topology.version() > known.topology() ? topology : null,
+        assignment.isAfter(known.region(), known.assignment()) ? assignment : null);
+  }
+
+  void learn(Topology heard) {
+    learn(new News(heard, null));
+  }
+
+  void learn(News news) {
+    Known before = known();
+    if (news.topology() instanceof Topology heard && heard.version() > topology.version()) {
+      topology = heard;
+    }
+    // An assignment that outran its topology is dropped; it comes again with the next heartbeat.
+    if (news.assignment() instanceof Assignment heard
+        && heard.isAfter(region(), assignment.number())
+        && topology.region(heard.region()) != null) {
+      assignment = heard;
+    }
+    if (!before.equals(known())) {
+      changed.accept(before);
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.tern.core.cluster;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Protocol;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Protocol#CLUSTER} protocol. Any message may be lost, repeated or late. */
+sealed interface ClusterMessage extends Message {
+  /**
+   * From a host to its coordinator, which answers with a {@link Report}.
+   *
+   * @param news a topology that the host heard of before the coordinator did
+   * @param deaf whether the host has long heard from nobody
+   * @param loads about once a second, else empty
+   * @param wanted other regions of which the host's own pings bring no word
+   */
+  record Heartbeat(Member from, Known known, News news, boolean draining, boolean stalled, boolean deaf, List<Load> loads, List<Known> wanted)
+      implements ClusterMessage {
+    static Heartbeat read(Input in) {
+      return new Heartbeat(Member.read(in), Known.read(in), News.read(in), in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readList(Load::read), in.readList(Known::read));
+    }
+
+    @Override
+    public void write(Output out) {
+      from.write(out.writeByte(0));
+      known.write(out);
+      news.write(out);
+      out.writeBoolean(draining).writeBoolean(stalled).writeBoolean(deaf);
+      out.writeList(loads, Load::write).writeList(wanted, Known::write);
+    }
+  }
+
+  /** One shard's recent work, and whether a leaving region has emptied it. */
+  record Load(int shard, long workPerS, boolean emptied) {
+    static Load read(Input in) {
+      return new Load(readShard(in), in.readVarLong(), in.readBoolean());
+    }
+
+    void write(Output out) {
+      out.writeVarLong(shard).writeVarLong(workPerS).writeBoolean(emptied);
+    }
+  }
+
+  /**
+   * Asks any host for a {@link Report}.
+   *
+   * @param watcher unless 0, names an asker that also wants each change pushed for a while
+   */
+  record Ask(long watcher, Known known) implements ClusterMessage {
+    @Override
+    public void write(Output out) {
+      known.write(out.writeByte(1).writeLong(watcher));
+    }
+  }
+
+  /**
+   * What a host knows. Sent unasked by a coordinator, it also summons the receiver's heartbeats.
+   *
+   * @param office the coordinator that the sender is or has just heard from
+   * @param outOfTouchMs since the sender last had evidence of being with the bulk of its region
+   * @param abroad assignments of other regions that a heartbeat wanted
+   */
+  record Report(Address from, @Nullable Office office, int outOfTouchMs, long topologyVersion, News news, List<Assignment> abroad)
+      implements ClusterMessage {
+    static Report read(Input in) {
+      return new Report(Address.read(in), in.readBoolean() ? Office.read(in) : null, in.readVarInt(), in.readVarLong(), News.read(in), in.readList(Assignment::read));
+    }
+
+    @Override
+    public void write(Output out) {
+      from.write(out.writeByte(2));
+      out.writeBoolean(office != null);
+      if (office != null) {
+        office.write(out);
+      }
+      news.write(out.writeVarLong(outOfTouchMs).writeVarLong(topologyVersion));
+      out.writeList(abroad, Assignment::write);
+    }
+  }
+
+  /** From the last owner of shards to the next: all that it accepted is committed, so fence now. */
+  record Released(long assignment, List<Integer> shards) implements ClusterMessage {
+    @Override
+    public void write(Output out) {
+      out.writeByte(3).writeVarLong(assignment).writeList(shards, (shard, to) -> to.writeVarLong(shard));
+    }
+  }
+
+  /**
+   * Between hosts of two regions that own the same shard numbers. Each ping is also the echo of the
+   * last one received, which halves the traffic.
+   *
+   * @param known what the sender has of the receiver's region
+   * @param echoedMs the {@code sentMs} of the last ping received
+   * @param heldMs how long ago that was, or {@link #NO_ECHO}
+   */
+  record Ping(Address from, int region, Kind kind, Known known, News news, long sentMs, long echoedMs, int heldMs) implements ClusterMessage {
+    static final int NO_ECHO = Integer.MAX_VALUE;
+
+    enum Kind {
+      ROUTINE,
+      /** The sender has not heard from the receiver lately, and wants an answer at once. */
+      QUESTION,
+      ANSWER
+    }
+
+    static Ping read(Input in) {
+      return new Ping(Address.read(in), in.readVarInt(), in.readEnum(Kind.values()), Known.read(in), News.read(in), in.readLong(), in.readLong(), in.readVarInt());
+    }
+
+    @Override
+    public void write(Output out) {
+      from.write(out.writeByte(4));
+      known.write(out.writeVarLong(region).writeByte(kind.ordinal()));
+      news.write(out);
+      out.writeLong(sentMs).writeLong(echoedMs).writeVarLong(heldMs);
+    }
+  }
+
+  @Override
+  default Protocol protocol() {
+    return Protocol.CLUSTER;
+  }
+
+  static ClusterMessage read(Input in) {
+    return switch (in.readByte()) {
+      case 0 -> Heartbeat.read(in);
+      case 1 -> new Ask(in.readLong(), Known.read(in));
+      case 2 -> Report.read(in);
+      case 3 -> new Released(in.readVarLong(), in.readList(ClusterMessage::readShard));
+      case 4 -> Ping.read(in);
+      default -> throw new Malformed("unknown kind of cluster message");
+    };
+  }
+
+  private static int readShard(Input in) {
+    int shard = in.readVarInt();
+    if (shard >= Limits.SHARDS) {
+      throw new Malformed("there is no shard " + shard);
+    }
+    return shard;
+  }
+}

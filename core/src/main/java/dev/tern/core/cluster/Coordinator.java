@@ -1,0 +1,275 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.Limits;
+import dev.tern.core.cluster.ClusterMessage.Heartbeat;
+import dev.tern.core.cluster.ClusterMessage.Load;
+import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.store.Store;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One reign of one host as its region's coordinator: heartbeats go in, assignments come out.
+ *
+ * <p>An assignment is durable in the system shard before it reaches the {@link Chart}, and so
+ * before anyone hears of it. That makes numbers rise across reigns, silences a deposed coordinator,
+ * and leaves every shard where it is while the store is down. It answers heartbeats from the start,
+ * fenced or not, so a slow store causes no further election.
+ */
+final class Coordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+  /** When a whole region starts, how long the first assignment waits for hosts that are late. */
+  static final long BOOT_WAIT_MS = 3000;
+
+  /** The loops of one process start and drain nearly together; one assignment should cover them. */
+  private static final long BOOT_SETTLE_MS = 300;
+
+  private static final long SETTLE_MS = 30;
+
+  /** For the coordinator whose silence began this reign, and which has had its full time already. */
+  private static final long LAST_CHANCE_MS = 80;
+
+  /** Moves by choice wait until every host has reported its load. */
+  private static final long BALANCE_AFTER_MS = 1500;
+
+  private static final long ROUND_MS = 500;
+
+  /** Another host may have better luck with the store. */
+  private static final long GIVE_UP_MS = 4000;
+
+  private final Loop loop;
+  private final WakingClock clock;
+  private final MembershipSettings settings;
+  private final Chart chart;
+  private final SystemShard systemShard;
+  private final Roll roll;
+  private final StallJudge stallJudge;
+  private final Registrar registrar;
+  private final Balancer balancer = new Balancer();
+  private final long startedAtMs;
+  private final long epochHeardOf;
+
+  /** The charter last announced; null until the last coordinator's is read. */
+  private @Nullable Charter charter;
+
+  private long lastNumber;
+  private boolean saving;
+  private boolean booting;
+  private boolean vacancy = true;
+  private long openedAtMs;
+  private long plannedAtMs = Pace.NEVER;
+  private long nextRoundAtMs = Pace.NEVER;
+  private long inTouchAtMs = Pace.NEVER;
+
+  Coordinator(Loop loop, WakingClock clock, Store store, Directory directory, MembershipSettings settings, Chart chart, long epochHeardOf) {
+    this.loop = loop;
+    this.clock = clock;
+    this.settings = settings;
+    this.chart = chart;
+    this.systemShard = new SystemShard(loop, clock, store);
+    this.roll = new Roll(clock);
+    this.stallJudge = new StallJudge(clock, store, roll);
+    this.registrar = new Registrar(clock, directory, settings, chart, roll);
+    this.startedAtMs = clock.nowMs();
+    this.epochHeardOf = epochHeardOf;
+  }
+
+  /** Begins the reign. {@code missing} is the last coordinator, if it fell silent. */
+  void start(@Nullable Address missing) {
+    Assignment known = chart.assignment();
+    booting = known.number() == 0;
+    for (Member member : known.members()) {
+      boolean lost = missing != null && Member.sameProcess(member.address(), missing);
+      roll.presume(member, lost ? LAST_CHANCE_MS : Pace.SUSPECT_MS);
+    }
+    systemShard.open(saved -> opened(saved, known));
+  }
+
+  private void opened(Charter saved, Assignment known) {
+    LOG.info("{} coordinates its region, in epoch {}", settings.self(), systemShard.epoch());
+    charter = saved;
+    lastNumber = saved.assignment().number();
+    openedAtMs = clock.nowMs();
+    for (Member member : saved.assignment().members()) {
+      if (!known.members().contains(member)) {
+        roll.presume(member, booting ? BOOT_WAIT_MS : Pace.DEAD_MS);
+      }
+    }
+    chart.learn(new News(saved.topology(), saved.assignment()));
+    advance();
+  }
+
+  void stop() {
+    systemShard.close();
+  }
+
+  Office office() {
+    boolean fenced = systemShard.epoch() != 0;
+    return new Office(settings.self(), fenced ? systemShard.epoch() : epochHeardOf, fenced, vacancy, registrar.emptiedShards(), registrar.problem());
+  }
+
+  long reignMs() {
+    return clock.since(startedAtMs);
+  }
+
+  boolean deposed() {
+    return systemShard.deposed();
+  }
+
+  boolean helpless() {
+    return systemShard.failingMs() >= GIVE_UP_MS
+        && roll.takers().stream().anyMatch(host -> !Member.sameProcess(host, settings.self()));
+  }
+
+  /** When this host last knew that it had not been replaced: by its peers, or by the store. */
+  long inTouchAtMs() {
+    return Math.max(inTouchAtMs, systemShard.confirmedAtMs());
+  }
+
+  /** The hosts to tell of a change. */
+  List<Address> audience() {
+    return roll.entries().stream().map(Roll.Entry::address).toList();
+  }
+
+  /** The hosts that may be alive and yet not know of this coordinator. */
+  List<Address> absentees() {
+    return Stream.concat(audience().stream(), settings.seeds().stream()).filter(host -> !roll.answered(host)).distinct().toList();
+  }
+
+  void heard(Heartbeat heartbeat) {
+    roll.heard(heartbeat);
+    for (Load load : heartbeat.loads()) {
+      balancer.observe(load.shard(), load.workPerS());
+      if (load.emptied()) {
+        registrar.emptied(load.shard());
+      }
+    }
+  }
+
+  void disconnected(Address address) {
+    if (!Member.sameProcess(address, settings.self())) {
+      roll.disconnected(address);
+    }
+  }
+
+  void tick() {
+    boolean withMost = roll.hearsHalfOf(chart.assignment().processes().size());
+    if (withMost) {
+      inTouchAtMs = clock.nowMs();
+    }
+    roll.expire(!withMost);
+    systemShard.tick();
+    if (charter != null && charter.token() != 0) {
+      registrar.tick(charter.token());
+      stallJudge.tick();
+    }
+    advance();
+  }
+
+  /** Saves the next change, if there is one and no other is on its way. */
+  private void advance() {
+    if (charter == null || saving) {
+      return;
+    }
+    Charter next = charter.token() == 0 ? charter.withToken(loop.random().nextLong() | 1) : plan(charter);
+    if (next == null && chart.topology().version() > charter.topology().version()) {
+      next = charter;
+    }
+    if (next != null) {
+      save(charter, next.withTopology(chart.topology()));
+    }
+  }
+
+  private void save(Charter last, Charter next) {
+    saving = true;
+    long startMs = clock.nowMs();
+    lastNumber = Math.max(lastNumber, next.assignment().number());
+    systemShard.save(next, () -> {
+      saving = false;
+      // The slower the store, the longer each move keeps calls waiting, so the fewer are made.
+      nextRoundAtMs = clock.nowMs() + ROUND_MS + 2 * clock.since(startMs);
+      if (dropsLiveHost(last.assignment(), next.assignment())) {
+        // It came back while the save was held up. Nobody has heard of this plan, so make another.
+        replan(last);
+      } else {
+        charter = next;
+        chart.learn(new News(next.topology(), next.assignment()));
+      }
+    });
+  }
+
+  /** Overwrites an abandoned plan, so that the next coordinator does not find it and announce it. */
+  private void replan(Charter last) {
+    Layout layout = new Layout(last);
+    vacate(layout, roll.takers());
+    save(last, draft(layout, last.assignment().region()).withTopology(chart.topology()));
+  }
+
+  private boolean dropsLiveHost(Assignment last, Assignment next) {
+    Set<Member> kept = new HashSet<>(next.members());
+    return last.members().stream().anyMatch(member -> !kept.contains(member) && roll.find(member) != null);
+  }
+
+  private @Nullable Charter plan(Charter last) {
+    Topology.Region region = Registrar.entryOf(chart.topology(), last.token());
+    if (region == null || !settled()) {
+      return null;
+    }
+    booting = false;
+    plannedAtMs = clock.nowMs();
+    List<Address> takers = roll.takers();
+    vacancy = !takers.isEmpty();
+    Layout layout = new Layout(last);
+    boolean needed = vacate(layout, takers) || !roll.members().equals(last.assignment().members());
+    if (!needed && vacancy && clock.nowMs() >= nextRoundAtMs && roll.steadyMs() >= BALANCE_AFTER_MS && roll.calm()) {
+      nextRoundAtMs = clock.nowMs() + ROUND_MS;
+      balancer.improve(layout, takers);
+      needed = IntStream.range(0, Limits.SHARDS).anyMatch(layout::moved);
+    }
+    return needed ? draft(layout, region.id()) : null;
+  }
+
+  private boolean settled() {
+    if (booting) {
+      return clock.since(openedAtMs) >= BOOT_WAIT_MS || (absentees().isEmpty() && roll.steadyMs() >= BOOT_SETTLE_MS);
+    }
+    boolean justDrained = roll.steadyMs() < SETTLE_MS && roll.entries().stream().anyMatch(entry -> entry.draining);
+    return !justDrained || clock.since(plannedAtMs) >= ROUND_MS;
+  }
+
+  /** Takes the shards of hosts that are gone, draining or benched. Returns whether there were any. */
+  private boolean vacate(Layout layout, List<Address> takers) {
+    Set<Address> keepers = new HashSet<>(takers);
+    for (Roll.Entry entry : roll.entries()) {
+      if (!entry.answered || takers.isEmpty()) {
+        keepers.add(entry.address());
+      }
+    }
+    boolean orphans = false;
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      if (!keepers.contains(layout.owner(shard))) {
+        layout.setOwner(shard, null);
+        orphans = true;
+      }
+    }
+    if (orphans && !takers.isEmpty()) {
+      balancer.place(layout, takers);
+    }
+    return orphans && !takers.isEmpty();
+  }
+
+  private Charter draft(Layout layout, int region) {
+    List<Member> letsGo = roll.entries().stream().filter(entry -> !roll.benched(entry)).map(entry -> entry.member).toList();
+    return layout.toCharter(region, lastNumber + 1, roll.members(), letsGo);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.cluster.ClusterMessage.Ping;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import org.jspecify.annotations.Nullable;
+
+/** A host of another region, and the state of this host's pings with it. Times are real, in ms. */
+final class Counterpart {
+  /** Longer than any round trip: what is still unacknowledged after this was lost. */
+  private static final long LOST_MS = 600;
+
+  private final Network network;
+  private final Address address;
+  private @Nullable Peer peer;
+  private boolean pinged;
+  private long echoedAtMs = Pace.NEVER;
+  private long heardAtMs = Pace.NEVER;
+  private long theirSentMs;
+  private Known told = Known.NOTHING;
+  private long toldAtMs = Pace.NEVER;
+
+  Counterpart(Network network, Address address) {
+    this.network = network;
+    this.address = address;
+  }
+
+  Peer peer() {
+    if (peer == null) {
+      peer = network.peer(address);
+    }
+    return peer;
+  }
+
+  /** Whether it owns a shard number that this host owns too. */
+  boolean pinged() {
+    return pinged;
+  }
+
+  void setPinged(boolean now, long nowMs) {
+    if (now && !pinged) {
+      echoedAtMs = nowMs; // It cannot have been silent before it was spoken to.
+    }
+    pinged = now;
+  }
+
+  long echoedAtMs() {
+    return echoedAtMs;
+  }
+
+  void heard(Ping ping, long nowMs) {
+    heardAtMs = nowMs;
+    theirSentMs = ping.sentMs();
+    if (ping.heldMs() != Ping.NO_ECHO) {
+      // An echo waits up to one period for its ride. Any longer means that our pings stopped arriving.
+      echoedAtMs = Math.max(echoedAtMs, nowMs - Math.max(0, ping.heldMs() - Pace.HEARTBEAT_MS));
+    }
+    if (ping.kind() == Ping.Kind.QUESTION || nowMs - toldAtMs > LOST_MS) {
+      told = ping.known();
+    }
+  }
+
+  /** Sends a ping, with whatever of the chart has not been sent before. */
+  void ping(Address self, Chart chart, Known ofTheirs, boolean answer, long nowMs) {
+    News news = chart.newsFor(told);
+    if (!news.equals(News.NONE)) {
+      told = chart.known();
+      toldAtMs = nowMs;
+    }
+    Ping.Kind kind = answer ? Ping.Kind.ANSWER : nowMs - heardAtMs > LOST_MS ? Ping.Kind.QUESTION : Ping.Kind.ROUTINE;
+    int heldMs = (int) Math.min(nowMs - heardAtMs, Ping.NO_ECHO);
+    peer().send(new Ping(self, chart.region(), kind, ofTheirs, news, nowMs, theirSentMs, heldMs));
+  }
+}

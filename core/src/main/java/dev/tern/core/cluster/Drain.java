@@ -1,0 +1,43 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.port.Loop;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Waits for a host's shards to be moved away. It always ends: if there is no one to take them, or
+ * no coordinator to say so, the host just finishes what it accepted and lets go.
+ */
+final class Drain {
+  private static final long POLL_MS = 20;
+  private static final long REASSIGN_MS = 2500;
+  private static final long GIVE_UP_MS = 4500;
+
+  /** Lets the word of release leave, and calls already on their way be turned to the new owners. */
+  private static final long LINGER_MS = 150;
+
+  private final Loop loop;
+  private final Holdings holdings;
+  private final BooleanSupplier nobodyLeft;
+  private final Runnable done;
+  private final long startedAtMs;
+
+  Drain(Loop loop, Holdings holdings, BooleanSupplier nobodyLeft, Runnable done) {
+    this.loop = loop;
+    this.holdings = holdings;
+    this.nobodyLeft = nobodyLeft;
+    this.done = done;
+    this.startedAtMs = loop.millis();
+  }
+
+  void poll() {
+    long elapsedMs = loop.millis() - startedAtMs;
+    if (holdings.empty() || nobodyLeft.getAsBoolean() || elapsedMs >= REASSIGN_MS) {
+      holdings.close();
+    }
+    if (holdings.empty() || elapsedMs >= GIVE_UP_MS) {
+      loop.scheduleMs(LINGER_MS, done);
+    } else {
+      loop.scheduleMs(POLL_MS, this::poll);
+    }
+  }
+}

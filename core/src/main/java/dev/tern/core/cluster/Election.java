@@ -1,0 +1,211 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.cluster.ClusterMessage.Ask;
+import dev.tern.core.cluster.ClusterMessage.Report;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Network;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whom this host follows, and when it should stand for coordinator itself.
+ *
+ * <p>The store would let anyone fence the system shard at any time, so all restraint is here. Hosts
+ * stand in a fixed order. One whose turn has come first canvasses the others, and stands only if
+ * half of them answer and none still hears a coordinator. A minority stands much later, and later
+ * still each time that it is thrown out, so two sides of a partition do not duel.
+ */
+final class Election {
+  private static final long TURN_MS = 150;
+  private static final long CANVASS_MS = 40;
+  private static final long SHORT_REIGN_MS = 10_000;
+  private static final int MOST_SHORT_REIGNS = 5;
+
+  private final WakingClock clock;
+  private final Network network;
+  private final MembershipSettings settings;
+  private final Chart chart;
+
+  /** The processes that answered the canvass now open; empty if none is. */
+  private final Set<Address> answered = new LinkedHashSet<>();
+
+  private @Nullable Office office;
+  private boolean officeGivenUp;
+  private long highestEpoch;
+  private long heardAtMs;
+  private long vouchedAtMs = Pace.NEVER;
+  private long askedAtMs = Pace.NEVER;
+  private long canvassedAtMs = Pace.NEVER;
+  private long reignEndedAtMs = Pace.NEVER;
+  private int shortReigns;
+  private int asked;
+
+  Election(WakingClock clock, Network network, MembershipSettings settings, Chart chart) {
+    this.clock = clock;
+    this.network = network;
+    this.settings = settings;
+    this.chart = chart;
+    this.heardAtMs = clock.nowMs() - Pace.DEAD_MS;
+    this.asked = settings.self().hashCode();
+  }
+
+  /** The coordinator last followed, alive or not. */
+  @Nullable Office office() {
+    return office;
+  }
+
+  /** The coordinator, if this host can vouch for it. */
+  @Nullable Office liveOffice() {
+    return clock.since(heardAtMs) < Pace.SUSPECT_MS ? office : null;
+  }
+
+  long highestEpoch() {
+    return highestEpoch;
+  }
+
+  /** The coordinator whose silence caused the election, unless it has answered since. */
+  @Nullable Address missing() {
+    return office == null || officeGivenUp || answered.contains(Member.processOf(office.holder())) ? null : office.holder();
+  }
+
+  /** Takes a coordinator's own word. Returns whether this host now follows a different one. */
+  boolean follow(Office heard) {
+    Office live = liveOffice();
+    boolean same = live != null && live.holder().equals(heard.holder());
+    if (live != null && !same && !heard.outranks(live)) {
+      return false;
+    }
+    office = heard;
+    officeGivenUp = false;
+    highestEpoch = Math.max(highestEpoch, heard.epoch());
+    heardAtMs = clock.nowMs();
+    answered.clear();
+    if (clock.since(reignEndedAtMs) > SHORT_REIGN_MS && !Member.sameProcess(heard.holder(), settings.self())) {
+      shortReigns = 0;
+    }
+    return !same;
+  }
+
+  /** Takes the word of a host that is not a coordinator. */
+  void hearsay(Report report) {
+    if (office != null && office.holder().equals(report.from())) {
+      officeGivenUp = true;
+      writeOff();
+    }
+    if (report.office() instanceof Office theirs && !theirs.holder().equals(settings.self())) {
+      vouchedAtMs = clock.nowMs();
+      answered.clear();
+    } else if (!answered.isEmpty()) {
+      answered.add(Member.processOf(report.from()));
+    }
+  }
+
+  /** Returns whether the broken connection was the coordinator's. */
+  boolean disconnected(Address address) {
+    boolean matters = liveOffice() instanceof Office live && live.holder().equals(address);
+    if (matters) {
+      writeOff();
+    }
+    return matters;
+  }
+
+  /** Notes that this host has stopped being the coordinator. */
+  void steppedDown(Office last, long reignMs, boolean deposed) {
+    office = last;
+    officeGivenUp = true;
+    highestEpoch = Math.max(highestEpoch, last.epoch());
+    heardAtMs = clock.nowMs() - Pace.DEAD_MS;
+    reignEndedAtMs = clock.nowMs();
+    answered.clear();
+    if (deposed) {
+      shortReigns = reignMs < SHORT_REIGN_MS ? Math.min(shortReigns + 1, MOST_SHORT_REIGNS) : 0;
+    }
+  }
+
+  /** Whether half the region has answered the open canvass. */
+  boolean backed() {
+    return !answered.isEmpty() && 2 * answered.size() >= electorate().size();
+  }
+
+  /** Looks for a coordinator if none is heard. Returns whether this host should stand now. */
+  boolean tick(boolean willing) {
+    if (clock.since(heardAtMs) < Pace.DEAD_MS) {
+      return false;
+    }
+    long vacantMs = clock.since(Math.max(heardAtMs + Pace.DEAD_MS, vouchedAtMs + CANVASS_MS));
+    long overdueMs = vacantMs - turnMs() - (shortReigns < 2 ? 0 : 250L << shortReigns);
+    if (!willing || overdueMs < 0) {
+      askAround();
+      return false;
+    }
+    if (!answered.isEmpty()
+        && clock.since(canvassedAtMs) >= CANVASS_MS
+        && (backed() || overdueMs >= Pace.MINORITY_WAIT_MS << shortReigns)) {
+      return true;
+    }
+    if (answered.isEmpty() || clock.since(canvassedAtMs) >= Pace.SUSPECT_MS) {
+      canvassedAtMs = clock.nowMs();
+      answered.add(Member.processOf(settings.self()));
+      contacts().forEach(this::ask);
+    }
+    return false;
+  }
+
+  private void writeOff() {
+    heardAtMs = Math.min(heardAtMs, clock.nowMs() - Pace.DEAD_MS);
+  }
+
+  private void askAround() {
+    if (clock.since(askedAtMs) >= Pace.HEARTBEAT_MS) {
+      askedAtMs = clock.nowMs();
+      List<Address> contacts = contacts();
+      if (!contacts.isEmpty()) {
+        ask(contacts.get(Math.floorMod(asked++, contacts.size())));
+      }
+    }
+  }
+
+  private void ask(Address host) {
+    network.peer(host).send(new Ask(0, chart.known()));
+  }
+
+  private List<Address> electorate() {
+    return chart.region() != 0
+        ? chart.assignment().processes()
+        : settings.seeds().stream().map(Member::processOf).distinct().toList();
+  }
+
+  private List<Address> contacts() {
+    return Stream.concat(electorate().stream(), settings.seeds().stream())
+        .filter(host -> !host.equals(settings.self()))
+        .distinct()
+        .toList();
+  }
+
+  /** Those least likely to have shared the last coordinator's fate stand first. */
+  private long turnMs() {
+    List<Member> members = chart.assignment().members();
+    Address last = office == null ? null : office.holder();
+    String lastZone =
+        members.stream().filter(member -> member.address().equals(last)).map(Member::zone).findAny().orElse(null);
+    List<Address> order =
+        members.isEmpty()
+            ? settings.seeds()
+            : members.stream()
+                .sorted(
+                    Comparator.comparing((Member it) -> last != null && Member.sameProcess(it.address(), last))
+                        .thenComparingInt(it -> it.address().endpoint())
+                        .thenComparing(it -> it.zone().equals(lastZone)))
+                .map(Member::address)
+                .toList();
+    int place = order.indexOf(settings.self());
+    if (place < 0) {
+      place = order.size() + settings.self().endpoint();
+    }
+    return TURN_MS * Math.min(place, 5) + 10L * place;
+  }
+}

@@ -1,0 +1,100 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.Limits;
+import dev.tern.core.cluster.ClusterMessage.Ping;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Network;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What this host knows of one other region. */
+final class FarRegion {
+  private static final long LONGEST_ROUND_TRIP_MS = 60_000;
+
+  final int id;
+  private final Network network;
+  private final @Nullable Counterpart[] owners = new Counterpart[Limits.SHARDS];
+  private Assignment assignment = Assignment.NONE;
+  private Map<Address, Counterpart> hosts = Map.of();
+  private List<Counterpart> pinged = List.of();
+  private long echoedAtMs;
+  private long roundTripMs = -1;
+
+  FarRegion(int id, Network network, long nowMs) {
+    this.id = id;
+    this.network = network;
+    this.echoedAtMs = nowMs;
+  }
+
+  Assignment assignment() {
+    return assignment;
+  }
+
+  @Nullable Counterpart owner(int shard) {
+    return owners[shard];
+  }
+
+  /** The hosts that own a shard number that this host owns too. */
+  List<Counterpart> pinged() {
+    return pinged;
+  }
+
+  /** A host that the assignment does not list is answered but not remembered. */
+  Counterpart host(Address address) {
+    Counterpart host = hosts.get(address);
+    return host != null ? host : new Counterpart(network, address);
+  }
+
+  /** When the shard's owner last echoed or, if it is not being pinged, any host of the region. */
+  long echoedAtMs(int shard) {
+    Counterpart owner = owners[shard];
+    return owner != null && owner.pinged() ? owner.echoedAtMs() : echoedAtMs;
+  }
+
+  long echoedAtMs() {
+    return echoedAtMs;
+  }
+
+  /** -1 until measured. */
+  long roundTripMs() {
+    return roundTripMs;
+  }
+
+  void heard(Counterpart from, Ping ping, long nowMs) {
+    from.heard(ping, nowMs);
+    long sampleMs = nowMs - ping.echoedMs() - ping.heldMs();
+    if (ping.heldMs() != Ping.NO_ECHO) {
+      echoedAtMs = Math.max(echoedAtMs, from.echoedAtMs());
+      if (sampleMs >= 0 && sampleMs < LONGEST_ROUND_TRIP_MS) {
+        // Queues only ever add to a sample, so the estimate falls at once and rises slowly.
+        roundTripMs = roundTripMs < 0 ? sampleMs : Math.min(sampleMs, roundTripMs + 1 + (sampleMs - roundTripMs) / 8);
+      }
+    }
+  }
+
+  /** Takes an assignment if it is newer, and returns whether it was. Then {@link #match} again. */
+  boolean learn(Assignment heard) {
+    if (heard.region() != id || heard.number() <= assignment.number()) {
+      return false;
+    }
+    assignment = heard;
+    Map<Address, Counterpart> next = new LinkedHashMap<>();
+    heard.members().forEach(member -> next.put(member.address(), host(member.address())));
+    hosts = next;
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      owners[shard] = next.get(heard.ownerAddress(shard));
+    }
+    return true;
+  }
+
+  /** Works out whom to ping, given this host's shards. */
+  void match(BitSet ownShards, long nowMs) {
+    List<Counterpart> next = ownShards.stream().mapToObj(shard -> owners[shard]).filter(Objects::nonNull).distinct().toList();
+    hosts.values().forEach(host -> host.setPinged(next.contains(host), nowMs));
+    pinged = next;
+  }
+}

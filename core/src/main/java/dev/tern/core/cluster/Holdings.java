@@ -1,0 +1,198 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.Limits;
+import dev.tern.core.cluster.ClusterMessage.Load;
+import dev.tern.core.cluster.ClusterMessage.Released;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns assignments into what this host's {@link Tenant} must acquire, expect and release. */
+final class Holdings {
+  /** How long a new owner waits for the last one's word before it fences anyway. */
+  static final long EXPECT_MS = 600;
+
+  private enum State {
+    NONE,
+    EXPECTED,
+    HELD,
+    RELEASING
+  }
+
+  private final Loop loop;
+  private final Network network;
+  private final Member self;
+  private final Tenant tenant;
+  private final State[] states = new State[Limits.SHARDS];
+  private final @Nullable Member[] awaited = new Member[Limits.SHARDS];
+  private final long[] expectedIn = new long[Limits.SHARDS];
+
+  /** The word of release can overtake the assignment that it is about. */
+  private final long[] releasedIn = new long[Limits.SHARDS];
+
+  private final long[] workAtSample = new long[Limits.SHARDS];
+  private final boolean[] sampled = new boolean[Limits.SHARDS];
+  private final Map<Address, List<Integer>> toTell = new LinkedHashMap<>();
+  private Assignment assignment = Assignment.NONE;
+  private long sampledAtMs;
+  private boolean closed;
+
+  Holdings(Loop loop, Network network, Member self, Tenant tenant) {
+    this.loop = loop;
+    this.network = network;
+    this.self = self;
+    this.tenant = tenant;
+    Arrays.fill(states, State.NONE);
+  }
+
+  void apply(Assignment next) {
+    assignment = next;
+    boolean expecting = false;
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      if (wanted(shard)) {
+        take(shard);
+        expecting |= expectedIn[shard] == next.number();
+      } else {
+        giveUp(shard);
+      }
+    }
+    if (expecting) {
+      loop.scheduleMs(EXPECT_MS, () -> stopExpecting(next.number()));
+    }
+  }
+
+  /** Releases every shard, whatever the assignment says, and never takes another. */
+  void close() {
+    if (!closed) {
+      closed = true;
+      apply(assignment);
+    }
+  }
+
+  void released(Released word) {
+    for (int shard : word.shards()) {
+      releasedIn[shard] = Math.max(releasedIn[shard], word.assignment());
+      if (states[shard] == State.EXPECTED && word.assignment() >= expectedIn[shard]) {
+        acquire(shard);
+      }
+    }
+  }
+
+  /** Whether nothing is held or still being let go of. */
+  boolean empty() {
+    return Arrays.stream(states).allMatch(State.NONE::equals);
+  }
+
+  boolean servesAll() {
+    return IntStream.range(0, Limits.SHARDS).allMatch(shard -> !wanted(shard) || tenant.serves(shard));
+  }
+
+  /** The load of each shard that has been served ever since the last sample. */
+  List<Load> sample(boolean leaving) {
+    long elapsedMs = Math.max(1, loop.millis() - sampledAtMs);
+    sampledAtMs = loop.millis();
+    List<Load> loads = new ArrayList<>();
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      boolean served = states[shard] == State.HELD && tenant.serves(shard);
+      if (served) {
+        long work = tenant.work(shard);
+        if (sampled[shard]) {
+          long perS = Math.max(0, work - workAtSample[shard]) * 1000 / elapsedMs;
+          loads.add(new Load(shard, perS, leaving && tenant.emptied(shard)));
+        }
+        workAtSample[shard] = work;
+      }
+      sampled[shard] = served;
+    }
+    return loads;
+  }
+
+  private boolean wanted(int shard) {
+    return !closed && self.equals(assignment.owner(shard));
+  }
+
+  private void take(int shard) {
+    switch (states[shard]) {
+      case NONE -> {
+        Member giver = assignment.giver(shard);
+        if (giver == null || releasedIn[shard] >= assignment.number()) {
+          acquire(shard);
+        } else {
+          states[shard] = State.EXPECTED;
+          awaited[shard] = giver;
+          expectedIn[shard] = assignment.number();
+          tenant.expect(shard);
+        }
+      }
+      case EXPECTED -> {
+        if (!assignment.members().contains(awaited[shard])) {
+          acquire(shard);
+        }
+      }
+      case HELD -> acquire(shard);
+      case RELEASING -> {} // Taken again once the release ends.
+    }
+  }
+
+  private void acquire(int shard) {
+    states[shard] = State.HELD;
+    tenant.acquire(shard, assignment.number());
+  }
+
+  private void stopExpecting(long number) {
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      if (states[shard] == State.EXPECTED && expectedIn[shard] == number) {
+        acquire(shard);
+      }
+    }
+  }
+
+  private void giveUp(int shard) {
+    switch (states[shard]) {
+      case NONE -> {
+        if (self.equals(assignment.giver(shard))) {
+          tellNextOwner(shard);
+        }
+      }
+      case EXPECTED, HELD -> {
+        states[shard] = State.RELEASING;
+        sampled[shard] = false;
+        tenant.release(shard, () -> letGo(shard));
+      }
+      case RELEASING -> {}
+    }
+  }
+
+  private void letGo(int shard) {
+    states[shard] = State.NONE;
+    if (wanted(shard)) {
+      acquire(shard);
+    } else {
+      tellNextOwner(shard);
+    }
+  }
+
+  private void tellNextOwner(int shard) {
+    Member next = assignment.owner(shard);
+    if (next == null || next.equals(self)) {
+      return;
+    }
+    if (toTell.isEmpty()) {
+      long number = assignment.number();
+      loop.execute(() -> tell(number));
+    }
+    toTell.computeIfAbsent(next.address(), _ -> new ArrayList<>()).add(shard);
+  }
+
+  private void tell(long number) {
+    toTell.forEach((owner, shards) -> network.peer(owner).send(new Released(number, shards)));
+    toTell.clear();
+  }
+}

@@ -1,0 +1,76 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.Limits;
+import dev.tern.core.port.Address;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The next assignment while it is being drafted. Besides its owner each shard has a home, which a
+ * failover or drain leaves alone. A host that comes back is given the very shards it had, so runs
+ * that a failure broke up join again.
+ */
+final class Layout {
+  private final Charter last;
+  private final @Nullable Address[] owners = new Address[Limits.SHARDS];
+  private final @Nullable Address[] homes = new Address[Limits.SHARDS];
+
+  Layout(Charter last) {
+    this.last = last;
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      int home = last.homes().get(shard);
+      owners[shard] = last.assignment().ownerAddress(shard);
+      homes[shard] = home == ShardMap.NONE ? null : last.homeHosts().get(home);
+    }
+  }
+
+  @Nullable Address owner(int shard) {
+    return owners[shard];
+  }
+
+  @Nullable Address home(int shard) {
+    return homes[shard];
+  }
+
+  void setOwner(int shard, @Nullable Address owner) {
+    owners[shard] = owner;
+  }
+
+  void setHome(int shard, Address home) {
+    homes[shard] = home;
+  }
+
+  boolean moved(int shard) {
+    return !Objects.equals(owners[shard], last.assignment().ownerAddress(shard));
+  }
+
+  /**
+   * The charter that holds this layout as the next assignment.
+   *
+   * @param letsGo the members that can be trusted to release a shard and say so
+   */
+  Charter toCharter(int region, long number, List<Member> members, List<Member> letsGo) {
+    List<Address> hosts = members.stream().map(Member::address).toList();
+    ShardMap givers =
+        positions(hosts, shard ->
+            moved(shard) && last.assignment().owner(shard) instanceof Member giver && letsGo.contains(giver)
+                ? giver.address()
+                : null);
+    Assignment next = new Assignment(region, number, members, positions(hosts, this::owner), givers);
+    List<Address> homeHosts = Arrays.stream(homes).filter(Objects::nonNull).distinct().toList();
+    return new Charter(last.token(), last.topology(), next, homeHosts, positions(homeHosts, this::home));
+  }
+
+  static ShardMap positions(List<Address> hosts, IntFunction<@Nullable Address> hostOfShard) {
+    Map<Address, Integer> positions = new HashMap<>();
+    for (int i = 0; i < hosts.size(); i++) {
+      positions.put(hosts.get(i), i);
+    }
+    return ShardMap.of(shard -> positions.getOrDefault(hostOfShard.apply(shard), ShardMap.NONE));
+  }
+}

@@ -1,0 +1,33 @@
+package dev.tern.core.cluster;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
+
+/**
+ * A coordinator, as it describes itself.
+ *
+ * @param epoch its epoch of the system shard or, until it has fenced, the highest it has heard of
+ * @param vacancy whether any host could take the shards of one that drains
+ * @param problem why the region cannot join, or empty
+ */
+record Office(Address holder, long epoch, boolean fenced, boolean vacancy, int emptiedShards, String problem) {
+  /** A total order, so that of two coordinators that meet exactly one gives way. */
+  boolean outranks(Office other) {
+    if (epoch != other.epoch) {
+      return epoch > other.epoch;
+    }
+    // One that is still fencing is about to end the epoch that it names.
+    return fenced != other.fenced ? !fenced : Member.ADDRESS_ORDER.compare(holder, other.holder) < 0;
+  }
+
+  static Office read(Input in) {
+    return new Office(Address.read(in), in.readVarLong(), in.readBoolean(), in.readBoolean(), in.readVarInt(), in.readString());
+  }
+
+  void write(Output out) {
+    holder.write(out);
+    out.writeVarLong(epoch).writeBoolean(fenced).writeBoolean(vacancy);
+    out.writeVarLong(emptiedShards).writeString(problem);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.tern.core.cluster;
+
+/** The times on which hosts and their coordinator must agree. journal/membership.md has the sums. */
+final class Pace {
+  static final long HEARTBEAT_MS = 200;
+
+  /** Two heartbeats missed: no longer vouched for, but not yet acted on. */
+  static final long SUSPECT_MS = 2 * HEARTBEAT_MS + 50;
+
+  /** Bears a pause of 600 ms, and leaves 700 ms of the 1.5 s allowed for a failover. */
+  static final long DEAD_MS = 800;
+
+  /** For those who hear less than half their region: the fault is then probably their own. */
+  static final long MINORITY_WAIT_MS = 3000;
+
+  static final long ISOLATED_MS = 1500;
+
+  /** A time before any other, far enough from the end of the range to subtract from. */
+  static final long NEVER = Long.MIN_VALUE / 4;
+
+  private Pace() {}
+}

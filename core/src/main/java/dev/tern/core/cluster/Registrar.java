@@ -1,0 +1,127 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.Limits;
+import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.directory.Topology.Region;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Result;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The coordinator's business with the directory: it joins the region, keeps its seeds fresh, ends
+ * its leave, and polls for what others did. Each step is worked out afresh from the latest
+ * topology, so any of them may be cut short and taken up by another coordinator.
+ */
+final class Registrar {
+  private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
+  private static final long POLL_MS = 1000;
+  private static final long RETRY_MS = 200;
+  private static final int SEEDS = 5;
+  private static final int LIVE_SEEDS = 3;
+
+  /** A restart is no reason to change the topology. */
+  private static final long RESEED_AFTER_MS = 10_000;
+
+  private final WakingClock clock;
+  private final Directory directory;
+  private final MembershipSettings settings;
+  private final Chart chart;
+  private final Roll roll;
+  private final BitSet emptied = new BitSet();
+  private boolean busy;
+  private long nextAtMs = Pace.NEVER;
+  private String problem = "";
+
+  Registrar(WakingClock clock, Directory directory, MembershipSettings settings, Chart chart, Roll roll) {
+    this.clock = clock;
+    this.directory = directory;
+    this.settings = settings;
+    this.chart = chart;
+    this.roll = roll;
+  }
+
+  /** The entry that was made with this token, even if the directory's answer was lost. */
+  static @Nullable Region entryOf(Topology topology, long token) {
+    return topology.regions().stream().filter(region -> region.token() == token).findFirst().orElse(null);
+  }
+
+  void emptied(int shard) {
+    emptied.set(shard);
+  }
+
+  int emptiedShards() {
+    return emptied.cardinality();
+  }
+
+  String problem() {
+    return problem;
+  }
+
+  /** The token must be durable by now. */
+  void tick(long token) {
+    if (busy || clock.nowMs() < nextAtMs) {
+      return;
+    }
+    busy = true;
+    Topology topology = chart.topology();
+    Region own = entryOf(topology, token);
+    Region wanted = own == null ? application(topology, token) : amendment(own);
+    if (wanted == null) {
+      directory.topology(result -> answered(result, POLL_MS));
+    } else {
+      // Founding regions race for each version, and the losers should try again at once.
+      directory.propose(topology.with(wanted), result -> answered(result, result instanceof Result.Ok ? 0 : RETRY_MS));
+    }
+  }
+
+  private void answered(Result<Topology> result, long pauseMs) {
+    busy = false;
+    nextAtMs = clock.nowMs() + pauseMs;
+    if (result instanceof Result.Ok<Topology>(Topology topology)) {
+      chart.learn(topology);
+    }
+  }
+
+  private @Nullable Region application(Topology topology, long token) {
+    String name = settings.self().region();
+    if (topology.regions().stream().noneMatch(region -> region.name().equals(name) && region.standing() != Standing.LEFT)) {
+      problem = "";
+      return new Region(topology.regions().size() + 1, name, Standing.ACTIVE, 0, seeds(), token);
+    }
+    if (problem.isEmpty()) {
+      problem =
+          "A region named " + name + " is already a member, and these disks are not the ones it joined with."
+              + " Put its data folders back, or start these nodes as a region of another name.";
+      LOG.error("{}", problem);
+    }
+    return null;
+  }
+
+  private @Nullable Region amendment(Region own) {
+    if (own.standing() == Standing.LEAVING && emptiedShards() == Limits.SHARDS) {
+      return new Region(own.id(), own.name(), Standing.LEFT, own.heir(), own.seeds(), own.token());
+    }
+    if (own.standing() != Standing.LEFT && roll.steadyMs() >= RESEED_AFTER_MS) {
+      long live = own.seeds().stream().filter(roll::answered).count();
+      if (live < Math.min(LIVE_SEEDS, liveSeeds().count())) {
+        return new Region(own.id(), own.name(), own.standing(), own.heir(), seeds(), own.token());
+      }
+    }
+    return null;
+  }
+
+  private Stream<Address> liveSeeds() {
+    return roll.entries().stream().map(Roll.Entry::process).distinct().filter(roll::answered);
+  }
+
+  private List<Address> seeds() {
+    return Stream.concat(liveSeeds(), settings.seeds().stream()).distinct().limit(SEEDS).toList();
+  }
+}

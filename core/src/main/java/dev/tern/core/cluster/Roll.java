@@ -1,0 +1,155 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.cluster.ClusterMessage.Heartbeat;
+import dev.tern.core.port.Address;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The hosts that a coordinator believes to be alive, in order of address. */
+final class Roll {
+  /** A silent loop whose process still speaks is most likely just busy. */
+  static final long BUSY_LOOP_MS = 2500;
+
+  /** After a broken connection, a live host has time for one more heartbeat. */
+  private static final long DISCONNECTED_MS = Pace.HEARTBEAT_MS + 100;
+
+  /** One host. */
+  static final class Entry {
+    final Member member;
+    long heardAtMs;
+
+    /** False for a host known only from the last assignment. */
+    boolean answered;
+
+    boolean draining;
+    boolean stalled;
+    long stalledAtMs;
+    long benchedUntilMs = Pace.NEVER;
+    int benchings;
+
+    private Entry(Member member, long heardAtMs) {
+      this.member = member;
+      this.heardAtMs = heardAtMs;
+    }
+
+    Address address() {
+      return member.address();
+    }
+
+    Address process() {
+      return Member.processOf(member.address());
+    }
+  }
+
+  private final WakingClock clock;
+  private final Map<Address, Entry> entries = new TreeMap<>(Member.ADDRESS_ORDER);
+  private long changedAtMs;
+
+  Roll(WakingClock clock) {
+    this.clock = clock;
+    this.changedAtMs = clock.nowMs();
+  }
+
+  Collection<Entry> entries() {
+    return entries.values();
+  }
+
+  List<Member> members() {
+    return entries.values().stream().map(entry -> entry.member).toList();
+  }
+
+  /** The entry of this very run, if it is on the roll. */
+  @Nullable Entry find(Member member) {
+    Entry entry = entries.get(member.address());
+    return entry != null && entry.member.equals(member) ? entry : null;
+  }
+
+  boolean answered(Address host) {
+    return entries.get(host) instanceof Entry entry && entry.answered;
+  }
+
+  /** How long since a host came, went or began to drain. */
+  long steadyMs() {
+    return clock.since(changedAtMs);
+  }
+
+  /** Lists a host that has not been heard yet, and gives it so long to answer. */
+  void presume(Member member, long graceMs) {
+    entries.putIfAbsent(member.address(), new Entry(member, clock.nowMs() - Pace.DEAD_MS + graceMs));
+  }
+
+  void heard(Heartbeat heartbeat) {
+    if (heartbeat.deaf()) {
+      return; // It can speak but not hear, so it is no use as an owner.
+    }
+    Entry entry = find(heartbeat.from());
+    if (entry == null) {
+      entry = new Entry(heartbeat.from(), clock.nowMs());
+      entries.put(entry.address(), entry);
+    }
+    if (!entry.answered || (heartbeat.draining() && !entry.draining)) {
+      changedAtMs = clock.nowMs();
+    }
+    if (heartbeat.stalled() && !entry.stalled) {
+      entry.stalledAtMs = clock.nowMs();
+    }
+    entry.heardAtMs = clock.nowMs();
+    entry.answered = true;
+    entry.draining |= heartbeat.draining();
+    entry.stalled = heartbeat.stalled();
+  }
+
+  void disconnected(Address address) {
+    for (Entry entry : entries.values()) {
+      if (Member.sameProcess(entry.address(), address)) {
+        entry.heardAtMs = Math.min(entry.heardAtMs, clock.nowMs() - Pace.DEAD_MS + DISCONNECTED_MS);
+      }
+    }
+  }
+
+  /** Whether at least half of so many processes are being heard. */
+  boolean hearsHalfOf(int processes) {
+    long heard =
+        entries.values().stream()
+            .filter(entry -> entry.answered && clock.since(entry.heardAtMs) < Pace.SUSPECT_MS)
+            .map(Entry::process)
+            .distinct()
+            .count();
+    return 2 * heard >= processes;
+  }
+
+  /** Strikes off the hosts that have been silent for too long. */
+  void expire(boolean inMinority) {
+    Map<Address, Long> processHeardAtMs = new HashMap<>();
+    entries.values().forEach(entry -> processHeardAtMs.merge(entry.process(), entry.heardAtMs, Math::max));
+    long extraMs = inMinority ? Pace.MINORITY_WAIT_MS : 0;
+    boolean struck =
+        entries.values().removeIf(entry ->
+            clock.since(entry.heardAtMs) >= BUSY_LOOP_MS + extraMs
+                || clock.since(processHeardAtMs.getOrDefault(entry.process(), Pace.NEVER)) >= Pace.DEAD_MS + extraMs);
+    if (struck) {
+      changedAtMs = clock.nowMs();
+    }
+  }
+
+  /** The hosts that may be given shards. Benched ones count only if there is no other. */
+  List<Address> takers() {
+    List<Entry> willing = entries.values().stream().filter(entry -> entry.answered && !entry.draining).toList();
+    List<Entry> fit = willing.stream().filter(entry -> !benched(entry)).toList();
+    return (fit.isEmpty() ? willing : fit).stream().map(Entry::address).toList();
+  }
+
+  boolean benched(Entry entry) {
+    return clock.nowMs() < entry.benchedUntilMs;
+  }
+
+  /** Whether every host is heard and committing, so that moving shards by choice is cheap. */
+  boolean calm() {
+    return entries.values().stream()
+        .allMatch(entry -> entry.answered && (!entry.stalled || benched(entry)) && clock.since(entry.heardAtMs) < Pace.SUSPECT_MS);
+  }
+}
