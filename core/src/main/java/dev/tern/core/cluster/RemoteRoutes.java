@@ -136,8 +136,9 @@ public final class RemoteRoutes implements Routes {
 
   private void changed(Known before) {
     // Seeds stay on the list, in case every member is one day replaced at once.
-    List<Address> now =
-        Stream.concat(seeds.stream(), chart.assignment().processes().stream()).distinct().toList();
+    List<Address> members = chart.assignment().processes();
+    Stream<Address> others = seeds.stream().filter(seed -> members.stream().noneMatch(it -> Member.sameProcess(it, seed)));
+    List<Address> now = Stream.concat(members.stream(), others).toList();
     if (!now.equals(nodes) || before.region() != region()) {
       nodes = now;
       watchAll();

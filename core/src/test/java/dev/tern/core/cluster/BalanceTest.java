@@ -1,0 +1,88 @@
+package dev.tern.core.cluster;
+
+import static dev.tern.core.cluster.World.hosts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.Limits;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class BalanceTest {
+  private final World world = new World(1);
+  private final FakeStore store = world.store("a");
+
+  @Test
+  void noisyButEvenLoadMovesNothing() {
+    List<Node> nodes = world.serving("a", 3, 2);
+    hosts(nodes).forEach(host -> host.workPerS = shard -> 50 + shard * 7919L % 400);
+    world.run(60_000);
+    assertThat(store.fences()).isEqualTo(Limits.SHARDS);
+  }
+
+  @Test
+  void skewedLoadIsLevelledAndThenLeftAlone() {
+    List<Node> nodes = world.start("a", 3, 2);
+    hosts(nodes).forEach(host -> host.workPerS = shard -> shard < 170 ? 300 : 100);
+    world.run(20_000);
+    double mean = (170 * 300 + 854 * 100) / 6.0;
+    assertThat(hosts(nodes)).allSatisfy(host -> {
+      assertThat((double) host.shards().stream().mapToLong(host.workPerS::applyAsLong).sum()).isBetween(0.78 * mean, 1.22 * mean);
+      assertThat(host.runs()).isLessThanOrEqualTo(3);
+      assertThat(host.cutShort).isZero();
+    });
+    long fences = store.fences();
+    assertThat(fences - Limits.SHARDS).isLessThan(130);
+    world.run(60_000);
+    assertThat(store.fences()).isEqualTo(fences);
+  }
+
+  @Test
+  void aHotShardStaysPutAndGetsALoopToItselfUntilItCools() {
+    List<Node> nodes = world.start("a", 3, 2);
+    hosts(nodes).forEach(host -> host.workPerS = shard -> shard == 400 ? 75_000 : 50);
+    world.within(15_000, () -> hosts(nodes).stream().anyMatch(host -> host.shards().equals(List.of(400))));
+    world.run(10_000);
+    long fences = store.fences();
+    world.run(30_000);
+    assertThat(store.fences()).isEqualTo(fences);
+    assertThat(store.epochs[400]).isOne();
+
+    hosts(nodes).forEach(host -> host.workPerS = _ -> 50);
+    world.within(40_000, () -> hosts(nodes).stream().allMatch(host -> host.shards().size() > 135));
+  }
+
+  @Test
+  void aHotShardThatFailedOverDoesNotMoveBack() {
+    List<Node> nodes = world.start("a", 3, 2);
+    hosts(nodes).forEach(host -> host.workPerS = shard -> shard == 400 ? 75_000 : 50);
+    world.run(20_000);
+    nodes.get(1).kill();
+    world.run(10_000);
+    nodes.get(1).start();
+    hosts(nodes).forEach(host -> host.workPerS = shard -> shard == 400 ? 75_000 : 50);
+    world.run(30_000);
+    assertThat(store.epochs[400]).isEqualTo(2);
+    assertThat(hosts(nodes)).anyMatch(host -> host.shards().equals(List.of(400)));
+    assertThat(nodes.get(1).hosts).allMatch(host -> host.shards().size() > 160);
+  }
+
+  @Test
+  void aNewNodeGetsAShareInFewRuns() {
+    world.serving("a", 12, 2);
+    Node added = world.node("a", 12, 3, 2);
+    added.start();
+    world.within(10_000, () -> added.hosts.stream().allMatch(host -> host.shards().size() >= 36));
+    world.run(20_000);
+    assertThat(added.hosts).allMatch(host -> host.runs() <= 8);
+    assertThat(store.fences() - Limits.SHARDS).isEqualTo(added.shards().size());
+  }
+
+  @Test
+  void aDeadHostsShardsSpreadOverSeveralButNotAllOthers() {
+    List<Node> nodes = world.serving("a", 24, 1);
+    nodes.get(5).kill();
+    world.run(20_000);
+    assertThat(hosts(nodes).stream().filter(host -> host.shards().size() > 43)).hasSizeBetween(4, 8);
+    assertThat(store.fences() - Limits.SHARDS).isLessThanOrEqualTo(43);
+  }
+}
