@@ -48,7 +48,12 @@ final class Abroad {
 
   /** The other regions that have not left. */
   Stream<FarRegion> others() {
-    return regions.stream().filter(far -> chart.region() != 0 && far.id != chart.region() && !chart.topology().is(far.id, Topology.Standing.LEFT));
+    return regions.stream()
+        .filter(
+            far ->
+                chart.region() != 0
+                    && far.id != chart.region()
+                    && !chart.topology().is(far.id, Topology.Standing.LEFT));
   }
 
   /** Follows a change of the chart, and makes it known abroad at once. */
@@ -75,20 +80,26 @@ final class Abroad {
     scoutedAtMs = loop.millis();
     scouts++;
     others()
-        .filter(far -> far.assignment().number() == 0 || loop.millis() - far.echoedAtMs() > QUIET_MS)
-        .forEach(far -> {
-          if (chart.topology().region(far.id) instanceof Topology.Region region && !region.seeds().isEmpty()) {
-            Address seed = region.seeds().get(Math.floorMod(scouts, region.seeds().size()));
-            ping(far, far.host(seed), false);
-          }
-        });
+        .filter(
+            far -> far.assignment().number() == 0 || loop.millis() - far.echoedAtMs() > QUIET_MS)
+        .forEach(
+            far -> {
+              if (chart.topology().region(far.id) instanceof Topology.Region region
+                  && !region.seeds().isEmpty()) {
+                Address seed = region.seeds().get(Math.floorMod(scouts, region.seeds().size()));
+                ping(far, far.host(seed), false);
+              }
+            });
   }
 
   /** The regions of which this host's own pings may not be bringing the latest. */
   List<Known> wanted() {
     long quietSinceMs = loop.millis() - QUIET_MS;
     return others()
-        .filter(far -> far.pinged().isEmpty() || far.pinged().stream().anyMatch(host -> host.echoedAtMs() < quietSinceMs))
+        .filter(
+            far ->
+                far.pinged().isEmpty()
+                    || far.pinged().stream().anyMatch(host -> host.echoedAtMs() < quietSinceMs))
         .map(this::known)
         .toList();
   }
@@ -96,7 +107,8 @@ final class Abroad {
   List<Assignment> newerThan(List<Known> wanted) {
     List<Assignment> newer = new ArrayList<>();
     for (Known known : wanted) {
-      if (region(known.region()) instanceof FarRegion far && far.assignment().number() > known.assignment()) {
+      if (region(known.region()) instanceof FarRegion far
+          && far.assignment().number() > known.assignment()) {
         newer.add(far.assignment());
       }
     }
@@ -104,10 +116,14 @@ final class Abroad {
   }
 
   void learn(Assignment heard) {
-    if (heard.region() != chart.region() && region(heard.region()) instanceof FarRegion far && far.learn(heard)) {
+    if (heard.region() != chart.region()
+        && region(heard.region()) instanceof FarRegion far
+        && far.learn(heard)) {
       List<Counterpart> before = far.pinged();
       far.match(ownShards, loop.millis());
-      far.pinged().stream().filter(host -> !before.contains(host)).forEach(host -> ping(far, host, false));
+      far.pinged().stream()
+          .filter(host -> !before.contains(host))
+          .forEach(host -> ping(far, host, false));
       ownersChanged.run();
     }
   }
@@ -122,8 +138,10 @@ final class Abroad {
     if (chart.region() != 0 && region(ping.region()) instanceof FarRegion far) {
       Counterpart from = far.host(ping.from());
       far.heard(from, ping, loop.millis());
-      boolean getsRoutinePings = from.pinged() && !chart.topology().is(far.id, Topology.Standing.LEFT);
-      if (ping.kind() == Ping.Kind.QUESTION || (ping.kind() == Ping.Kind.ROUTINE && !getsRoutinePings)) {
+      boolean getsRoutinePings =
+          from.pinged() && !chart.topology().is(far.id, Topology.Standing.LEFT);
+      if (ping.kind() == Ping.Kind.QUESTION
+          || (ping.kind() == Ping.Kind.ROUTINE && !getsRoutinePings)) {
         ping(far, from, true);
       }
     }

@@ -46,7 +46,12 @@ record Assignment(int region, long number, List<Member> members, ShardMap owners
     int region = in.readVarInt();
     long number = in.readVarLong();
     List<Member> members = in.readList(Member::read);
-    return new Assignment(region, number, members, ShardMap.read(in, members.size()), ShardMap.read(in, members.size()));
+    return new Assignment(
+        region,
+        number,
+        members,
+        ShardMap.read(in, members.size()),
+        ShardMap.read(in, members.size()));
   }
 
   void write(Output out) {

@@ -24,7 +24,15 @@ final class Attendance {
   private static final long SEARCH_TICK_MS = 50;
 
   /** The ports and parts that {@link Membership} shares with this class. */
-  record Parts(Loop loop, Network network, Store store, Directory directory, MembershipSettings settings, Member self, Chart chart, Abroad abroad) {}
+  record Parts(
+      Loop loop,
+      Network network,
+      Store store,
+      Directory directory,
+      MembershipSettings settings,
+      Member self,
+      Chart chart,
+      Abroad abroad) {}
 
   private final Parts parts;
   private final Loop loop;
@@ -99,7 +107,8 @@ final class Attendance {
       stand();
     }
     boolean searching = coordinator == null && election.liveOffice() == null;
-    tickAfter(searching ? SEARCH_TICK_MS : coordinator != null ? COORDINATOR_TICK_MS : Pace.HEARTBEAT_MS);
+    tickAfter(
+        searching ? SEARCH_TICK_MS : coordinator != null ? COORDINATOR_TICK_MS : Pace.HEARTBEAT_MS);
   }
 
   private List<Load> sampleIfDue() {
@@ -114,7 +123,15 @@ final class Attendance {
     if (election.backed()) {
       inTouchAtMs = clock.nowMs();
     }
-    Coordinator reign = new Coordinator(loop, clock, parts.store(), parts.directory(), parts.settings(), chart, election.highestEpoch());
+    Coordinator reign =
+        new Coordinator(
+            loop,
+            clock,
+            parts.store(),
+            parts.directory(),
+            parts.settings(),
+            chart,
+            election.highestEpoch());
     coordinator = reign;
     reign.start(election.missing());
     beat(List.of());
@@ -154,7 +171,9 @@ final class Attendance {
   }
 
   private void tell(List<Address> hosts, Report report) {
-    hosts.stream().filter(host -> !host.equals(self)).forEach(host -> parts.network().peer(host).send(report));
+    hosts.stream()
+        .filter(host -> !host.equals(self))
+        .forEach(host -> parts.network().peer(host).send(report));
   }
 
   Report report(Known known) {
@@ -163,7 +182,8 @@ final class Attendance {
 
   private Report report(Known known, List<Assignment> abroad) {
     int outOfTouchMs = Math.clamp(clock.since(inTouchAtMs), 0, Integer.MAX_VALUE);
-    return new Report(self, office(), outOfTouchMs, chart.topology().version(), chart.newsFor(known), abroad);
+    return new Report(
+        self, office(), outOfTouchMs, chart.topology().version(), chart.newsFor(known), abroad);
   }
 
   /** Asks the coordinator for news ahead of the next heartbeat. */
@@ -190,8 +210,17 @@ final class Attendance {
 
   private Heartbeat heartbeat(List<Load> loads) {
     boolean deaf = isolated() && office() == null;
-    News news = new News(chart.topology().version() > coordinatorsTopology ? chart.topology() : null, null);
-    return new Heartbeat(parts.self(), chart.known(), news, draining, tenant.stalled(), deaf, loads, parts.abroad().wanted());
+    News news =
+        new News(chart.topology().version() > coordinatorsTopology ? chart.topology() : null, null);
+    return new Heartbeat(
+        parts.self(),
+        chart.known(),
+        news,
+        draining,
+        tenant.stalled(),
+        deaf,
+        loads,
+        parts.abroad().wanted());
   }
 
   void heard(Heartbeat heartbeat) {
@@ -200,7 +229,10 @@ final class Attendance {
       coordinator.heard(heartbeat);
     }
     // Answered by address, not down the sender's connection, so that its death breaks one of ours.
-    parts.network().peer(heartbeat.from().address()).send(report(heartbeat.known(), parts.abroad().newerThan(heartbeat.wanted())));
+    parts
+        .network()
+        .peer(heartbeat.from().address())
+        .send(report(heartbeat.known(), parts.abroad().newerThan(heartbeat.wanted())));
   }
 
   void heard(Report report) {
@@ -237,7 +269,9 @@ final class Attendance {
       }
     }
     Office own = office();
-    if (theirs != null && !theirs.holder().equals(self) && (own == null || (!own.holder().equals(theirs.holder()) && theirs.outranks(own)))) {
+    if (theirs != null
+        && !theirs.holder().equals(self)
+        && (own == null || (!own.holder().equals(theirs.holder()) && theirs.outranks(own)))) {
       extraBeat(theirs.holder());
     }
   }

@@ -82,14 +82,18 @@ final class Balancer {
       int heir = heirs.get(i);
       double level = total / (heirs.size() - i);
       while (next < orphans.size()
-          && (i == heirs.size() - 1 || scales.load(heir) + scales.weight(orphans.get(next)) / 2 <= level)) {
+          && (i == heirs.size() - 1
+              || scales.load(heir) + scales.weight(orphans.get(next)) / 2 <= level)) {
         scales.lend(orphans.get(next++), heir);
       }
       total -= scales.load(heir);
     }
   }
 
-  /** Makes one round's few moves, if any is worth making. Every shard must have an owner in the list. */
+  /**
+   * Makes one round's few moves, if any is worth making. Every shard must have an owner in the
+   * list.
+   */
   void improve(Layout layout, List<Address> hosts) {
     Scales scales = new Scales(layout, hosts, workPerS, setAside);
     setAside = scales.setAside();
@@ -104,7 +108,10 @@ final class Balancer {
     boolean moved = false;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       int home = scales.home(shard);
-      if (home != ShardMap.NONE && home != scales.owner(shard) && !scales.pinned(shard) && received[home]++ < step) {
+      if (home != ShardMap.NONE
+          && home != scales.owner(shard)
+          && !scales.pinned(shard)
+          && received[home]++ < step) {
         scales.lend(shard, home);
         moved = true;
       }
@@ -115,7 +122,9 @@ final class Balancer {
   private static boolean clearAroundHotShards(Scales scales, int step) {
     boolean moved = false;
     for (int host = 0; host < scales.hosts(); host++) {
-      for (int i = 0; i < step && !scales.inPool(host) && cheapestFrom(scales, host) instanceof Move move; i++) {
+      for (int i = 0;
+          i < step && !scales.inPool(host) && cheapestFrom(scales, host) instanceof Move move;
+          i++) {
         scales.give(move.shard(), move.to());
         moved = true;
       }
@@ -127,7 +136,10 @@ final class Balancer {
     Map<Address, Integer> stillOut = new HashMap<>();
     for (int host : scales.poolLightestFirst()) {
       int rounds = roundsOutOfBand.getOrDefault(scales.address(host), 0);
-      boolean out = rounds < PATIENCE_ROUNDS ? Math.abs(excess(scales, host)) > BAND : levelHost(scales, host, step);
+      boolean out =
+          rounds < PATIENCE_ROUNDS
+              ? Math.abs(excess(scales, host)) > BAND
+              : levelHost(scales, host, step);
       if (out) {
         stillOut.put(scales.address(host), rounds + 1);
       }
@@ -139,7 +151,10 @@ final class Balancer {
   private static boolean levelHost(Scales scales, int host, int step) {
     for (int i = 0; i < step; i++) {
       double excess = excess(scales, host);
-      Move move = excess > LEVEL ? cheapestFrom(scales, host) : excess < -LEVEL ? cheapestTo(scales, host) : null;
+      Move move =
+          excess > LEVEL
+              ? cheapestFrom(scales, host)
+              : excess < -LEVEL ? cheapestTo(scales, host) : null;
       if (move == null) {
         return false;
       }
@@ -156,7 +171,8 @@ final class Balancer {
         continue;
       }
       for (int taker : new int[] {scales.owner(shard - 1), scales.owner(shard + 1), lightest}) {
-        if (scales.inPool(taker) && (!scales.inPool(giver) || helps(scales, shard, taker, excess(scales, taker)))) {
+        if (scales.inPool(taker)
+            && (!scales.inPool(giver) || helps(scales, shard, taker, excess(scales, taker)))) {
           best = cheaper(best, scales, shard, taker, excess(scales, taker));
         }
       }
@@ -168,7 +184,9 @@ final class Balancer {
     Move best = null;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       int giver = scales.owner(shard);
-      if (scales.inPool(giver) && !scales.pinned(shard) && helps(scales, shard, taker, -excess(scales, giver))) {
+      if (scales.inPool(giver)
+          && !scales.pinned(shard)
+          && helps(scales, shard, taker, -excess(scales, giver))) {
         best = cheaper(best, scales, shard, taker, -excess(scales, giver));
       }
     }
@@ -186,8 +204,12 @@ final class Balancer {
         && (strain <= 0 || strain + weight / scales.mean() <= PARTNER_BAND);
   }
 
-  private static Move cheaper(@Nullable Move best, Scales scales, int shard, int taker, double strain) {
-    double cost = strain + RUN_COST * scales.runsAdded(shard, taker) + (scales.home(shard) == ShardMap.NONE ? 0 : UPROOT_COST);
+  private static Move cheaper(
+      @Nullable Move best, Scales scales, int shard, int taker, double strain) {
+    double cost =
+        strain
+            + RUN_COST * scales.runsAdded(shard, taker)
+            + (scales.home(shard) == ShardMap.NONE ? 0 : UPROOT_COST);
     return best == null || cost < best.cost() ? new Move(shard, taker, cost) : best;
   }
 

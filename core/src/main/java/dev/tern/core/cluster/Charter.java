@@ -14,8 +14,10 @@ import java.util.List;
  * @param topology a copy, so that the region can restart while cut off from the directory
  * @param homes for each shard, the position in {@code homeHosts} of the host it goes back to
  */
-record Charter(long token, Topology topology, Assignment assignment, List<Address> homeHosts, ShardMap homes) {
-  static final Charter BLANK = new Charter(0, Topology.EMPTY, Assignment.NONE, List.of(), ShardMap.EMPTY);
+record Charter(
+    long token, Topology topology, Assignment assignment, List<Address> homeHosts, ShardMap homes) {
+  static final Charter BLANK =
+      new Charter(0, Topology.EMPTY, Assignment.NONE, List.of(), ShardMap.EMPTY);
 
   private static final int FORMAT = 1;
 
@@ -30,7 +32,8 @@ record Charter(long token, Topology topology, Assignment assignment, List<Addres
   static Charter read(Input in) {
     int format = in.readByte();
     if (format != FORMAT) {
-      throw new Malformed("the region's charter has format " + format + "; run the version of Tern that wrote it");
+      throw new Malformed(
+          "the region's charter has format " + format + "; run the version of Tern that wrote it");
     }
     long token = in.readLong();
     Topology topology = Topology.read(in);

@@ -20,10 +20,26 @@ sealed interface ClusterMessage extends Message {
    * @param loads about once a second, else empty
    * @param wanted other regions of which the host's own pings bring no word
    */
-  record Heartbeat(Member from, Known known, News news, boolean draining, boolean stalled, boolean deaf, List<Load> loads, List<Known> wanted)
+  record Heartbeat(
+      Member from,
+      Known known,
+      News news,
+      boolean draining,
+      boolean stalled,
+      boolean deaf,
+      List<Load> loads,
+      List<Known> wanted)
       implements ClusterMessage {
     static Heartbeat read(Input in) {
-      return new Heartbeat(Member.read(in), Known.read(in), News.read(in), in.readBoolean(), in.readBoolean(), in.readBoolean(), in.readList(Load::read), in.readList(Known::read));
+      return new Heartbeat(
+          Member.read(in),
+          Known.read(in),
+          News.read(in),
+          in.readBoolean(),
+          in.readBoolean(),
+          in.readBoolean(),
+          in.readList(Load::read),
+          in.readList(Known::read));
     }
 
     @Override
@@ -66,10 +82,22 @@ sealed interface ClusterMessage extends Message {
    * @param outOfTouchMs since the sender last had evidence of being with the bulk of its region
    * @param abroad assignments of other regions that a heartbeat wanted
    */
-  record Report(Address from, @Nullable Office office, int outOfTouchMs, long topologyVersion, News news, List<Assignment> abroad)
+  record Report(
+      Address from,
+      @Nullable Office office,
+      int outOfTouchMs,
+      long topologyVersion,
+      News news,
+      List<Assignment> abroad)
       implements ClusterMessage {
     static Report read(Input in) {
-      return new Report(Address.read(in), in.readBoolean() ? Office.read(in) : null, in.readVarInt(), in.readVarLong(), News.read(in), in.readList(Assignment::read));
+      return new Report(
+          Address.read(in),
+          in.readBoolean() ? Office.read(in) : null,
+          in.readVarInt(),
+          in.readVarLong(),
+          News.read(in),
+          in.readList(Assignment::read));
     }
 
     @Override
@@ -88,7 +116,9 @@ sealed interface ClusterMessage extends Message {
   record Released(long assignment, List<Integer> shards) implements ClusterMessage {
     @Override
     public void write(Output out) {
-      out.writeByte(3).writeVarLong(assignment).writeList(shards, (shard, to) -> to.writeVarLong(shard));
+      out.writeByte(3)
+          .writeVarLong(assignment)
+          .writeList(shards, (shard, to) -> to.writeVarLong(shard));
     }
   }
 
@@ -100,7 +130,16 @@ sealed interface ClusterMessage extends Message {
    * @param echoedMs the {@code sentMs} of the last ping received
    * @param heldMs how long ago that was, or {@link #NO_ECHO}
    */
-  record Ping(Address from, int region, Kind kind, Known known, News news, long sentMs, long echoedMs, int heldMs) implements ClusterMessage {
+  record Ping(
+      Address from,
+      int region,
+      Kind kind,
+      Known known,
+      News news,
+      long sentMs,
+      long echoedMs,
+      int heldMs)
+      implements ClusterMessage {
     static final int NO_ECHO = Integer.MAX_VALUE;
 
     enum Kind {
@@ -111,7 +150,15 @@ sealed interface ClusterMessage extends Message {
     }
 
     static Ping read(Input in) {
-      return new Ping(Address.read(in), in.readVarInt(), in.readEnum(Kind.values()), Known.read(in), News.read(in), in.readLong(), in.readLong(), in.readVarInt());
+      return new Ping(
+          Address.read(in),
+          in.readVarInt(),
+          in.readEnum(Kind.values()),
+          Known.read(in),
+          News.read(in),
+          in.readLong(),
+          in.readLong(),
+          in.readVarInt());
     }
 
     @Override

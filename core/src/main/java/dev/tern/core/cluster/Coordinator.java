@@ -36,7 +36,9 @@ final class Coordinator {
 
   private static final long SETTLE_MS = 30;
 
-  /** For the coordinator whose silence began this reign, and which has had its full time already. */
+  /**
+   * For the coordinator whose silence began this reign, and which has had its full time already.
+   */
   private static final long LAST_CHANCE_MS = 80;
 
   /** Moves by choice wait until every host has reported its load. */
@@ -71,7 +73,14 @@ final class Coordinator {
   private long nextRoundAtMs = Pace.NEVER;
   private long inTouchAtMs = Pace.NEVER;
 
-  Coordinator(Loop loop, WakingClock clock, Store store, Directory directory, MembershipSettings settings, Chart chart, long epochHeardOf) {
+  Coordinator(
+      Loop loop,
+      WakingClock clock,
+      Store store,
+      Directory directory,
+      MembershipSettings settings,
+      Chart chart,
+      long epochHeardOf) {
     this.loop = loop;
     this.clock = clock;
     this.settings = settings;
@@ -115,7 +124,13 @@ final class Coordinator {
 
   Office office() {
     boolean fenced = systemShard.epoch() != 0;
-    return new Office(settings.self(), fenced ? systemShard.epoch() : epochHeardOf, fenced, vacancy, registrar.emptiedShards(), registrar.problem());
+    return new Office(
+        settings.self(),
+        fenced ? systemShard.epoch() : epochHeardOf,
+        fenced,
+        vacancy,
+        registrar.emptiedShards(),
+        registrar.problem());
   }
 
   long reignMs() {
@@ -143,7 +158,10 @@ final class Coordinator {
 
   /** The hosts that may be alive and yet not know of this coordinator. */
   List<Address> absentees() {
-    return Stream.concat(audience().stream(), settings.seeds().stream()).filter(host -> !roll.answered(host)).distinct().toList();
+    return Stream.concat(audience().stream(), settings.seeds().stream())
+        .filter(host -> !roll.answered(host))
+        .distinct()
+        .toList();
   }
 
   void heard(Heartbeat heartbeat) {
@@ -181,7 +199,8 @@ final class Coordinator {
     if (charter == null || saving) {
       return;
     }
-    Charter next = charter.token() == 0 ? charter.withToken(loop.random().nextLong() | 1) : plan(charter);
+    Charter next =
+        charter.token() == 0 ? charter.withToken(loop.random().nextLong() | 1) : plan(charter);
     if (next == null && chart.topology().version() > charter.topology().version()) {
       next = charter;
     }
@@ -194,21 +213,26 @@ final class Coordinator {
     saving = true;
     long startMs = clock.nowMs();
     lastNumber = Math.max(lastNumber, next.assignment().number());
-    systemShard.save(next, () -> {
-      saving = false;
-      // The slower the store, the longer each move keeps calls waiting, so the fewer are made.
-      nextRoundAtMs = clock.nowMs() + ROUND_MS + 2 * clock.since(startMs);
-      if (dropsLiveHost(last.assignment(), next.assignment())) {
-        // It came back while the save was held up. Nobody has heard of this plan, so make another.
-        replan(last);
-      } else {
-        charter = next;
-        chart.learn(new News(next.topology(), next.assignment()));
-      }
-    });
+    systemShard.save(
+        next,
+        () -> {
+          saving = false;
+          // The slower the store, the longer each move keeps calls waiting, so the fewer are made.
+          nextRoundAtMs = clock.nowMs() + ROUND_MS + 2 * clock.since(startMs);
+          if (dropsLiveHost(last.assignment(), next.assignment())) {
+            // It came back while the save was held up. Nobody has heard of this plan, so make
+            // another.
+            replan(last);
+          } else {
+            charter = next;
+            chart.learn(new News(next.topology(), next.assignment()));
+          }
+        });
   }
 
-  /** Overwrites an abandoned plan, so that the next coordinator does not find it and announce it. */
+  /**
+   * Overwrites an abandoned plan, so that the next coordinator does not find it and announce it.
+   */
   private void replan(Charter last) {
     Layout layout = new Layout(last);
     vacate(layout, roll.takers());
@@ -217,7 +241,8 @@ final class Coordinator {
 
   private boolean dropsLiveHost(Assignment last, Assignment next) {
     Set<Member> kept = new HashSet<>(next.members());
-    return last.members().stream().anyMatch(member -> !kept.contains(member) && roll.find(member) != null);
+    return last.members().stream()
+        .anyMatch(member -> !kept.contains(member) && roll.find(member) != null);
   }
 
   private @Nullable Charter plan(Charter last) {
@@ -231,7 +256,11 @@ final class Coordinator {
     vacancy = !takers.isEmpty();
     Layout layout = new Layout(last);
     boolean needed = vacate(layout, takers) || !roll.members().equals(last.assignment().members());
-    if (!needed && vacancy && clock.nowMs() >= nextRoundAtMs && roll.steadyMs() >= BALANCE_AFTER_MS && roll.calm()) {
+    if (!needed
+        && vacancy
+        && clock.nowMs() >= nextRoundAtMs
+        && roll.steadyMs() >= BALANCE_AFTER_MS
+        && roll.calm()) {
       nextRoundAtMs = clock.nowMs() + ROUND_MS;
       balancer.improve(layout, takers);
       needed = IntStream.range(0, Limits.SHARDS).anyMatch(layout::moved);
@@ -241,13 +270,17 @@ final class Coordinator {
 
   private boolean settled() {
     if (booting) {
-      return clock.since(openedAtMs) >= BOOT_WAIT_MS || (absentees().isEmpty() && roll.steadyMs() >= BOOT_SETTLE_MS);
+      return clock.since(openedAtMs) >= BOOT_WAIT_MS
+          || (absentees().isEmpty() && roll.steadyMs() >= BOOT_SETTLE_MS);
     }
-    boolean justDrained = roll.steadyMs() < SETTLE_MS && roll.entries().stream().anyMatch(entry -> entry.draining);
+    boolean justDrained =
+        roll.steadyMs() < SETTLE_MS && roll.entries().stream().anyMatch(entry -> entry.draining);
     return !justDrained || clock.since(plannedAtMs) >= ROUND_MS;
   }
 
-  /** Takes the shards of hosts that are gone, draining or benched. Returns whether there were any. */
+  /**
+   * Takes the shards of hosts that are gone, draining or benched. Returns whether there were any.
+   */
   private boolean vacate(Layout layout, List<Address> takers) {
     Set<Address> keepers = new HashSet<>(takers);
     for (Roll.Entry entry : roll.entries()) {
@@ -269,7 +302,11 @@ final class Coordinator {
   }
 
   private Charter draft(Layout layout, int region) {
-    List<Member> letsGo = roll.entries().stream().filter(entry -> !roll.benched(entry)).map(entry -> entry.member).toList();
+    List<Member> letsGo =
+        roll.entries().stream()
+            .filter(entry -> !roll.benched(entry))
+            .map(entry -> entry.member)
+            .toList();
     return layout.toCharter(region, lastNumber + 1, roll.members(), letsGo);
   }
 }

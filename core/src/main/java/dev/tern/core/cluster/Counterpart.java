@@ -53,7 +53,8 @@ final class Counterpart {
     heardAtMs = nowMs;
     theirSentMs = ping.sentMs();
     if (ping.heldMs() != Ping.NO_ECHO) {
-      // An echo waits up to one period for its ride. Any longer means that our pings stopped arriving.
+      // An echo waits up to one period for its ride. Any longer means that our pings stopped
+      // arriving.
       echoedAtMs = Math.max(echoedAtMs, nowMs - Math.max(0, ping.heldMs() - Pace.HEARTBEAT_MS));
     }
     if (ping.kind() == Ping.Kind.QUESTION || nowMs - toldAtMs > LOST_MS) {
@@ -68,7 +69,10 @@ final class Counterpart {
       told = chart.known();
       toldAtMs = nowMs;
     }
-    Ping.Kind kind = answer ? Ping.Kind.ANSWER : nowMs - heardAtMs > LOST_MS ? Ping.Kind.QUESTION : Ping.Kind.ROUTINE;
+    Ping.Kind kind =
+        answer
+            ? Ping.Kind.ANSWER
+            : nowMs - heardAtMs > LOST_MS ? Ping.Kind.QUESTION : Ping.Kind.ROUTINE;
     int heldMs = (int) Math.min(nowMs - heardAtMs, Ping.NO_ECHO);
     peer().send(new Ping(self, chart.region(), kind, ofTheirs, news, nowMs, theirSentMs, heldMs));
   }

@@ -69,7 +69,9 @@ final class Election {
 
   /** The coordinator whose silence caused the election, unless it has answered since. */
   @Nullable Address missing() {
-    return office == null || officeGivenUp || answered.contains(Member.processOf(office.holder())) ? null : office.holder();
+    return office == null || officeGivenUp || answered.contains(Member.processOf(office.holder()))
+        ? null
+        : office.holder();
   }
 
   /** Takes a coordinator's own word. Returns whether this host now follows a different one. */
@@ -84,7 +86,8 @@ final class Election {
     highestEpoch = Math.max(highestEpoch, heard.epoch());
     heardAtMs = clock.nowMs();
     answered.clear();
-    if (clock.since(reignEndedAtMs) > SHORT_REIGN_MS && !Member.sameProcess(heard.holder(), settings.self())) {
+    if (clock.since(reignEndedAtMs) > SHORT_REIGN_MS
+        && !Member.sameProcess(heard.holder(), settings.self())) {
       shortReigns = 0;
     }
     return !same;
@@ -191,13 +194,18 @@ final class Election {
     List<Member> members = chart.assignment().members();
     Address last = office == null ? null : office.holder();
     String lastZone =
-        members.stream().filter(member -> member.address().equals(last)).map(Member::zone).findAny().orElse(null);
+        members.stream()
+            .filter(member -> member.address().equals(last))
+            .map(Member::zone)
+            .findAny()
+            .orElse(null);
     List<Address> order =
         members.isEmpty()
             ? settings.seeds()
             : members.stream()
                 .sorted(
-                    Comparator.comparing((Member it) -> last != null && Member.sameProcess(it.address(), last))
+                    Comparator.comparing(
+                            (Member it) -> last != null && Member.sameProcess(it.address(), last))
                         .thenComparingInt(it -> it.address().endpoint())
                         .thenComparing(it -> it.zone().equals(lastZone)))
                 .map(Member::address)

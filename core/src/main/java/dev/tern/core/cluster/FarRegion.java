@@ -71,7 +71,10 @@ final class FarRegion {
       echoedAtMs = Math.max(echoedAtMs, from.echoedAtMs());
       if (sampleMs >= 0 && sampleMs < LONGEST_ROUND_TRIP_MS) {
         // Queues only ever add to a sample, so the estimate falls at once and rises slowly.
-        roundTripMs = roundTripMs < 0 ? sampleMs : Math.min(sampleMs, roundTripMs + 1 + (sampleMs - roundTripMs) / 8);
+        roundTripMs =
+            roundTripMs < 0
+                ? sampleMs
+                : Math.min(sampleMs, roundTripMs + 1 + (sampleMs - roundTripMs) / 8);
       }
     }
   }
@@ -93,7 +96,12 @@ final class FarRegion {
 
   /** Works out whom to ping, given this host's shards. */
   void match(BitSet ownShards, long nowMs) {
-    List<Counterpart> next = ownShards.stream().mapToObj(shard -> owners[shard]).filter(Objects::nonNull).distinct().toList();
+    List<Counterpart> next =
+        ownShards.stream()
+            .mapToObj(shard -> owners[shard])
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
     hosts.values().forEach(host -> host.setPinged(next.contains(host), nowMs));
     pinged = next;
   }

@@ -91,7 +91,8 @@ final class Holdings {
   }
 
   boolean servesAll() {
-    return IntStream.range(0, Limits.SHARDS).allMatch(shard -> !wanted(shard) || tenant.serves(shard));
+    return IntStream.range(0, Limits.SHARDS)
+        .allMatch(shard -> !wanted(shard) || tenant.serves(shard));
   }
 
   /** The load of each shard that has been served ever since the last sample. */

@@ -57,13 +57,19 @@ final class Layout {
   Charter toCharter(int region, long number, List<Member> members, List<Member> letsGo) {
     List<Address> hosts = members.stream().map(Member::address).toList();
     ShardMap givers =
-        positions(hosts, shard ->
-            moved(shard) && last.assignment().owner(shard) instanceof Member giver && letsGo.contains(giver)
-                ? giver.address()
-                : null);
-    Assignment next = new Assignment(region, number, members, positions(hosts, this::owner), givers);
+        positions(
+            hosts,
+            shard ->
+                moved(shard)
+                        && last.assignment().owner(shard) instanceof Member giver
+                        && letsGo.contains(giver)
+                    ? giver.address()
+                    : null);
+    Assignment next =
+        new Assignment(region, number, members, positions(hosts, this::owner), givers);
     List<Address> homeHosts = Arrays.stream(homes).filter(Objects::nonNull).distinct().toList();
-    return new Charter(last.token(), last.topology(), next, homeHosts, positions(homeHosts, this::home));
+    return new Charter(
+        last.token(), last.topology(), next, homeHosts, positions(homeHosts, this::home));
   }
 
   static ShardMap positions(List<Address> hosts, IntFunction<@Nullable Address> hostOfShard) {

@@ -16,45 +16,70 @@ import org.jspecify.annotations.Nullable;
  * @param heirName null for the nearest region
  * @param distanceMs by region id
  */
-record LeaveRequest(Directory directory, Chart chart, @Nullable String heirName, IntToLongFunction distanceMs, Consumer<Result<Topology>> done) {
+record LeaveRequest(
+    Directory directory,
+    Chart chart,
+    @Nullable String heirName,
+    IntToLongFunction distanceMs,
+    Consumer<Result<Topology>> done) {
   private static final int ATTEMPTS = 8;
 
   void start() {
-    // A version that is already installed changes nothing, and the answer is certain to be the latest.
+    // A version that is already installed changes nothing, and the answer is certain to be the
+    // latest.
     propose(chart.topology(), ATTEMPTS);
   }
 
   private void propose(Topology next, int attemptsLeft) {
-    directory.propose(next, result -> {
-      switch (result) {
-        case Result.Ok<Topology>(Topology latest) -> {
-          chart.learn(latest);
-          decide(latest, attemptsLeft);
-        }
-        case Result.Failed<Topology>(String reason) ->
-            fail("The directory did not answer (" + reason + "), so the leave may or may not have begun. Ask again.");
-      }
-    });
+    directory.propose(
+        next,
+        result -> {
+          switch (result) {
+            case Result.Ok<Topology>(Topology latest) -> {
+              chart.learn(latest);
+              decide(latest, attemptsLeft);
+            }
+            case Result.Failed<Topology>(String reason) ->
+                fail(
+                    "The directory did not answer ("
+                        + reason
+                        + "), so the leave may or may not have begun. Ask again.");
+          }
+        });
   }
 
   private void decide(Topology latest, int attemptsLeft) {
     Region own = latest.region(chart.region());
-    Region leaving = latest.regions().stream().filter(it -> it.standing() == Standing.LEAVING).findAny().orElse(null);
+    Region leaving =
+        latest.regions().stream()
+            .filter(it -> it.standing() == Standing.LEAVING)
+            .findAny()
+            .orElse(null);
     Region heir = heir(latest);
     if (own == null) {
       fail("This region has not joined yet. Wait until its nodes are ready.");
     } else if (own.standing() != Standing.ACTIVE) {
       done.accept(new Result.Ok<>(latest));
     } else if (leaving != null) {
-      fail("Region " + leaving.name() + " is leaving, and only one may at a time. Wait until it has left.");
+      fail(
+          "Region "
+              + leaving.name()
+              + " is leaving, and only one may at a time. Wait until it has left.");
     } else if (heir == null && heirName == null) {
       fail("This is the last region, so its actors would have nowhere to go. Join another first.");
     } else if (heir == null) {
-      fail("No other active region is named " + heirName + ". Name another heir, or none for the nearest.");
+      fail(
+          "No other active region is named "
+              + heirName
+              + ". Name another heir, or none for the nearest.");
     } else if (attemptsLeft == 0) {
       fail("The topology kept changing. Ask again.");
     } else {
-      propose(latest.with(new Region(own.id(), own.name(), Standing.LEAVING, heir.id(), own.seeds(), own.token())), attemptsLeft - 1);
+      propose(
+          latest.with(
+              new Region(
+                  own.id(), own.name(), Standing.LEAVING, heir.id(), own.seeds(), own.token())),
+          attemptsLeft - 1);
     }
   }
 

@@ -12,7 +12,9 @@ import java.util.Comparator;
  */
 record Member(Address address, long run, String node, String zone) {
   static final Comparator<Address> ADDRESS_ORDER =
-      Comparator.comparing(Address::host).thenComparingInt(Address::port).thenComparingInt(Address::endpoint);
+      Comparator.comparing(Address::host)
+          .thenComparingInt(Address::port)
+          .thenComparingInt(Address::endpoint);
 
   /** Names the process behind an address by its first loop. Its loops pause and die together. */
   static Address processOf(Address address) {

@@ -40,18 +40,22 @@ public final class Membership implements Cluster {
   private @Nullable Running running;
   private boolean servedAll;
 
-  public Membership(Loop loop, Network network, Store store, Directory directory, MembershipSettings settings) {
+  public Membership(
+      Loop loop, Network network, Store store, Directory directory, MembershipSettings settings) {
     this.loop = loop;
-    this.self = new Member(settings.self(), loop.random().nextLong(), settings.node(), settings.zone());
+    this.self =
+        new Member(settings.self(), loop.random().nextLong(), settings.node(), settings.zone());
     this.abroad = new Abroad(loop, network, self, chart, this::tellListeners);
     this.watchers = new Watchers(loop);
-    this.parts = new Attendance.Parts(loop, network, store, directory, settings, self, chart, abroad);
+    this.parts =
+        new Attendance.Parts(loop, network, store, directory, settings, self, chart, abroad);
   }
 
   /** Joins the region and starts to direct the tenant. */
   public void start(Tenant tenant) {
     if (running != null) {
-      throw new IllegalStateException("This host has already started. Make a new Membership for each run.");
+      throw new IllegalStateException(
+          "This host has already started. Make a new Membership for each run.");
     }
     Holdings holdings = new Holdings(loop, parts.network(), self, tenant);
     Running started = new Running(holdings, new Attendance(parts, tenant, holdings));
@@ -61,11 +65,18 @@ public final class Membership implements Cluster {
     started.attendance().tickSoon();
   }
 
-  /** Gives this host's shards to others and takes no more. {@code done} runs within five seconds. */
+  /**
+   * Gives this host's shards to others and takes no more. {@code done} runs within five seconds.
+   */
   public void drain(Runnable done) {
     if (running instanceof Running(Holdings holdings, Attendance attendance)) {
       attendance.drain();
-      new Drain(loop, holdings, () -> attendance.office() instanceof Office office && !office.vacancy(), done).poll();
+      new Drain(
+              loop,
+              holdings,
+              () -> attendance.office() instanceof Office office && !office.vacancy(),
+              done)
+          .poll();
     } else {
       loop.execute(done);
     }
@@ -104,17 +115,23 @@ public final class Membership implements Cluster {
   private List<MembershipStatus.Host> hosts() {
     Assignment assignment = chart.assignment();
     int[] shards = new int[assignment.members().size()];
-    IntStream.range(0, Limits.SHARDS).map(assignment.owners()::get).filter(owner -> owner != ShardMap.NONE).forEach(owner -> shards[owner]++);
+    IntStream.range(0, Limits.SHARDS)
+        .map(assignment.owners()::get)
+        .filter(owner -> owner != ShardMap.NONE)
+        .forEach(owner -> shards[owner]++);
     List<MembershipStatus.Host> hosts = new ArrayList<>();
     for (Member member : assignment.members()) {
-      hosts.add(new MembershipStatus.Host(member.address(), member.node(), member.zone(), shards[hosts.size()]));
+      hosts.add(
+          new MembershipStatus.Host(
+              member.address(), member.node(), member.zone(), shards[hosts.size()]));
     }
     return List.copyOf(hosts);
   }
 
   private MembershipStatus.Link link(FarRegion far) {
     String name = topology().regions().get(far.id - 1).name();
-    return new MembershipStatus.Link(far.id, name, far.roundTripMs(), loop.millis() - far.echoedAtMs());
+    return new MembershipStatus.Link(
+        far.id, name, far.roundTripMs(), loop.millis() - far.echoedAtMs());
   }
 
   /**
@@ -156,7 +173,10 @@ public final class Membership implements Cluster {
     if (region == region()) {
       return owner(shard) instanceof Address owner ? parts.network().peer(owner) : null;
     }
-    return abroad.region(region) instanceof FarRegion far && far.owner(shard) instanceof Counterpart owner ? owner.peer() : null;
+    return abroad.region(region) instanceof FarRegion far
+            && far.owner(shard) instanceof Counterpart owner
+        ? owner.peer()
+        : null;
   }
 
   @Override
@@ -164,7 +184,9 @@ public final class Membership implements Cluster {
     if (region == region()) {
       return 0;
     }
-    return abroad.region(region) instanceof FarRegion far ? loop.millis() - far.echoedAtMs(shard) : UNKNOWN_MS;
+    return abroad.region(region) instanceof FarRegion far
+        ? loop.millis() - far.echoedAtMs(shard)
+        : UNKNOWN_MS;
   }
 
   @Override
@@ -207,7 +229,9 @@ public final class Membership implements Cluster {
     }
   }
 
-  /** A seed that is mistyped, or whose port was reused, must not draw a host into another region. */
+  /**
+   * A seed that is mistyped, or whose port was reused, must not draw a host into another region.
+   */
   private boolean isNeighbour(Address other) {
     return other.region().equals(self.address().region());
   }

@@ -10,7 +10,8 @@ record News(@Nullable Topology topology, @Nullable Assignment assignment) {
   static final News NONE = new News(null, null);
 
   static News read(Input in) {
-    return new News(in.readBoolean() ? Topology.read(in) : null, in.readBoolean() ? Assignment.read(in) : null);
+    return new News(
+        in.readBoolean() ? Topology.read(in) : null, in.readBoolean() ? Assignment.read(in) : null);
   }
 
   void write(Output out) {

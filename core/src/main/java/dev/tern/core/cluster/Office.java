@@ -11,18 +11,32 @@ import dev.tern.core.port.Address;
  * @param vacancy whether any host could take the shards of one that drains
  * @param problem why the region cannot join, or empty
  */
-record Office(Address holder, long epoch, boolean fenced, boolean vacancy, int emptiedShards, String problem) {
+record Office(
+    Address holder,
+    long epoch,
+    boolean fenced,
+    boolean vacancy,
+    int emptiedShards,
+    String problem) {
   /** A total order, so that of two coordinators that meet exactly one gives way. */
   boolean outranks(Office other) {
     if (epoch != other.epoch) {
       return epoch > other.epoch;
     }
     // One that is still fencing is about to end the epoch that it names.
-    return fenced != other.fenced ? !fenced : Member.ADDRESS_ORDER.compare(holder, other.holder) < 0;
+    return fenced != other.fenced
+        ? !fenced
+        : Member.ADDRESS_ORDER.compare(holder, other.holder) < 0;
   }
 
   static Office read(Input in) {
-    return new Office(Address.read(in), in.readVarLong(), in.readBoolean(), in.readBoolean(), in.readVarInt(), in.readString());
+    return new Office(
+        Address.read(in),
+        in.readVarLong(),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readVarInt(),
+        in.readString());
   }
 
   void write(Output out) {

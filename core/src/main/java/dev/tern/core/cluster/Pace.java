@@ -1,6 +1,8 @@
 package dev.tern.core.cluster;
 
-/** The times on which hosts and their coordinator must agree. journal/membership.md has the sums. */
+/**
+ * The times on which hosts and their coordinator must agree. journal/membership.md has the sums.
+ */
 final class Pace {
   static final long HEARTBEAT_MS = 200;
 

@@ -39,7 +39,8 @@ final class Registrar {
   private long nextAtMs = Pace.NEVER;
   private String problem = "";
 
-  Registrar(WakingClock clock, Directory directory, MembershipSettings settings, Chart chart, Roll roll) {
+  Registrar(
+      WakingClock clock, Directory directory, MembershipSettings settings, Chart chart, Roll roll) {
     this.clock = clock;
     this.directory = directory;
     this.settings = settings;
@@ -49,7 +50,10 @@ final class Registrar {
 
   /** The entry that was made with this token, even if the directory's answer was lost. */
   static @Nullable Region entryOf(Topology topology, long token) {
-    return topology.regions().stream().filter(region -> region.token() == token).findFirst().orElse(null);
+    return topology.regions().stream()
+        .filter(region -> region.token() == token)
+        .findFirst()
+        .orElse(null);
   }
 
   void emptied(int shard) {
@@ -77,7 +81,9 @@ final class Registrar {
       directory.topology(result -> answered(result, POLL_MS));
     } else {
       // Founding regions race for each version, and the losers should try again at once.
-      directory.propose(topology.with(wanted), result -> answered(result, result instanceof Result.Ok ? 0 : RETRY_MS));
+      directory.propose(
+          topology.with(wanted),
+          result -> answered(result, result instanceof Result.Ok ? 0 : RETRY_MS));
     }
   }
 
@@ -91,13 +97,16 @@ final class Registrar {
 
   private @Nullable Region application(Topology topology, long token) {
     String name = settings.self().region();
-    if (topology.regions().stream().noneMatch(region -> region.name().equals(name) && region.standing() != Standing.LEFT)) {
+    if (topology.regions().stream()
+        .noneMatch(region -> region.name().equals(name) && region.standing() != Standing.LEFT)) {
       problem = "";
       return new Region(topology.regions().size() + 1, name, Standing.ACTIVE, 0, seeds(), token);
     }
     if (problem.isEmpty()) {
       problem =
-          "A region named " + name + " is already a member, and these disks are not the ones it joined with."
+          "A region named "
+              + name
+              + " is already a member, and these disks are not the ones it joined with."
               + " Put its data folders back, or start these nodes as a region of another name.";
       LOG.error("{}", problem);
     }

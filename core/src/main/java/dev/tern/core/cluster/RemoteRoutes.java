@@ -45,7 +45,8 @@ public final class RemoteRoutes implements Routes {
 
   public RemoteRoutes(Loop loop, Network network, List<Address> seeds) {
     if (seeds.isEmpty()) {
-      throw new IllegalArgumentException("No seeds were given. Name at least one node of the region.");
+      throw new IllegalArgumentException(
+          "No seeds were given. Name at least one node of the region.");
     }
     this.loop = loop;
     this.network = network;
@@ -137,7 +138,9 @@ public final class RemoteRoutes implements Routes {
   private void changed(Known before) {
     // Seeds stay on the list, in case every member is one day replaced at once.
     List<Address> members = chart.assignment().processes();
-    Stream<Address> others = seeds.stream().filter(seed -> members.stream().noneMatch(it -> Member.sameProcess(it, seed)));
+    Stream<Address> others =
+        seeds.stream()
+            .filter(seed -> members.stream().noneMatch(it -> Member.sameProcess(it, seed)));
     List<Address> now = Stream.concat(members.stream(), others).toList();
     if (!now.equals(nodes) || before.region() != region()) {
       nodes = now;

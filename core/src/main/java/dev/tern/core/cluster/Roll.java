@@ -79,7 +79,8 @@ final class Roll {
 
   /** Lists a host that has not been heard yet, and gives it so long to answer. */
   void presume(Member member, long graceMs) {
-    entries.putIfAbsent(member.address(), new Entry(member, clock.nowMs() - Pace.DEAD_MS + graceMs));
+    entries.putIfAbsent(
+        member.address(), new Entry(member, clock.nowMs() - Pace.DEAD_MS + graceMs));
   }
 
   void heard(Heartbeat heartbeat) {
@@ -125,12 +126,18 @@ final class Roll {
   /** Strikes off the hosts that have been silent for too long. */
   void expire(boolean inMinority) {
     Map<Address, Long> processHeardAtMs = new HashMap<>();
-    entries.values().forEach(entry -> processHeardAtMs.merge(entry.process(), entry.heardAtMs, Math::max));
+    entries
+        .values()
+        .forEach(entry -> processHeardAtMs.merge(entry.process(), entry.heardAtMs, Math::max));
     long extraMs = inMinority ? Pace.MINORITY_WAIT_MS : 0;
     boolean struck =
-        entries.values().removeIf(entry ->
-            clock.since(entry.heardAtMs) >= BUSY_LOOP_MS + extraMs
-                || clock.since(processHeardAtMs.getOrDefault(entry.process(), Pace.NEVER)) >= Pace.DEAD_MS + extraMs);
+        entries
+            .values()
+            .removeIf(
+                entry ->
+                    clock.since(entry.heardAtMs) >= BUSY_LOOP_MS + extraMs
+                        || clock.since(processHeardAtMs.getOrDefault(entry.process(), Pace.NEVER))
+                            >= Pace.DEAD_MS + extraMs);
     if (struck) {
       changedAtMs = clock.nowMs();
     }
@@ -138,7 +145,8 @@ final class Roll {
 
   /** The hosts that may be given shards. Benched ones count only if there is no other. */
   List<Address> takers() {
-    List<Entry> willing = entries.values().stream().filter(entry -> entry.answered && !entry.draining).toList();
+    List<Entry> willing =
+        entries.values().stream().filter(entry -> entry.answered && !entry.draining).toList();
     List<Entry> fit = willing.stream().filter(entry -> !benched(entry)).toList();
     return (fit.isEmpty() ? willing : fit).stream().map(Entry::address).toList();
   }
@@ -150,6 +158,10 @@ final class Roll {
   /** Whether every host is heard and committing, so that moving shards by choice is cheap. */
   boolean calm() {
     return entries.values().stream()
-        .allMatch(entry -> entry.answered && (!entry.stalled || benched(entry)) && clock.since(entry.heardAtMs) < Pace.SUSPECT_MS);
+        .allMatch(
+            entry ->
+                entry.answered
+                    && (!entry.stalled || benched(entry))
+                    && clock.since(entry.heardAtMs) < Pace.SUSPECT_MS);
   }
 }

@@ -21,7 +21,9 @@ final class Scales {
 
   private static final double HOT_PER_S = 5000;
 
-  /** The share of a mean host's load from which a shard gets a loop, and down to which it keeps it. */
+  /**
+   * The share of a mean host's load from which a shard gets a loop, and down to which it keeps it.
+   */
   private static final double HOT_SHARE = 0.75;
 
   private static final double WARM_SHARE = 0.4;
@@ -56,7 +58,8 @@ final class Scales {
       }
     }
     IntStream.range(0, Limits.SHARDS)
-        .filter(shard -> workPerS[shard] >= HOT_PER_S * WARM_SHARE && owners[shard] != ShardMap.NONE)
+        .filter(
+            shard -> workPerS[shard] >= HOT_PER_S * WARM_SHARE && owners[shard] != ShardMap.NONE)
         .boxed()
         .sorted(Comparator.comparingDouble(shard -> -workPerS[shard]))
         .forEachOrdered(shard -> pinIfHot(shard, wereSetAside.contains(hosts.get(owners[shard]))));
@@ -91,7 +94,10 @@ final class Scales {
     return workPerS[shard] + ballast;
   }
 
-  /** The position of the shard's owner, or {@link ShardMap#NONE}, also for a shard beyond either end. */
+  /**
+   * The position of the shard's owner, or {@link ShardMap#NONE}, also for a shard beyond either
+   * end.
+   */
   int owner(int shard) {
     return shard < 0 || shard >= Limits.SHARDS ? ShardMap.NONE : owners[shard];
   }
@@ -120,7 +126,11 @@ final class Scales {
   }
 
   List<Integer> poolLightestFirst() {
-    return IntStream.range(0, hosts()).filter(this::inPool).boxed().sorted(Comparator.comparingDouble(this::load)).toList();
+    return IntStream.range(0, hosts())
+        .filter(this::inPool)
+        .boxed()
+        .sorted(Comparator.comparingDouble(this::load))
+        .toList();
   }
 
   List<Address> setAside() {

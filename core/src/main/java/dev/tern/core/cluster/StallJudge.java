@@ -41,7 +41,8 @@ final class StallJudge {
     if (probesOut > 0 || clock.nowMs() < nextProbeAtMs) {
       return;
     }
-    List<Roll.Entry> stalled = roll.entries().stream().filter(entry -> entry.stalled && !roll.benched(entry)).toList();
+    List<Roll.Entry> stalled =
+        roll.entries().stream().filter(entry -> entry.stalled && !roll.benched(entry)).toList();
     if (stalled.isEmpty() || !atMostHalf(stalled)) {
       quickSoFar = false;
       return;
@@ -52,7 +53,8 @@ final class StallJudge {
     }
     for (Roll.Entry entry : stalled) {
       if (clock.since(Math.max(quickSinceMs, entry.stalledAtMs)) >= EVIDENCE_MS) {
-        entry.benchedUntilMs = clock.nowMs() + (BENCH_MS << Math.min(entry.benchings++, MOST_DOUBLINGS));
+        entry.benchedUntilMs =
+            clock.nowMs() + (BENCH_MS << Math.min(entry.benchings++, MOST_DOUBLINGS));
       }
     }
     probe();

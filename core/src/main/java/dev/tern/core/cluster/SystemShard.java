@@ -9,7 +9,9 @@ import dev.tern.core.store.Store;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** One coordinator's hold on {@link Store#SYSTEM_SHARD}. It retries until it is closed or deposed. */
+/**
+ * One coordinator's hold on {@link Store#SYSTEM_SHARD}. It retries until it is closed or deposed.
+ */
 final class SystemShard {
   private static final byte[] CHARTER_KEY = {'c'};
   private static final long FIRST_RETRY_MS = 50;
@@ -96,14 +98,17 @@ final class SystemShard {
     }
     checking = true;
     checkedAtMs = clock.nowMs();
-    store.check(0, commit(0, new Output(0)), result -> {
-      checking = false;
-      note(result);
-      if (result instanceof Result.Ok<int[]>(int[] stale)) {
-        deposed |= stale.length > 0;
-        confirmedAtMs = deposed ? confirmedAtMs : checkedAtMs;
-      }
-    });
+    store.check(
+        0,
+        commit(0, new Output(0)),
+        result -> {
+          checking = false;
+          note(result);
+          if (result instanceof Result.Ok<int[]>(int[] stale)) {
+            deposed |= stale.length > 0;
+            confirmedAtMs = deposed ? confirmedAtMs : checkedAtMs;
+          }
+        });
   }
 
   void close() {
@@ -120,16 +125,19 @@ final class SystemShard {
     if (closed) {
       return;
     }
-    request.accept(result -> {
-      note(result);
-      if (result instanceof Result.Ok<T>(T value)) {
-        if (!closed) {
-          then.accept(value);
-        }
-      } else {
-        loop.scheduleMs(Math.clamp(failingMs() / 8, FIRST_RETRY_MS, LAST_RETRY_MS), () -> persist(request, then));
-      }
-    });
+    request.accept(
+        result -> {
+          note(result);
+          if (result instanceof Result.Ok<T>(T value)) {
+            if (!closed) {
+              then.accept(value);
+            }
+          } else {
+            loop.scheduleMs(
+                Math.clamp(failingMs() / 8, FIRST_RETRY_MS, LAST_RETRY_MS),
+                () -> persist(request, then));
+          }
+        });
   }
 
   private void note(Result<?> result) {

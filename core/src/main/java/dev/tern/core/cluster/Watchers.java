@@ -34,7 +34,8 @@ final class Watchers {
 
   private void expire() {
     while (!oldestFirst.isEmpty()
-        && (oldestFirst.size() > MOST || oldestFirst.firstEntry().getValue().untilMs() < loop.millis())) {
+        && (oldestFirst.size() > MOST
+            || oldestFirst.firstEntry().getValue().untilMs() < loop.millis())) {
       oldestFirst.pollFirstEntry();
     }
   }

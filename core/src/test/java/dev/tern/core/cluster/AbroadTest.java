@@ -21,7 +21,10 @@ final class AbroadTest {
   void aHealthyLinkNeverLooksSilent() {
     assertThat(knowOwners(here, there)).isTrue();
     world.throughout(10_000, () -> worstSilenceMs(here, 2) < 300 && worstSilenceMs(there, 1) < 300);
-    assertThat(here.getFirst().first().membership.status().links()).singleElement().extracting(MembershipStatus.Link::roundTripMs).isEqualTo(242L);
+    assertThat(here.getFirst().first().membership.status().links())
+        .singleElement()
+        .extracting(MembershipStatus.Link::roundTripMs)
+        .isEqualTo(242L);
   }
 
   @Test
@@ -60,18 +63,31 @@ final class AbroadTest {
   void pingsCarryTheTopologyToARegionWithoutTheDirectory() {
     world.directory.unreachableFrom = address -> address.region().equals("a");
     world.start("c", 1, 1);
-    world.within(4000, () -> hosts(here).stream().allMatch(host -> host.membership.owner(3, 0) != null));
+    world.within(
+        4000, () -> hosts(here).stream().allMatch(host -> host.membership.owner(3, 0) != null));
   }
 
   private static boolean knowOwners(List<Node> knowers, List<Node> owners) {
-    return hosts(owners).stream().allMatch(owner -> owner.shards().stream().allMatch(shard ->
-        hosts(knowers).stream().filter(host -> host.serves(shard)).allMatch(host ->
-            host.loop.reaches(host.membership.owner(owner.membership.region(), shard), owner.address()))));
+    return hosts(owners).stream()
+        .allMatch(
+            owner ->
+                owner.shards().stream()
+                    .allMatch(
+                        shard ->
+                            hosts(knowers).stream()
+                                .filter(host -> host.serves(shard))
+                                .allMatch(
+                                    host ->
+                                        host.loop.reaches(
+                                            host.membership.owner(owner.membership.region(), shard),
+                                            owner.address()))));
   }
 
   private static long worstSilenceMs(List<Node> nodes, int region) {
     return hosts(nodes).stream()
-        .flatMapToLong(host -> host.shards().stream().mapToLong(shard -> host.membership.silenceMs(region, shard)))
+        .flatMapToLong(
+            host ->
+                host.shards().stream().mapToLong(shard -> host.membership.silenceMs(region, shard)))
         .max()
         .orElseThrow();
   }

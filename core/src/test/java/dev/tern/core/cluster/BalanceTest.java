@@ -25,11 +25,15 @@ final class BalanceTest {
     hosts(nodes).forEach(host -> host.workPerS = shard -> shard < 170 ? 300 : 100);
     world.run(20_000);
     double mean = (170 * 300 + 854 * 100) / 6.0;
-    assertThat(hosts(nodes)).allSatisfy(host -> {
-      assertThat((double) host.shards().stream().mapToLong(host.workPerS::applyAsLong).sum()).isBetween(0.78 * mean, 1.22 * mean);
-      assertThat(host.runs()).isLessThanOrEqualTo(3);
-      assertThat(host.cutShort).isZero();
-    });
+    assertThat(hosts(nodes))
+        .allSatisfy(
+            host -> {
+              assertThat(
+                      (double) host.shards().stream().mapToLong(host.workPerS::applyAsLong).sum())
+                  .isBetween(0.78 * mean, 1.22 * mean);
+              assertThat(host.runs()).isLessThanOrEqualTo(3);
+              assertThat(host.cutShort).isZero();
+            });
     long fences = store.fences();
     assertThat(fences - Limits.SHARDS).isLessThan(130);
     world.run(60_000);
@@ -40,7 +44,8 @@ final class BalanceTest {
   void aHotShardStaysPutAndGetsALoopToItselfUntilItCools() {
     List<Node> nodes = world.start("a", 3, 2);
     hosts(nodes).forEach(host -> host.workPerS = shard -> shard == 400 ? 75_000 : 50);
-    world.within(15_000, () -> hosts(nodes).stream().anyMatch(host -> host.shards().equals(List.of(400))));
+    world.within(
+        15_000, () -> hosts(nodes).stream().anyMatch(host -> host.shards().equals(List.of(400))));
     world.run(10_000);
     long fences = store.fences();
     world.run(30_000);
@@ -82,7 +87,8 @@ final class BalanceTest {
     List<Node> nodes = world.serving("a", 24, 1);
     nodes.get(5).kill();
     world.run(20_000);
-    assertThat(hosts(nodes).stream().filter(host -> host.shards().size() > 43)).hasSizeBetween(4, 8);
+    assertThat(hosts(nodes).stream().filter(host -> host.shards().size() > 43))
+        .hasSizeBetween(4, 8);
     assertThat(store.fences() - Limits.SHARDS).isLessThanOrEqualTo(43);
   }
 }

@@ -33,18 +33,21 @@ final class FailoverTest {
   @RepeatedTest(SEEDS)
   void aRegionStartsBalancedWithOneFenceAShard() {
     assertThat(store.fences()).isEqualTo(Limits.SHARDS);
-    assertThat(hosts(nodes)).allSatisfy(host -> {
-      assertThat(host.shards()).hasSizeBetween(170, 171);
-      assertThat(host.runs()).isOne();
-      assertThat(host.membership.ready()).isTrue();
-    });
+    assertThat(hosts(nodes))
+        .allSatisfy(
+            host -> {
+              assertThat(host.shards()).hasSizeBetween(170, 171);
+              assertThat(host.runs()).isOne();
+              assertThat(host.membership.ready()).isTrue();
+            });
   }
 
   @RepeatedTest(SEEDS)
   void aKilledNodeIsNoticedByItsBrokenConnections() {
     follower.kill();
     world.within(500, () -> serveAll(without(nodes, follower)));
-    assertThat(hosts(without(nodes, follower))).allMatch(host -> host.shards().size() < 260 && host.runs() <= 2);
+    assertThat(hosts(without(nodes, follower)))
+        .allMatch(host -> host.shards().size() < 260 && host.runs() <= 2);
   }
 
   @RepeatedTest(SEEDS)
@@ -79,7 +82,9 @@ final class FailoverTest {
   void collectorPausesMoveNothing() {
     long elections = store.elections();
     for (int i = 0; i < 200; i++) {
-      nodes.stream().filter(_ -> world.random.nextBoolean()).forEach(node -> node.pause(100 + world.random.nextInt(150)));
+      nodes.stream()
+          .filter(_ -> world.random.nextBoolean())
+          .forEach(node -> node.pause(100 + world.random.nextInt(150)));
       world.run(300);
     }
     assertThat(store.fences()).isEqualTo(Limits.SHARDS);
@@ -89,16 +94,19 @@ final class FailoverTest {
   @RepeatedTest(SEEDS)
   void aPauseOfTheWholeMachineMovesNothing() {
     nodes.forEach(node -> node.pause(4000));
-    world.throughout(10_000, () -> hosts(nodes).stream().noneMatch(host -> host.membership.isolated()));
+    world.throughout(
+        10_000, () -> hosts(nodes).stream().noneMatch(host -> host.membership.isolated()));
     assertThat(store.fences()).isEqualTo(Limits.SHARDS);
   }
 
   @RepeatedTest(SEEDS)
   void aBusyLoopOfALiveProcessKeepsItsShards() {
-    hosts(nodes).forEach(host -> {
-      host.loop.pause(1500);
-      world.run(4000);
-    });
+    hosts(nodes)
+        .forEach(
+            host -> {
+              host.loop.pause(1500);
+              world.run(4000);
+            });
     assertThat(store.fences()).isEqualTo(Limits.SHARDS);
   }
 
@@ -106,7 +114,8 @@ final class FailoverTest {
   void withTheStoreDownHostsKeepTheirShardsAndAreNotIsolated() {
     store.goDown(30_000);
     hosts(nodes).forEach(host -> host.stalled = true);
-    world.throughout(30_000, () -> hosts(nodes).stream().noneMatch(host -> host.membership.isolated()));
+    world.throughout(
+        30_000, () -> hosts(nodes).stream().noneMatch(host -> host.membership.isolated()));
     world.run(500);
     follower.hosts.forEach(host -> host.stalled = false);
     world.run(300);
@@ -156,7 +165,11 @@ final class FailoverTest {
     world.isolate(leader);
     store.unreachableFrom = leader::has;
     world.within(1200, () -> serveAll(without(nodes, leader)));
-    world.within(1200, () -> leader.hosts.stream().allMatch(host -> host.membership.isolated() && !host.membership.ready()));
+    world.within(
+        1200,
+        () ->
+            leader.hosts.stream()
+                .allMatch(host -> host.membership.isolated() && !host.membership.ready()));
     world.run(20_000);
     List<Integer> own = leader.first().shards();
     assertThat(own).isEmpty();
@@ -184,7 +197,9 @@ final class FailoverTest {
   @RepeatedTest(SEEDS)
   void aNodeThatCannotReachOnlyTheCoordinatorDoesNotDeposeIt() {
     long elections = store.elections();
-    world.cut = (from, to) -> (leader.has(from) && follower.has(to)) || (follower.has(from) && leader.has(to));
+    world.cut =
+        (from, to) ->
+            (leader.has(from) && follower.has(to)) || (follower.has(from) && leader.has(to));
     world.run(30_000);
     assertThat(follower.shards()).isEmpty();
     assertThat(serveAll(nodes)).isTrue();
@@ -196,7 +211,8 @@ final class FailoverTest {
     world.cut = (from, to) -> follower.has(to) && !follower.has(from);
     store.unreachableFrom = follower::has;
     world.within(3000, () -> serveAll(without(nodes, follower)));
-    world.throughout(20_000, () -> follower.shards().isEmpty() && serveAll(without(nodes, follower)));
+    world.throughout(
+        20_000, () -> follower.shards().isEmpty() && serveAll(without(nodes, follower)));
   }
 
   @RepeatedTest(SEEDS)

@@ -34,10 +34,12 @@ final class FakeDirectory {
 
       @Override
       public void propose(Topology next, Consumer<Result<Topology>> done) {
-        world.after(ONE_WAY_MS, () -> {
-          Result<Topology> result = answer(loop.address, next);
-          loop.post(ONE_WAY_MS, () -> done.accept(result));
-        });
+        world.after(
+            ONE_WAY_MS,
+            () -> {
+              Result<Topology> result = answer(loop.address, next);
+              loop.post(ONE_WAY_MS, () -> done.accept(result));
+            });
       }
 
       @Override

@@ -67,14 +67,17 @@ final class FakeHost implements Tenant {
       return;
     }
     fencing[shard] = true;
-    store.fence(shard, assignment, result -> {
-      fencing[shard] = false;
-      if (result instanceof Result.Ok<Long>(Long epoch) && epoch != Store.DECLINED) {
-        epochs[shard] = epoch;
-      } else if (result instanceof Result.Failed || assignments[shard] > assignment) {
-        fence(shard);
-      }
-    });
+    store.fence(
+        shard,
+        assignment,
+        result -> {
+          fencing[shard] = false;
+          if (result instanceof Result.Ok<Long>(Long epoch) && epoch != Store.DECLINED) {
+            epochs[shard] = epoch;
+          } else if (result instanceof Result.Failed || assignments[shard] > assignment) {
+            fence(shard);
+          }
+        });
   }
 
   @Override
@@ -84,16 +87,21 @@ final class FakeHost implements Tenant {
   public void release(int shard, Runnable released) {
     boolean served = serves(shard);
     assignments[shard] = 0;
-    loop.post(releaseMs, () -> {
-      cutShort += served && epochs[shard] != fakeStore.epochs[shard] ? 1 : 0;
-      epochs[shard] = 0;
-      released.run();
-    });
+    loop.post(
+        releaseMs,
+        () -> {
+          cutShort += served && epochs[shard] != fakeStore.epochs[shard] ? 1 : 0;
+          epochs[shard] = 0;
+          released.run();
+        });
   }
 
   @Override
   public boolean serves(int shard) {
-    return !loop.dead && assignments[shard] != 0 && epochs[shard] != 0 && epochs[shard] == fakeStore.epochs[shard];
+    return !loop.dead
+        && assignments[shard] != 0
+        && epochs[shard] != 0
+        && epochs[shard] == fakeStore.epochs[shard];
   }
 
   @Override

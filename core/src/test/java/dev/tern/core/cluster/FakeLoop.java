@@ -55,22 +55,28 @@ final class FakeLoop implements Loop, Network {
 
   void kill() {
     dead = true;
-    world.loops.values().stream().filter(other -> other.dialled.contains(address)).forEach(other -> other.refusedBy(address));
+    world.loops.values().stream()
+        .filter(other -> other.dialled.contains(address))
+        .forEach(other -> other.refusedBy(address));
   }
 
   void post(long delayMs, Runnable task) {
-    world.after(delayMs, () -> {
-      if (world.nowMs < pausedUntilMs) {
-        post(pausedUntilMs - world.nowMs, task);
-      } else if (!dead) {
-        task.run();
-      }
-    });
+    world.after(
+        delayMs,
+        () -> {
+          if (world.nowMs < pausedUntilMs) {
+            post(pausedUntilMs - world.nowMs, task);
+          } else if (!dead) {
+            task.run();
+          }
+        });
   }
 
   private void refusedBy(Address other) {
     if (!world.cut.test(other, address)) {
-      post(world.latencyMs(other, address), () -> disconnectListeners.forEach(listener -> listener.accept(other)));
+      post(
+          world.latencyMs(other, address),
+          () -> disconnectListeners.forEach(listener -> listener.accept(other)));
     }
   }
 
@@ -83,7 +89,9 @@ final class FakeLoop implements Loop, Network {
     if (target == null || target.dead) {
       refusedBy(to);
     } else if (!world.cut.test(address, to)) {
-      target.post(world.latencyMs(address, to), () -> target.receiver.receive(new Route(target, address), new Input(out.toBytes())));
+      target.post(
+          world.latencyMs(address, to),
+          () -> target.receiver.receive(new Route(target, address), new Input(out.toBytes())));
     }
   }
 
@@ -110,11 +118,13 @@ final class FakeLoop implements Loop, Network {
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
     boolean[] cancelled = {false};
-    post(delayNanos / 1_000_000, () -> {
-      if (!cancelled[0]) {
-        task.run();
-      }
-    });
+    post(
+        delayNanos / 1_000_000,
+        () -> {
+          if (!cancelled[0]) {
+            task.run();
+          }
+        });
     return () -> cancelled[0] = true;
   }
 

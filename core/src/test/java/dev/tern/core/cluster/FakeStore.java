@@ -57,22 +57,29 @@ final class FakeStore {
 
   private int[] apply(Commit commit) {
     IntStream.Builder stale = IntStream.builder();
-    commit.accept(new Commit.Visitor() {
-      @Override
-      public boolean batch(int shard, long epoch, long number) {
-        if (epoch != epochs[shard]) {
-          stale.add(shard);
-          return false;
-        }
-        return number == sequence + 1;
-      }
+    commit.accept(
+        new Commit.Visitor() {
+          @Override
+          public boolean batch(int shard, long epoch, long number) {
+            if (epoch != epochs[shard]) {
+              stale.add(shard);
+              return false;
+            }
+            return number == sequence + 1;
+          }
 
-      @Override
-      public void write(Commit.Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
-        sequence++;
-        charter = Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength);
-      }
-    });
+          @Override
+          public void write(
+              Commit.Operation operation,
+              byte[] bytes,
+              int keyAt,
+              int keyLength,
+              int valueAt,
+              int valueLength) {
+            sequence++;
+            charter = Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength);
+          }
+        });
     return stale.build().toArray();
   }
 
@@ -87,10 +94,12 @@ final class FakeStore {
       if (world.nowMs < downUntilMs || unreachableFrom.test(loop.address)) {
         loop.post(100, () -> done.accept(new Result.Failed<>("no leader")));
       } else {
-        world.after(delayMs, () -> {
-          T value = effect.get();
-          loop.post(1, () -> done.accept(new Result.Ok<>(value)));
-        });
+        world.after(
+            delayMs,
+            () -> {
+              T value = effect.get();
+              loop.post(1, () -> done.accept(new Result.Ok<>(value)));
+            });
       }
     }
 

@@ -22,10 +22,18 @@ final class JoinAndLeaveTest {
   @Test
   void foundingRegionsRaceAndEachJoinsOnce() {
     world.directory.answersToLose = 2;
-    List<List<Node>> regions = Stream.of("a", "b", "c", "d", "e").map(name -> world.start(name, 3, 1)).toList();
+    List<List<Node>> regions =
+        Stream.of("a", "b", "c", "d", "e").map(name -> world.start(name, 3, 1)).toList();
     world.within(3000, () -> regions.stream().allMatch(World::serveAll));
-    world.within(1500, () -> regions.stream().flatMap(List::stream).allMatch(node -> node.first().membership.topology().version() == 5));
-    assertThat(regions).extracting(nodes -> nodes.getFirst().first().membership.region()).containsExactlyInAnyOrder(1, 2, 3, 4, 5);
+    world.within(
+        1500,
+        () ->
+            regions.stream()
+                .flatMap(List::stream)
+                .allMatch(node -> node.first().membership.topology().version() == 5));
+    assertThat(regions)
+        .extracting(nodes -> nodes.getFirst().first().membership.region())
+        .containsExactlyInAnyOrder(1, 2, 3, 4, 5);
   }
 
   @Test
@@ -45,11 +53,13 @@ final class JoinAndLeaveTest {
     world.wipe("a");
     nodes.forEach(Node::start);
     world.run(20_000);
-    assertThat(hosts(nodes)).allSatisfy(host -> {
-      assertThat(host.membership.region()).isZero();
-      assertThat(host.membership.ready()).isFalse();
-      assertThat(host.membership.status().problem()).contains("already a member");
-    });
+    assertThat(hosts(nodes))
+        .allSatisfy(
+            host -> {
+              assertThat(host.membership.region()).isZero();
+              assertThat(host.membership.ready()).isFalse();
+              assertThat(host.membership.status().problem()).contains("already a member");
+            });
     assertThat(world.directory.topology.version()).isOne();
   }
 
@@ -65,7 +75,8 @@ final class JoinAndLeaveTest {
     Node leader = coordinator(nodes);
     leader.kill();
     world.run(10_000);
-    assertThat(without(nodes, leader).getLast().first().membership.status().emptiedShards()).isEqualTo(Limits.SHARDS - 1);
+    assertThat(without(nodes, leader).getLast().first().membership.status().emptiedShards())
+        .isEqualTo(Limits.SHARDS - 1);
     assertThat(world.directory.topology.is(3, Standing.LEAVING)).isTrue();
 
     hosts(nodes).forEach(host -> host.emptied = _ -> true);
@@ -112,7 +123,8 @@ final class JoinAndLeaveTest {
       world.run(2000);
     }
     world.run(12_000);
-    assertThat(world.directory.topology.regions().getFirst().seeds()).contains(nodes.get(5).address, nodes.get(8).address);
+    assertThat(world.directory.topology.regions().getFirst().seeds())
+        .contains(nodes.get(5).address, nodes.get(8).address);
   }
 
   private Result<Topology> leave(List<Node> nodes, @Nullable String heir) {

@@ -23,9 +23,15 @@ final class Node {
   }
 
   void start() {
-    hosts = IntStream.range(0, loops)
-        .mapToObj(i -> new FakeHost(world, new MembershipSettings(address.withEndpoint(i), "node" + address.port(), zone, seeds)))
-        .toList();
+    hosts =
+        IntStream.range(0, loops)
+            .mapToObj(
+                i ->
+                    new FakeHost(
+                        world,
+                        new MembershipSettings(
+                            address.withEndpoint(i), "node" + address.port(), zone, seeds)))
+            .toList();
   }
 
   void kill() {
@@ -39,11 +45,14 @@ final class Node {
   /** Drains every loop and then exits, as on SIGTERM. */
   void terminate() {
     int[] left = {loops};
-    hosts.forEach(host -> host.membership.drain(() -> {
-      if (--left[0] == 0) {
-        kill();
-      }
-    }));
+    hosts.forEach(
+        host ->
+            host.membership.drain(
+                () -> {
+                  if (--left[0] == 0) {
+                    kill();
+                  }
+                }));
   }
 
   boolean dead() {
@@ -64,6 +73,10 @@ final class Node {
 
   @Override
   public String toString() {
-    return address + hosts.stream().map(host -> host.shards().size() + " under " + host.membership.status().coordinator()).toList().toString();
+    return address
+        + hosts.stream()
+            .map(host -> host.shards().size() + " under " + host.membership.status().coordinator())
+            .toList()
+            .toString();
   }
 }

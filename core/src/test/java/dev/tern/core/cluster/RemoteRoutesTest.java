@@ -59,6 +59,10 @@ final class RemoteRoutesTest {
   }
 
   private boolean routesTo(List<Node> owners) {
-    return hosts(owners).stream().allMatch(host -> host.shards().stream().allMatch(shard -> host.address().equals(routes.owner(shard))));
+    return hosts(owners).stream()
+        .allMatch(
+            host ->
+                host.shards().stream()
+                    .allMatch(shard -> host.address().equals(routes.owner(shard))));
   }
 }

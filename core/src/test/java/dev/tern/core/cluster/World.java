@@ -26,7 +26,8 @@ final class World {
 
   long nowMs;
 
-  private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::atMs).thenComparingLong(Event::order));
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::atMs).thenComparingLong(Event::order));
   private final Map<String, FakeStore> stores = new LinkedHashMap<>();
   private final List<Node> nodes = new ArrayList<>();
   private long order;
@@ -37,13 +38,17 @@ final class World {
 
   /** Starts a region's nodes, in three zones, with the first three as seeds. */
   List<Node> start(String region, int count, int loopsEach) {
-    List<Node> started = IntStream.range(0, count).mapToObj(i -> node(region, i, Math.min(3, count), loopsEach)).toList();
+    List<Node> started =
+        IntStream.range(0, count)
+            .mapToObj(i -> node(region, i, Math.min(3, count), loopsEach))
+            .toList();
     started.forEach(Node::start);
     return started;
   }
 
   Node node(String region, int index, int seeds, int loopsEach) {
-    Node node = new Node(this, address(region, index), "zone" + index % 3, seeds(region, seeds), loopsEach);
+    Node node =
+        new Node(this, address(region, index), "zone" + index % 3, seeds(region, seeds), loopsEach);
     nodes.add(node);
     return node;
   }
@@ -116,13 +121,25 @@ final class World {
   /** Whether these nodes alone serve every shard, and all route to the hosts that do. */
   static boolean serveAll(List<Node> nodes) {
     List<FakeHost> hosts = hosts(nodes);
-    return IntStream.range(0, Limits.SHARDS).allMatch(shard -> hosts.stream().anyMatch(owner ->
-        owner.serves(shard) && hosts.stream().allMatch(host -> owner.address().equals(host.membership.owner(shard)))));
+    return IntStream.range(0, Limits.SHARDS)
+        .allMatch(
+            shard ->
+                hosts.stream()
+                    .anyMatch(
+                        owner ->
+                            owner.serves(shard)
+                                && hosts.stream()
+                                    .allMatch(
+                                        host ->
+                                            owner.address().equals(host.membership.owner(shard)))));
   }
 
   static Node coordinator(List<Node> nodes) {
     Address address = nodes.getFirst().first().membership.status().coordinator();
-    return nodes.stream().filter(node -> address != null && node.has(address)).findFirst().orElseThrow();
+    return nodes.stream()
+        .filter(node -> address != null && node.has(address))
+        .findFirst()
+        .orElseThrow();
   }
 
   static List<Node> without(List<Node> nodes, Node one) {
