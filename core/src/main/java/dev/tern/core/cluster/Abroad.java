@@ -82,14 +82,14 @@ final class Abroad {
     others()
         .filter(
             far -> far.assignment().number() == 0 || loop.millis() - far.echoedAtMs() > QUIET_MS)
-        .forEach(
-            far -> {
-              if (chart.topology().region(far.id) instanceof Topology.Region region
-                  && !region.seeds().isEmpty()) {
-                Address seed = region.seeds().get(Math.floorMod(scouts, region.seeds().size()));
-                ping(far, far.host(seed), false);
-              }
-            });
+        .forEach(this::pingSeed);
+  }
+
+  private void pingSeed(FarRegion far) {
+    List<Address> seeds = chart.topology().regions().get(far.id - 1).seeds();
+    if (!seeds.isEmpty()) {
+      ping(far, far.host(seeds.get(Math.floorMod(scouts, seeds.size()))), false);
+    }
   }
 
   /** The regions of which this host's own pings may not be bringing the latest. */
@@ -107,8 +107,8 @@ final class Abroad {
   List<Assignment> newerThan(List<Known> wanted) {
     List<Assignment> newer = new ArrayList<>();
     for (Known known : wanted) {
-      if (region(known.region()) instanceof FarRegion far
-          && far.assignment().number() > known.assignment()) {
+      FarRegion far = region(known.region());
+      if (far != null && far.assignment().number() > known.assignment()) {
         newer.add(far.assignment());
       }
     }
@@ -116,9 +116,8 @@ final class Abroad {
   }
 
   void learn(Assignment heard) {
-    if (heard.region() != chart.region()
-        && region(heard.region()) instanceof FarRegion far
-        && far.learn(heard)) {
+    FarRegion far = region(heard.region());
+    if (far != null && far.id != chart.region() && far.learn(heard)) {
       List<Counterpart> before = far.pinged();
       far.match(ownShards, loop.millis());
       far.pinged().stream()
@@ -129,13 +128,14 @@ final class Abroad {
   }
 
   void heard(Ping ping) {
-    if (ping.news().topology() instanceof Topology topology) {
-      chart.learn(topology);
+    if (ping.news().topology() != null) {
+      chart.learn(ping.news().topology());
     }
-    if (ping.news().assignment() instanceof Assignment assignment) {
-      learn(assignment);
+    if (ping.news().assignment() != null) {
+      learn(ping.news().assignment());
     }
-    if (chart.region() != 0 && region(ping.region()) instanceof FarRegion far) {
+    FarRegion far = region(ping.region());
+    if (far != null && chart.region() != 0) {
       Counterpart from = far.host(ping.from());
       far.heard(from, ping, loop.millis());
       boolean getsRoutinePings =

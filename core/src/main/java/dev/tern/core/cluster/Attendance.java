@@ -69,6 +69,12 @@ final class Attendance {
     return coordinator != null ? coordinator.office() : election.liveOffice();
   }
 
+  /** Whether the coordinator says that no host is left to take shards. */
+  boolean noVacancy() {
+    Office office = office();
+    return office != null && !office.vacancy();
+  }
+
   boolean isolated() {
     return clock.since(inTouchAtMs) > Pace.ISOLATED_MS && chart.region() != 0;
   }
@@ -188,7 +194,8 @@ final class Attendance {
 
   /** Asks the coordinator for news ahead of the next heartbeat. */
   void refresh() {
-    if (election.liveOffice() instanceof Office office && coordinator == null) {
+    Office office = election.liveOffice();
+    if (office != null && coordinator == null) {
       extraBeat(office.holder());
     }
   }
@@ -201,9 +208,10 @@ final class Attendance {
   }
 
   private void beat(List<Load> loads) {
+    Office office = election.office();
     if (coordinator != null) {
       coordinator.heard(heartbeat(loads));
-    } else if (election.office() instanceof Office office && !office.holder().equals(self)) {
+    } else if (office != null && !office.holder().equals(self)) {
       parts.network().peer(office.holder()).send(heartbeat(loads));
     }
   }

@@ -122,9 +122,11 @@ final class Balancer {
   private static boolean clearAroundHotShards(Scales scales, int step) {
     boolean moved = false;
     for (int host = 0; host < scales.hosts(); host++) {
-      for (int i = 0;
-          i < step && !scales.inPool(host) && cheapestFrom(scales, host) instanceof Move move;
-          i++) {
+      for (int i = 0; i < step && !scales.inPool(host); i++) {
+        Move move = cheapestFrom(scales, host);
+        if (move == null) {
+          break;
+        }
         scales.give(move.shard(), move.to());
         moved = true;
       }

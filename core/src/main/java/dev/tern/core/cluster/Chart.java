@@ -45,11 +45,12 @@ final class Chart {
 
   void learn(News news) {
     Known before = known();
-    if (news.topology() instanceof Topology heard && heard.version() > topology.version()) {
-      topology = heard;
+    if (news.topology() != null && news.topology().version() > topology.version()) {
+      topology = news.topology();
     }
     // An assignment that outran its topology is dropped; it comes again with the next heartbeat.
-    if (news.assignment() instanceof Assignment heard
+    Assignment heard = news.assignment();
+    if (heard != null
         && heard.isAfter(region(), assignment.number())
         && topology.region(heard.region()) != null) {
       assignment = heard;

@@ -99,7 +99,7 @@ final class Election {
       officeGivenUp = true;
       writeOff();
     }
-    if (report.office() instanceof Office theirs && !theirs.holder().equals(settings.self())) {
+    if (report.office() != null && !report.office().holder().equals(settings.self())) {
       vouchedAtMs = clock.nowMs();
       answered.clear();
     } else if (!answered.isEmpty()) {
@@ -109,7 +109,8 @@ final class Election {
 
   /** Returns whether the broken connection was the coordinator's. */
   boolean disconnected(Address address) {
-    boolean matters = liveOffice() instanceof Office live && live.holder().equals(address);
+    Office live = liveOffice();
+    boolean matters = live != null && live.holder().equals(address);
     if (matters) {
       writeOff();
     }

@@ -56,20 +56,17 @@ final class Layout {
    */
   Charter toCharter(int region, long number, List<Member> members, List<Member> letsGo) {
     List<Address> hosts = members.stream().map(Member::address).toList();
-    ShardMap givers =
-        positions(
-            hosts,
-            shard ->
-                moved(shard)
-                        && last.assignment().owner(shard) instanceof Member giver
-                        && letsGo.contains(giver)
-                    ? giver.address()
-                    : null);
+    ShardMap givers = positions(hosts, shard -> giver(shard, letsGo));
     Assignment next =
         new Assignment(region, number, members, positions(hosts, this::owner), givers);
     List<Address> homeHosts = Arrays.stream(homes).filter(Objects::nonNull).distinct().toList();
     return new Charter(
         last.token(), last.topology(), next, homeHosts, positions(homeHosts, this::home));
+  }
+
+  private @Nullable Address giver(int shard, List<Member> letsGo) {
+    Member giver = last.assignment().owner(shard);
+    return giver != null && moved(shard) && letsGo.contains(giver) ? giver.address() : null;
   }
 
   static ShardMap positions(List<Address> hosts, IntFunction<@Nullable Address> hostOfShard) {

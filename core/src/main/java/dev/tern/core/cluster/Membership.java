@@ -71,12 +71,7 @@ public final class Membership implements Cluster {
   public void drain(Runnable done) {
     if (running instanceof Running(Holdings holdings, Attendance attendance)) {
       attendance.drain();
-      new Drain(
-              loop,
-              holdings,
-              () -> attendance.office() instanceof Office office && !office.vacancy(),
-              done)
-          .poll();
+      new Drain(loop, holdings, attendance::noVacancy, done).poll();
     } else {
       loop.execute(done);
     }
@@ -171,12 +166,12 @@ public final class Membership implements Cluster {
   @Override
   public @Nullable Peer owner(int region, int shard) {
     if (region == region()) {
-      return owner(shard) instanceof Address owner ? parts.network().peer(owner) : null;
+      Address owner = owner(shard);
+      return owner == null ? null : parts.network().peer(owner);
     }
-    return abroad.region(region) instanceof FarRegion far
-            && far.owner(shard) instanceof Counterpart owner
-        ? owner.peer()
-        : null;
+    FarRegion far = abroad.region(region);
+    Counterpart owner = far == null ? null : far.owner(shard);
+    return owner == null ? null : owner.peer();
   }
 
   @Override
@@ -184,9 +179,8 @@ public final class Membership implements Cluster {
     if (region == region()) {
       return 0;
     }
-    return abroad.region(region) instanceof FarRegion far
-        ? loop.millis() - far.echoedAtMs(shard)
-        : UNKNOWN_MS;
+    FarRegion far = abroad.region(region);
+    return far == null ? UNKNOWN_MS : loop.millis() - far.echoedAtMs(shard);
   }
 
   @Override
@@ -242,8 +236,8 @@ public final class Membership implements Cluster {
       attendance.announce(report);
       watchers.tell(report);
       abroad.chartChanged();
-      if (report.news().assignment() instanceof Assignment assignment) {
-        holdings.apply(assignment);
+      if (report.news().assignment() != null) {
+        holdings.apply(chart.assignment());
       }
     }
     tellListeners();

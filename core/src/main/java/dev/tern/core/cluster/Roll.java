@@ -69,7 +69,8 @@ final class Roll {
   }
 
   boolean answered(Address host) {
-    return entries.get(host) instanceof Entry entry && entry.answered;
+    Entry entry = entries.get(host);
+    return entry != null && entry.answered;
   }
 
   /** How long since a host came, went or began to drain. */
