@@ -1,0 +1,264 @@
+package dev.tern.core.activation;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.shard.Chores;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Outbox;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Site;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Image;
+import dev.tern.core.store.Commit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An actor, or a copy of one, while something is happening to it: loading, saving, waiting, or
+ * owing a delivery. When nothing is, it goes back to rest and this object is never used again.
+ */
+public abstract class Activation implements Chores.Chore {
+  /** A state above this size stays decoded for a while, since decoding it again would cost more. */
+  protected static final int LARGE_BYTES = 16 << 10;
+
+  private static final int LINGER_MS = 2000;
+  private static final int MAX_DEFERRED = 1 << 20;
+
+  private enum Phase {
+    UNLOADED,
+    LOADING,
+    READY,
+    RESTING
+  }
+
+  protected final Shard shard;
+  protected final Site site;
+  protected final ActorType<?> type;
+  protected final ActorId id;
+  private final Activations<?> among;
+
+  private Phase phase = Phase.UNLOADED;
+  private boolean hasOutbox;
+  private @Nullable List<Runnable> deferred;
+  private Image image = Image.ABSENT;
+  private boolean imageChanged;
+
+  /** How many turns and callbacks still refer to this object. */
+  private int pins;
+
+  private boolean enlisted;
+  private boolean usedLately;
+  private long lingerUntilMs;
+  private int lingeringBytes;
+
+  protected Activation(Activations<?> among, ActorType<?> type, ActorId id) {
+    this.among = among;
+    this.shard = among.shard();
+    this.site = shard.site();
+    this.type = type;
+    this.id = id;
+  }
+
+  /** Takes up a header and state. An empty header means that the store has nothing. */
+  protected abstract void restore(Image image);
+
+  /** Takes up one of the entries that an earlier epoch left in the outbox. */
+  protected abstract void restoreEntry(byte[] entry);
+
+  /** Carries on delivering, once all those entries are restored. */
+  protected abstract void resume();
+
+  /**
+   * Whether anything is undelivered or awaited, so that {@link #pursue} should be called now and
+   * then.
+   */
+  protected abstract boolean unfinished();
+
+  /** Repeats whatever has gone unanswered for too long. */
+  protected abstract void pursue(long nowMs);
+
+  /** Gives back what was taken from the host's budgets, because the shard is lost. */
+  protected void discard() {
+    site.lingering().take(-lingeringBytes);
+  }
+
+  /** Runs a turn, once the actor is loaded. Turns run in the order submitted. */
+  public final void submit(Runnable turn) {
+    if (phase == Phase.READY) {
+      usedLately = true;
+      pins++;
+      turn.run();
+      unpin();
+      return;
+    }
+    if (deferred == null) {
+      deferred = new ArrayList<>();
+    }
+    // Beyond the bound, a call runs out of time and a message is repeated by its sender.
+    if (deferred.size() < MAX_DEFERRED) {
+      deferred.add(turn);
+    }
+    load();
+  }
+
+  public final boolean loaded() {
+    return phase == Phase.READY;
+  }
+
+  @Override
+  public final boolean attend(long nowMs) {
+    if (shard.closed() || phase == Phase.RESTING) {
+      return false;
+    }
+    shard.run(() -> visit(nowMs));
+    return enlisted;
+  }
+
+  /** The image as of the open batch. */
+  protected final Image image() {
+    return image;
+  }
+
+  /**
+   * Adds the actor's next image to the open batch. {@code change} is as {@link Image#change} gives
+   * it.
+   */
+  protected final void save(byte[] header, byte[] state, byte @Nullable [] change) {
+    Output value = site.scratch().truncate(0);
+    image = image.next(header, state, change, value);
+    imageChanged = true;
+    boolean whole = image.tailLength() == 0;
+    site.stats().add(whole ? Stats.Event.SNAPSHOT_WRITTEN : Stats.Event.DELTA_WRITTEN);
+    shard.write(
+        whole ? Commit.Operation.PUT : Commit.Operation.APPEND,
+        Keys.image(among.role(), id),
+        value.array(),
+        value.size());
+    // Only what is confirmed may rest, because what rests may be evicted and read again.
+    pins++;
+    shard.afterCommit(this::unpin);
+  }
+
+  /** Lets a header rest in memory without storing it. */
+  protected final void cache(byte[] header) {
+    image = Image.unsaved(header);
+    imageChanged = true;
+  }
+
+  /** Wraps a callback that will run exactly once, and keeps the activation until it has. */
+  public final Runnable pinned(Runnable callback) {
+    pins++;
+    return () -> {
+      callback.run();
+      unpin();
+    };
+  }
+
+  /**
+   * As {@link #pinned(Runnable)}, for a callback with a value. It is dropped if the shard is lost.
+   */
+  public final <T extends @Nullable Object> Consumer<T> pinned(Consumer<T> callback) {
+    pins++;
+    return value ->
+        shard.run(
+            () -> {
+              callback.accept(value);
+              unpin();
+            });
+  }
+
+  final void wake(Image resting) {
+    image = resting;
+    phase = Phase.READY;
+    restore(resting);
+  }
+
+  final void resumeLater() {
+    hasOutbox = true;
+    enlist();
+  }
+
+  private void load() {
+    if (phase != Phase.UNLOADED) {
+      return;
+    }
+    phase = Phase.LOADING;
+    site.stats().add(Stats.Event.ACTOR_LOADED);
+    shard.read(
+        Keys.image(among.role(), id),
+        stored -> {
+          image = stored.map(Image::load).orElse(Image.ABSENT);
+          imageChanged = true;
+          restore(image);
+          if (hasOutbox) {
+            Outbox.read(
+                shard, new Outbox.Sender(among.role(), id), this::restoreEntry, this::ready);
+          } else {
+            ready();
+          }
+        });
+  }
+
+  private void ready() {
+    phase = Phase.READY;
+    usedLately = true;
+    pins++;
+    if (hasOutbox) {
+      resume();
+    }
+    List<Runnable> turns = deferred;
+    deferred = null;
+    if (turns != null) {
+      turns.forEach(Runnable::run);
+    }
+    unpin();
+  }
+
+  private void visit(long nowMs) {
+    if (phase != Phase.READY) {
+      load();
+    } else if (unfinished()) {
+      pins++;
+      pursue(nowMs);
+      unpin();
+    } else if (usedLately) {
+      usedLately = false;
+      lingerUntilMs = nowMs + LINGER_MS;
+    } else if (pins == 0 && nowMs >= lingerUntilMs) {
+      rest();
+    }
+  }
+
+  private void unpin() {
+    pins--;
+    if (unfinished()) {
+      enlist();
+    } else if (pins == 0 && lingeringBytes == 0) {
+      if (image.state().length + image.header().length > LARGE_BYTES
+          && !site.lingering().exceeded()) {
+        lingeringBytes = image.state().length + image.header().length;
+        site.lingering().take(lingeringBytes);
+        enlist();
+      } else {
+        rest();
+      }
+    }
+  }
+
+  private void enlist() {
+    if (!enlisted) {
+      enlisted = true;
+      site.chores().add(this);
+    }
+  }
+
+  private void rest() {
+    phase = Phase.RESTING;
+    enlisted = false;
+    site.lingering().take(-lingeringBytes);
+    among.rest(this, imageChanged ? image : null);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tern.core.activation;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.ActorId;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Image;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The actors of one role in one shard, active and resting.
+ *
+ * @param <A> the kind of activation
+ */
+public final class Activations<A extends Activation> {
+  /** Makes an activation that has not yet been loaded. */
+  public interface Factory<A> {
+    A create(Activations<?> among, ActorType<?> type, ActorId actor);
+  }
+
+  private final Shard shard;
+  private final Keys.Role role;
+  private final Factory<A> factory;
+  private final Map<ActorId, A> active = new HashMap<>();
+  private final RestingTable resting;
+
+  public Activations(Shard shard, Keys.Role role, Factory<A> factory) {
+    this.shard = shard;
+    this.role = role;
+    this.factory = factory;
+    this.resting = new RestingTable(shard.site().resting());
+  }
+
+  /** The actor's activation. Follow with {@link Activation#submit}, which lets it rest again. */
+  public A activate(ActorType<?> type, ActorId actor) {
+    A activation = active.get(actor);
+    if (activation == null) {
+      activation = factory.create(this, type, actor);
+      active.put(actor, activation);
+      Image image = resting.get(actor, shard.clockS());
+      if (image != null) {
+        activation.wake(image);
+      }
+    }
+    return activation;
+  }
+
+  /**
+   * Activates an actor that has entries in the outbox. It is loaded when called, or in its turn.
+   */
+  public void resume(ActorType<?> type, ActorId actor) {
+    shard.site().stats().add(Stats.Event.OUTBOX_RESUMED);
+    activate(type, actor).resumeLater();
+  }
+
+  /** Whether the actor can be served without reading the store. */
+  public boolean inMemory(ActorId actor) {
+    return active.containsKey(actor) || resting.contains(actor);
+  }
+
+  public @Nullable A active(ActorId actor) {
+    return active.get(actor);
+  }
+
+  public Collection<A> active() {
+    return active.values();
+  }
+
+  public int restingCount() {
+    return resting.size();
+  }
+
+  /** Frees some memory, and returns false if no actor was resting. */
+  public boolean evictOne() {
+    if (resting.size() == 0) {
+      return false;
+    }
+    resting.evictOne();
+    shard.site().stats().add(Stats.Event.ACTOR_EVICTED);
+    return true;
+  }
+
+  public void evictIdle(long idleS) {
+    shard
+        .site()
+        .stats()
+        .add(Stats.Event.ACTOR_EVICTED, resting.evictUnusedSince(shard.clockS() - idleS));
+  }
+
+  /** Gives back all memory, once the shard is closed. */
+  public void discard() {
+    active.values().forEach(Activation::discard);
+    active.clear();
+    resting.clear();
+  }
+
+  Shard shard() {
+    return shard;
+  }
+
+  Keys.Role role() {
+    return role;
+  }
+
+  /**
+   * An image that the activation woke from is still in the table, or was evicted and can be read
+   * again.
+   */
+  void rest(Activation activation, @Nullable Image changed) {
+    active.remove(activation.id);
+    if (changed != null) {
+      resting.put(activation.id, changed, shard.clockS(), shard.site().scratch());
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.tern.core.link;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.Limits;
+import dev.tern.core.call.Answers;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.directory.Location;
+import dev.tern.core.link.ShardMessage.Bequeathed;
+import dev.tern.core.link.ShardMessage.Bequest;
+import dev.tern.core.link.ShardMessage.Cached;
+import dev.tern.core.link.ShardMessage.Forward;
+import dev.tern.core.link.ShardMessage.Handover;
+import dev.tern.core.link.ShardMessage.Moved;
+import dev.tern.core.link.ShardMessage.Pull;
+import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Redirect;
+import dev.tern.core.link.ShardMessage.Returned;
+import dev.tern.core.link.ShardMessage.Step;
+import dev.tern.core.link.ShardMessage.Submit;
+import dev.tern.core.link.ShardMessage.Subscribe;
+import dev.tern.core.link.ShardMessage.Taken;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Protocol;
+import dev.tern.core.store.Store;
+
+/**
+ * The {@link Protocol#SHARD} protocol. It names both regions by id, because a later incarnation of
+ * a region may listen at the addresses of an earlier one.
+ */
+public record Envelope(int from, int to, int shard, ShardMessage body) implements Message {
+  @Override
+  public Protocol protocol() {
+    return Protocol.SHARD;
+  }
+
+  @Override
+  public void write(Output out) {
+    out.writeVarLong(from).writeVarLong(to).writeVarLong(shard);
+    switch (body) {
+      case Forward it -> {
+        it.call().writeFields(out.writeByte(0));
+        it.believed().write(out);
+      }
+      case Returned it -> Answers.write(it.answer(), out.writeByte(1).writeVarLong(it.ticket()));
+      case Redirect it -> it.location().write(out.writeByte(2).writeVarLong(it.ticket()));
+      case Moved it -> writeMoved(it, out.writeByte(3));
+      case Pull it -> begin(4, it, out).writeVarLong(it.generation());
+      case Handover it -> {
+        begin(5, it, out).writeVarLong(it.clockS()).writeBytes(it.header()).writeBytes(it.state());
+        out.writeList(it.verdicts(), Envelope::writePage)
+            .writeList(it.memories(), Envelope::writeEntry);
+      }
+      case Taken it -> begin(6, it, out).writeVarLong(it.generation());
+      case Bequest it -> {
+        out.writeByte(7).writeLong(it.ticket());
+        out.writeList(it.memories(), Envelope::writeEntry)
+            .writeList(it.pointers(), Envelope::writeMoved);
+      }
+      case Bequeathed it -> out.writeByte(8).writeLong(it.ticket());
+      case Subscribe it ->
+          begin(9, it, out).writeVarLong(it.subscription()).writeVarLong(it.version());
+      case Submit it -> begin(10, it, out).writeVarLong(it.subscription()).writeBytes(it.batch());
+      case Cached it -> {
+        begin(11, it, out).writeVarLong(it.subscription()).writeVarLong(it.version());
+        out.writeVarLong(it.position()).writeBoolean(it.following());
+      }
+      case Push it -> {
+        it.sequencer().write(begin(12, it, out));
+        out.writeVarLong(it.subscription()).writeVarLong(it.version()).writeInt(it.checksum());
+        out.writeList(it.steps(), Envelope::writeStep).writeVarLong(it.position());
+        out.writeList(it.verdicts(), Envelope::writePage).writeVarLong(it.creditBytes());
+      }
+    }
+  }
+
+  public static Envelope read(Input in) {
+    Envelope envelope =
+        new Envelope(in.readVarInt(), in.readVarInt(), in.readVarInt(), readBody(in));
+    boolean misrouted =
+        envelope.body instanceof ShardMessage.AboutActor about
+            && about.actor().shard() != envelope.shard;
+    if (envelope.shard >= Limits.SHARDS || misrouted) {
+      throw new Malformed("a message names the wrong shard");
+    }
+    return envelope;
+  }
+
+  private static ShardMessage readBody(Input in) {
+    return switch (in.readByte()) {
+      case 0 -> new Forward(CallMessage.Call.readFields(in), Location.read(in));
+      case 1 -> new Returned(in.readVarLong(), Answers.read(in));
+      case 2 -> new Redirect(in.readVarLong(), Location.read(in));
+      case 3 -> readMoved(in);
+      case 4 -> new Pull(ActorId.read(in), in.readVarLong());
+      case 5 ->
+          new Handover(
+              ActorId.read(in),
+              in.readVarLong(),
+              in.readBytes(),
+              in.readBytes(),
+              in.readList(Input::readBytes),
+              in.readList(Envelope::readEntry));
+      case 6 -> new Taken(ActorId.read(in), in.readVarLong());
+      case 7 ->
+          new Bequest(
+              in.readLong(), in.readList(Envelope::readEntry), in.readList(Envelope::readMoved));
+      case 8 -> new Bequeathed(in.readLong());
+      case 9 -> new Subscribe(ActorId.read(in), in.readVarLong(), in.readVarLong());
+      case 10 -> new Submit(ActorId.read(in), in.readVarLong(), in.readBytes());
+      case 11 ->
+          new Cached(
+              ActorId.read(in),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readBoolean());
+      case 12 ->
+          new Push(
+              ActorId.read(in),
+              Location.read(in),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readInt(),
+              in.readList(Envelope::readStep),
+              in.readVarLong(),
+              in.readList(Input::readBytes),
+              in.readVarInt());
+      default -> throw new Malformed("unknown kind of shard message");
+    };
+  }
+
+  private static Output begin(int tag, ShardMessage.AboutActor message, Output out) {
+    message.actor().write(out.writeByte(tag));
+    return out;
+  }
+
+  private static void writePage(byte[] page, Output out) {
+    out.writeBytes(page);
+  }
+
+  private static void writeEntry(Store.Entry entry, Output out) {
+    out.writeBytes(entry.key()).writeBytes(entry.value());
+  }
+
+  private static Store.Entry readEntry(Input in) {
+    return new Store.Entry(in.readBytes(), in.readBytes());
+  }
+
+  private static void writeMoved(Moved moved, Output out) {
+    moved.actor().write(out);
+    moved.location().write(out);
+  }
+
+  private static Moved readMoved(Input in) {
+    return new Moved(ActorId.read(in), Location.read(in));
+  }
+
+  private static void writeStep(Step step, Output out) {
+    out.writeVarLong(step.baseVersion() + 1).writeBytes(step.bytes());
+  }
+
+  private static Step readStep(Input in) {
+    return new Step(in.readVarLong() - 1, in.readBytes());
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tern.core.link;
+
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Peer;
+import java.util.function.Consumer;
+
+/** One host's way to the owners of its shards in every region, its own included. */
+public final class Links {
+  /** After this much silence a region counts as cut off, and nothing more is queued for it. */
+  private static final long UNREACHABLE_AFTER_MS = 1500;
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final Consumer<Envelope> local;
+  private long sent;
+
+  /** Messages for this region go to {@code local} in a later turn, without being encoded. */
+  public Links(Loop loop, Cluster cluster, Consumer<Envelope> local) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.local = local;
+  }
+
+  /** Returns false if the message certainly did not leave. */
+  public boolean send(int region, int shard, ShardMessage body) {
+    sent++;
+    Envelope envelope = new Envelope(cluster.region(), region, shard, body);
+    if (region == cluster.region()) {
+      loop.execute(() -> local.accept(envelope));
+      return true;
+    }
+    Peer owner = cluster.owner(region, shard);
+    return owner != null && owner.send(envelope);
+  }
+
+  public boolean reachable(int region, int shard) {
+    return outageMs(region, shard) == 0;
+  }
+
+  /** For how long a region has been out of reach, or 0 if it is within reach. */
+  public long outageMs(int region, int shard) {
+    if (region == cluster.region()) {
+      return 0;
+    }
+    long silenceMs = cluster.silenceMs(region, shard);
+    return silenceMs < UNREACHABLE_AFTER_MS ? 0 : silenceMs;
+  }
+
+  /** A running count of messages, by which background work paces itself. */
+  public long sent() {
+    return sent;
+  }
+}

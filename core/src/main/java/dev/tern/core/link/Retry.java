@@ -1,0 +1,32 @@
+package dev.tern.core.link;
+
+/** When to repeat something that has gone unanswered. The wait doubles, up to a bound. */
+public final class Retry {
+  private static final int FIRST_WAIT_MS = 800;
+  private static final int LONGEST_WAIT_MS = 3200;
+
+  private int waitMs = FIRST_WAIT_MS;
+  private long dueMs = Long.MIN_VALUE;
+
+  /** Starts the wait afresh: something was sent for the first time, or was answered in part. */
+  public void restart(long nowMs) {
+    waitMs = FIRST_WAIT_MS;
+    dueMs = nowMs + waitMs;
+  }
+
+  /** Makes the next repeat due at once, as when a link was down and may soon be back. */
+  public void expedite() {
+    waitMs = FIRST_WAIT_MS;
+    dueMs = Long.MIN_VALUE;
+  }
+
+  /** Whether to repeat now. If so, the next wait has begun. */
+  public boolean fire(long nowMs) {
+    if (nowMs < dueMs) {
+      return false;
+    }
+    dueMs = nowMs + waitMs;
+    waitMs = Math.min(2 * waitMs, LONGEST_WAIT_MS);
+    return true;
+  }
+}

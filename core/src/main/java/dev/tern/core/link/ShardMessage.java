@@ -1,0 +1,115 @@
+package dev.tern.core.link;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.directory.Location;
+import dev.tern.core.store.Store;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** The body of an {@link Envelope}. */
+public sealed interface ShardMessage {
+  /** A message about one actor. */
+  sealed interface AboutActor extends ShardMessage {
+    ActorId actor();
+  }
+
+  /**
+   * A message from a copy to its sequencer. A region that lacks the sequencer answers {@link
+   * Moved}.
+   */
+  sealed interface ToSequencer extends AboutActor {}
+
+  /** A call on its way to the region where the sender believes its actor to be. */
+  record Forward(CallMessage.Call call, Location believed) implements ShardMessage {}
+
+  /** The answer to a {@link Forward}. */
+  record Returned(long ticket, Answer answer) implements ShardMessage {}
+
+  /** Says that a {@link Forward} was not run, and where to try instead. */
+  record Redirect(long ticket, Location location) implements ShardMessage {}
+
+  /** A hint of where an actor is. */
+  record Moved(ActorId actor, Location location) implements AboutActor {}
+
+  /**
+   * Asks for an actor, if it is still at this generation. A late repeat therefore moves nothing.
+   */
+  record Pull(ActorId actor, long generation) implements AboutActor {}
+
+  /**
+   * An actor that its owner has durably given up.
+   *
+   * @param clockS the sender's shard clock, on which the header's expiry times are stated
+   * @param verdicts a sequencer's pages that their regions have not yet taken
+   * @param memories the last page of the actor's named outcomes; earlier ones went as a {@link
+   *     Bequest}
+   */
+  record Handover(
+      ActorId actor,
+      long clockS,
+      byte[] header,
+      byte[] state,
+      List<byte[]> verdicts,
+      List<Store.Entry> memories)
+      implements AboutActor {}
+
+  /** Says that the handover of this generation is durable at its destination. */
+  record Taken(ActorId actor, long generation) implements AboutActor {}
+
+  /** Named outcomes and pointers for the receiver to keep. */
+  record Bequest(long ticket, List<Store.Entry> memories, List<Moved> pointers)
+      implements ShardMessage {}
+
+  /** Says that a {@link Bequest} is durable. */
+  record Bequeathed(long ticket) implements ShardMessage {}
+
+  /**
+   * Asks for all that follows the version held, now and from now on.
+   *
+   * @param subscription rises each time that a region's copy starts to follow anew
+   */
+  record Subscribe(ActorId actor, long subscription, long version) implements ToSequencer {}
+
+  /** A journaled batch of a region's updates. */
+  record Submit(ActorId actor, long subscription, byte[] batch) implements ToSequencer {}
+
+  /**
+   * Says what a copy has durably taken: a version, and its region's verdicts up to a position.
+   *
+   * @param following false to end the subscription
+   */
+  record Cached(ActorId actor, long subscription, long version, long position, boolean following)
+      implements ToSequencer {}
+
+  /** One step along an actor's confirmed order: a delta, or a snapshot if it has no base. */
+  record Step(long baseVersion, byte[] bytes) {
+    public static final long NO_BASE = -1;
+  }
+
+  /**
+   * Confirmed news for one copy.
+   *
+   * @param checksum of the state at {@code version}
+   * @param position of the last of the receiving region's updates that {@code version} reflects
+   * @param creditBytes how much the copy may have submitted and not yet seen resolved
+   */
+  record Push(
+      ActorId actor,
+      Location sequencer,
+      long subscription,
+      long version,
+      int checksum,
+      List<Step> steps,
+      long position,
+      List<byte[]> verdicts,
+      int creditBytes)
+      implements AboutActor {
+    public static int checksum(byte[] state) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(state);
+      return (int) checksum.getValue();
+    }
+  }
+}

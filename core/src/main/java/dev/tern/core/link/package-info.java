@@ -1,0 +1,9 @@
+/**
+ * What the owners of one shard in different regions say to each other. Every message may be lost,
+ * repeated or late: each states a fact that stays true, and its sender repeats it until it is
+ * answered.
+ */
+@NullMarked
+package dev.tern.core.link;
+
+import org.jspecify.annotations.NullMarked;

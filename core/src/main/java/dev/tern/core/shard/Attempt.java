@@ -1,0 +1,161 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.directory.Location;
+import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Peer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a call, from its arrival to its one answer. It may run out of time at any stage,
+ * so whatever holds it checks {@link #answered} before acting on it.
+ */
+public final class Attempt implements Runnable {
+  private static final int OVERHEAD_BYTES = 300;
+
+  private final CallMessage.Call call;
+  private final ActorMethod method;
+  private final Peer from;
+
+  /** For a call that another region forwarded, the envelope that it came in. */
+  private final @Nullable Envelope forwardedIn;
+
+  private @Nullable Shard shard;
+  private @Nullable Answer staged;
+  private boolean exposed;
+
+  @Nullable Attempts list;
+  @Nullable Attempt older;
+  @Nullable Attempt newer;
+  long deadlineMs;
+
+  public Attempt(
+      CallMessage.Call call, ActorMethod method, Peer from, @Nullable Envelope forwardedIn) {
+    this.call = call;
+    this.method = method;
+    this.from = from;
+    this.forwardedIn = forwardedIn;
+  }
+
+  public CallMessage.Call call() {
+    return call;
+  }
+
+  public ActorMethod method() {
+    return method;
+  }
+
+  public Peer from() {
+    return from;
+  }
+
+  public boolean isQuery() {
+    return method.kind() == ActorMethod.Kind.QUERY;
+  }
+
+  public boolean forwarded() {
+    return forwardedIn != null;
+  }
+
+  /** Where the region that forwarded the call believes its actor to be. */
+  public Location believed() {
+    return forwardedIn != null && forwardedIn.body() instanceof ShardMessage.Forward it
+        ? it.believed()
+        : Location.UNKNOWN;
+  }
+
+  public boolean answered() {
+    return list == null;
+  }
+
+  /** Ties the attempt to an epoch, with whose end it is cut short. */
+  public void enter(Shard owner) {
+    shard = owner;
+  }
+
+  /** From here on the call may take effect, so cutting it short leaves it in doubt. */
+  public void expose() {
+    exposed = !isQuery();
+  }
+
+  /** Takes back {@link #expose}: the region that the call went to says that it did not run. */
+  public void shelter() {
+    exposed = false;
+  }
+
+  public void refuse(Answer.Cause cause, String reason) {
+    answer(new Answer.Refused(cause, reason));
+  }
+
+  /** Answers at once. Only what depends on no commit may leave this way. */
+  public void answer(Answer answer) {
+    answer(
+        exposed && answer instanceof Answer.Refused refused
+            ? new Answer.InDoubt(refused.reason())
+            : answer,
+        0);
+  }
+
+  /** As {@link #answer(Answer)}, for a tentative update, whose receipt bears the time of issue. */
+  public void answer(Answer answer, long issuedAtS) {
+    if (close(answer)) {
+      from.send(reply(call.ticket(), answer, issuedAtS, forwardedIn));
+    }
+  }
+
+  /** Answers through the shard's output gate. */
+  public void answerAfterCommit(Answer answer) {
+    staged = answer;
+    Objects.requireNonNull(shard).afterCommit(this);
+  }
+
+  /** Tells the region that forwarded the call to try elsewhere. */
+  public void redirect(Location location) {
+    Envelope in = Objects.requireNonNull(forwardedIn);
+    if (close(null)) {
+      from.send(
+          new Envelope(
+              in.to(), in.from(), in.shard(), new ShardMessage.Redirect(call.ticket(), location)));
+    }
+  }
+
+  /** The message that carries an answer back the way its call came. */
+  public static Message reply(
+      long ticket, Answer answer, long issuedAtS, @Nullable Envelope forwardedIn) {
+    return forwardedIn == null
+        ? new CallMessage.Reply(ticket, answer, issuedAtS)
+        : new Envelope(
+            forwardedIn.to(),
+            forwardedIn.from(),
+            forwardedIn.shard(),
+            new ShardMessage.Returned(ticket, answer));
+  }
+
+  /** The gate has opened. */
+  @Override
+  public void run() {
+    answer(Objects.requireNonNull(staged));
+  }
+
+  boolean orphaned() {
+    return shard != null && shard.closed();
+  }
+
+  int weightBytes() {
+    return OVERHEAD_BYTES + call.arguments().length;
+  }
+
+  private boolean close(@Nullable Answer answer) {
+    if (list == null) {
+      return false;
+    }
+    list.close(this, answer);
+    list = null;
+    return true;
+  }
+}

@@ -1,0 +1,24 @@
+package dev.tern.core.shard;
+
+/** A bound on the bytes of one kind that a host holds. */
+public final class Budget {
+  private final long limitBytes;
+  private long usedBytes;
+
+  public Budget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** Takes bytes, or with a negative count gives them back. */
+  public void take(long bytes) {
+    usedBytes += bytes;
+  }
+
+  public boolean exceeded() {
+    return usedBytes > limitBytes;
+  }
+
+  public long usedBytes() {
+    return usedBytes;
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tern.core.shard;
+
+import dev.tern.core.port.Loop;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+
+/**
+ * Unfinished business, visited in turn at a bounded rate. Only an actor with something undelivered
+ * is here, so millions of idle ones cost nothing, and a healed partition brings no stampede.
+ */
+public final class Chores {
+  /** Something to look at now and then. */
+  public interface Chore {
+    /** Does whatever is due, and returns whether to come back. */
+    boolean attend(long nowMs);
+  }
+
+  private static final int PERIOD_MS = 25;
+  private static final int VISITS_A_ROUND = 3000;
+
+  /** A visit that sends or reads something weighs as much as this many that only look. */
+  private static final int VISITS_AN_ACTION = 20;
+
+  private final Loop loop;
+  private final LongSupplier actions;
+  private final ArrayDeque<Chore> waiting = new ArrayDeque<>();
+  private boolean scheduled;
+
+  /** {@code actions} is a running count of the host's messages and reads. */
+  public Chores(Loop loop, LongSupplier actions) {
+    this.loop = loop;
+    this.actions = actions;
+  }
+
+  public void add(Chore chore) {
+    waiting.add(chore);
+    schedule();
+  }
+
+  public int size() {
+    return waiting.size();
+  }
+
+  private void schedule() {
+    if (!scheduled && !waiting.isEmpty()) {
+      scheduled = true;
+      loop.scheduleMs(PERIOD_MS, this::round);
+    }
+  }
+
+  private void round() {
+    long nowMs = loop.millis();
+    long actionsBefore = actions.getAsLong();
+    int due = waiting.size();
+    try {
+      for (int visits = 0; visits < due; visits++) {
+        if (visits + VISITS_AN_ACTION * (actions.getAsLong() - actionsBefore) >= VISITS_A_ROUND) {
+          break;
+        }
+        Chore chore = waiting.remove();
+        if (chore.attend(nowMs)) {
+          waiting.add(chore);
+        }
+      }
+    } finally {
+      scheduled = false;
+      schedule();
+    }
+  }
+}

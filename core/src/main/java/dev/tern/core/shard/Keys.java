@@ -1,0 +1,110 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import java.util.Arrays;
+
+/** The layout of a shard's keys in the store. The first byte says what a key holds. */
+public final class Keys {
+  /** The two things that a region may hold of an actor. */
+  public enum Role {
+    /** The actor itself, or a pointer to where it went. */
+    HOME('a'),
+    /** The region's copy of a multi-instance actor. */
+    COPY('c');
+
+    private static final Role[] ALL = values();
+    private final char letter;
+
+    Role(char letter) {
+      this.letter = letter;
+    }
+  }
+
+  private static final char MEMORY = 'o';
+  private static final char OUTBOX = 'x';
+
+  /** Sorts just before the outbox, so that opening a shard takes one scan. */
+  static final byte[] META = {'w'};
+
+  static final byte[] OUTBOX_END = {OUTBOX + 1};
+
+  private Keys() {}
+
+  public static byte[] images(Role role) {
+    return new byte[] {(byte) role.letter};
+  }
+
+  public static byte[] image(Role role, ActorId actor) {
+    return start(role.letter, actor).toBytes();
+  }
+
+  /** The actor that an image's or an outbox entry's key names. */
+  public static ActorId actorOf(byte[] key) {
+    return ActorId.read(new Input(key, 1, key.length - 1));
+  }
+
+  public static byte[] memories() {
+    return new byte[] {MEMORY};
+  }
+
+  public static byte[] memories(ActorId actor) {
+    return start(MEMORY, actor).toBytes();
+  }
+
+  /** The key of a call's outcome. The region is 0 for ids that hold in every region. */
+  public static byte[] memory(ActorId actor, int region, CallId id) {
+    Output key = start(MEMORY, actor).writeVarLong(region);
+    id.write(key);
+    return key.toBytes();
+  }
+
+  /** The key of what an heir knows of a region that left. It sorts before every other memory. */
+  public static byte[] memoryOfRegion(int region) {
+    return new Output().writeByte(MEMORY).writeByte(0).writeVarLong(region).toBytes();
+  }
+
+  /** The key that marks an actor as having something undelivered, and the prefix of its entries. */
+  public static byte[] outbox(Role role, ActorId actor) {
+    return start(OUTBOX, actor).writeByte(role.ordinal()).toBytes();
+  }
+
+  /** An outbox entry that concerns a region's updates from a position on. */
+  public static byte[] outbox(Role role, ActorId actor, int region, long position) {
+    return start(OUTBOX, actor)
+        .writeByte(role.ordinal())
+        .writeVarLong(region)
+        .writeLong(position)
+        .toBytes();
+  }
+
+  static Role roleOf(byte[] outboxKey) {
+    Input in = new Input(outboxKey, 1, outboxKey.length - 1);
+    in.skip(in.readCount());
+    return in.readEnum(Role.ALL);
+  }
+
+  /** The first key that follows this one. */
+  public static byte[] after(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  /** The first key that follows all keys with this prefix. */
+  public static byte[] beyond(byte[] prefix) {
+    int last = prefix.length - 1;
+    while (prefix[last] == (byte) 0xFF) {
+      last--;
+    }
+    byte[] end = Arrays.copyOf(prefix, last + 1);
+    end[last]++;
+    return end;
+  }
+
+  private static Output start(char letter, ActorId actor) {
+    Output key = new Output(actor.bytes().length + 32).writeByte(letter);
+    actor.write(key);
+    return key;
+  }
+}

@@ -1,0 +1,233 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pipelined group commit of one host to one store group. All its shards' writes and fence
+ * checks of an interval leave as one request, and requests are confirmed in the order that they
+ * left.
+ *
+ * <p>The interval stretches as the store slows, and a failed request stops new ones until it is
+ * through. A struggling store therefore sees fewer requests, never more.
+ */
+public final class Lane {
+  private static final int MAX_IN_FLIGHT = 8;
+
+  /**
+   * A commit this large leaves even if the pipeline is full, so that it stays fit for one message.
+   */
+  private static final int LARGE_COMMIT_BYTES = 4 << 20;
+
+  private static final long STALLED_AFTER_NANOS = 2_500_000_000L;
+  private static final int FIRST_RESEND_MS = 10;
+  private static final int LONGEST_RESEND_MS = 100;
+
+  private final Site site;
+  private final int group;
+  private final long intervalNanos;
+  private final ArrayDeque<Flight> flights = new ArrayDeque<>();
+  private final Output packed = new Output();
+
+  /** The shards with something for the next commit, and what waits for it. */
+  private List<Shard> touched = new ArrayList<>();
+
+  private OutputGate gate = new OutputGate();
+  private long openBytes;
+  private long sealed;
+  private long lastSealNanos;
+  private long typicalNanos;
+  private boolean sealScheduled;
+  private boolean resendScheduled;
+  private int resendMs = FIRST_RESEND_MS;
+
+  public Lane(Site site, int group, long intervalNanos) {
+    this.site = site;
+    this.group = group;
+    this.intervalNanos = intervalNanos;
+    this.lastSealNanos = site.loop().nanos() - intervalNanos;
+  }
+
+  /** Whether the store has left a request unconfirmed for longer than any caller waits. */
+  public boolean stalled() {
+    Flight oldest = flights.peek();
+    return oldest != null && site.loop().nanos() - oldest.sealedNanos > STALLED_AFTER_NANOS;
+  }
+
+  /** Counts the commits sealed so far, and so names the one now open. */
+  long openCommit() {
+    return sealed;
+  }
+
+  void touch(Shard shard) {
+    touched.add(shard);
+    scheduleSeal();
+  }
+
+  void grew(int bytes) {
+    openBytes += bytes;
+    site.unconfirmed().take(bytes);
+    scheduleSeal();
+  }
+
+  void hold(Shard shard, Runnable output) {
+    gate.hold(shard, output);
+  }
+
+  private void scheduleSeal() {
+    boolean blocked = flights.size() >= MAX_IN_FLIGHT || resendScheduled;
+    if (sealScheduled || touched.isEmpty() || (blocked && openBytes < LARGE_COMMIT_BYTES)) {
+      return;
+    }
+    sealScheduled = true;
+    long dueNanos = lastSealNanos + Math.max(intervalNanos, Math.min(typicalNanos / 4, 50_000_000));
+    site.loop().schedule(Math.max(0, dueNanos - site.loop().nanos()), this::seal);
+  }
+
+  private void seal() {
+    for (int i = 0; i < touched.size(); i++) {
+      touched.get(i).finishBatch();
+    }
+    List<Shard> shards = touched;
+    OutputGate outputs = gate;
+    touched = new ArrayList<>();
+    gate = new OutputGate();
+    site.unconfirmed().take(-openBytes);
+    openBytes = 0;
+    sealed++;
+    lastSealNanos = site.loop().nanos();
+    sealScheduled = false;
+
+    // What is too much for one message leaves as several; the outputs wait for the last.
+    int first = 0;
+    boolean writes = false;
+    packed.truncate(0);
+    for (int i = 0; i < shards.size(); i++) {
+      writes |= shards.get(i).sealBatch(packed);
+      boolean last = i == shards.size() - 1;
+      if (last || packed.size() > LARGE_COMMIT_BYTES) {
+        Flight flight =
+            new Flight(
+                new Commit(packed.toBytes()),
+                writes,
+                shards.subList(first, i + 1),
+                last ? outputs : new OutputGate());
+        flights.add(flight);
+        site.unconfirmed().take(packed.size());
+        send(flight);
+        first = i + 1;
+        writes = false;
+        packed.truncate(0);
+      }
+    }
+  }
+
+  private void send(Flight flight) {
+    flight.failed = false;
+    if (flight.writes) {
+      site.stats().add(Stats.Event.COMMIT);
+      site.stats().add(Stats.Event.COMMIT_BYTES, flight.commit.bytes().length);
+      site.store().commit(group, flight.commit, result -> answered(flight, result));
+    } else {
+      site.stats().add(Stats.Event.FENCE_CHECK);
+      site.store().check(group, flight.commit, result -> answered(flight, result));
+    }
+  }
+
+  private void answered(Flight flight, Result<int[]> result) {
+    switch (result) {
+      case Result.Ok<int[]> ok -> {
+        flight.stale = ok.value();
+        resendMs = FIRST_RESEND_MS;
+        while (!flights.isEmpty() && flights.element().stale != null) {
+          confirm(flights.remove());
+        }
+        scheduleSeal();
+      }
+      case Result.Failed<int[]> _ -> {
+        flight.failed = true;
+        if (!resendScheduled) {
+          resendScheduled = true;
+          site.loop().scheduleMs(resendMs, this::resend);
+          resendMs = Math.min(2 * resendMs, LONGEST_RESEND_MS);
+        }
+      }
+    }
+  }
+
+  /**
+   * Until one gets through, only the oldest is tried: the others could not be applied before it.
+   */
+  private void resend() {
+    boolean recovered = resendMs <= 2 * FIRST_RESEND_MS;
+    resendScheduled = false;
+    boolean sentOne = false;
+    for (Flight flight : flights) {
+      if (flight.failed && (recovered || !sentOne)) {
+        site.stats().add(Stats.Event.COMMIT_RESENT);
+        flight.resent = true;
+        send(flight);
+        sentOne = true;
+      } else if (flight.failed) {
+        resendScheduled = true;
+      }
+    }
+    if (resendScheduled) {
+      site.loop().scheduleMs(resendMs / 2, this::resend);
+    }
+    scheduleSeal();
+  }
+
+  private void confirm(Flight flight) {
+    site.unconfirmed().take(-flight.commit.bytes().length);
+    long tookNanos = site.loop().nanos() - flight.sealedNanos;
+    if (flight.writes && !flight.resent) {
+      site.stats().add(Stats.Event.COMMIT_MICROS, tookNanos / 1000);
+      // Quick to fall and slow to rise, so that one hiccup does not slow the commits after it.
+      typicalNanos = Math.min(tookNanos, typicalNanos + typicalNanos / 4 + 100_000);
+    }
+    BitSet stale = new BitSet();
+    for (int number : Objects.requireNonNull(flight.stale)) {
+      stale.set(number);
+    }
+    for (int i = 0; i < flight.shards.size(); i++) {
+      Shard shard = flight.shards.get(i);
+      if (stale.get(shard.number())) {
+        shard.fencedOut();
+      } else {
+        shard.confirmed(flight.sequences[i]);
+      }
+    }
+    flight.gate.open();
+  }
+
+  /** A commit or fence check on its way. */
+  private final class Flight {
+    final long sealedNanos = lastSealNanos;
+    final Commit commit;
+    final boolean writes;
+    final List<Shard> shards;
+    final long[] sequences;
+    final OutputGate gate;
+    boolean failed;
+    boolean resent;
+    int @Nullable [] stale;
+
+    Flight(Commit commit, boolean writes, List<Shard> shards, OutputGate gate) {
+      this.commit = commit;
+      this.writes = writes;
+      this.shards = shards;
+      this.gate = gate;
+      this.sequences = new long[shards.size()];
+      Arrays.setAll(sequences, i -> shards.get(i).sealedSequence());
+    }
+  }
+}

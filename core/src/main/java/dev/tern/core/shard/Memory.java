@@ -1,0 +1,40 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.call.Answers;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.state.Outcomes;
+
+/**
+ * The outcome of one call, kept under a key of its own.
+ *
+ * @param keptAtS on the shard's clock
+ */
+public record Memory(long keptAtS, int method, Answer answer) {
+  public static Memory read(byte[] value) {
+    Input in = new Input(value);
+    return new Memory(in.readVarLong(), in.readInt(), Answers.read(in));
+  }
+
+  public byte[] toBytes() {
+    Output out = new Output().writeVarLong(keptAtS).writeInt(method);
+    Answers.write(answer, out);
+    return out.toBytes();
+  }
+
+  /** What a repeat of the call is told. */
+  public Answer answerTo(CallMessage.Call repeat) {
+    return repeat.method() == method
+        ? answer
+        : new Answer.Invalid(
+            Answer.Flaw.MALFORMED,
+            "this idempotency key was used for another method; use a new key");
+  }
+
+  /** An update still tentative is kept until its verdict, however long that takes. */
+  boolean expired(long nowS) {
+    return nowS > keptAtS + Outcomes.KEPT_S && !(answer instanceof Answer.Tentative);
+  }
+}

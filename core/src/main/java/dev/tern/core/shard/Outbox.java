@@ -1,0 +1,89 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.ActorId;
+import dev.tern.core.store.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The range of a shard's keys that holds what is still to be delivered: journaled batches,
+ * verdicts, and the marks of handovers and of news for copies. Entries are written in the same
+ * batch as the state they belong to, and deleted once acknowledged. The next owner wakes whoever
+ * has any.
+ */
+public final class Outbox {
+  private static final int SURVEY_PAGE_BYTES = 64 << 10;
+  private static final int ENTRY_PAGE_BYTES = 512 << 10;
+
+  /** An activation with entries in the outbox. */
+  public record Sender(Keys.Role role, ActorId actor) {}
+
+  private Outbox() {}
+
+  /** Passes the values of one sender's entries to {@code each}, in key order, a page a turn. */
+  public static void read(Shard shard, Sender sender, Consumer<byte[]> each, Runnable done) {
+    byte[] mark = Keys.outbox(sender.role(), sender.actor());
+    read(shard, Keys.after(mark), Keys.beyond(mark), each, done);
+  }
+
+  private static void read(
+      Shard shard, byte[] from, byte[] to, Consumer<byte[]> each, Runnable done) {
+    shard.scan(
+        from,
+        to,
+        ENTRY_PAGE_BYTES,
+        page -> {
+          page.entries().forEach(entry -> each.accept(entry.value()));
+          if (page.more()) {
+            read(shard, Keys.after(page.entries().getLast().key()), to, each, done);
+          } else {
+            done.run();
+          }
+        });
+  }
+
+  static void survey(Shard shard, BiConsumer<Shard.Meta, List<Sender>> done) {
+    survey(shard, Keys.META, Shard.Meta.FRESH, new ArrayList<>(), done);
+  }
+
+  /**
+   * Skips the rest of a sender's entries at each page's end, so a long journal does not delay the
+   * shard.
+   */
+  private static void survey(
+      Shard shard,
+      byte[] from,
+      Shard.Meta known,
+      List<Sender> senders,
+      BiConsumer<Shard.Meta, List<Sender>> done) {
+    shard.scan(
+        from,
+        Keys.OUTBOX_END,
+        SURVEY_PAGE_BYTES,
+        page -> {
+          Shard.Meta meta = known;
+          for (Store.Entry entry : page.entries()) {
+            if (Arrays.equals(entry.key(), Keys.META)) {
+              meta = Shard.Meta.read(new Input(entry.value()));
+              continue;
+            }
+            Sender sender = new Sender(Keys.roleOf(entry.key()), Keys.actorOf(entry.key()));
+            if (senders.isEmpty() || !senders.getLast().equals(sender)) {
+              senders.add(sender);
+            }
+          }
+          if (!page.more()) {
+            done.accept(meta, senders);
+          } else if (senders.isEmpty()) {
+            survey(shard, Keys.after(Keys.META), meta, senders, done);
+          } else {
+            Sender last = senders.getLast();
+            survey(shard, Keys.beyond(Keys.outbox(last.role(), last.actor())), meta, senders, done);
+          }
+        });
+  }
+}

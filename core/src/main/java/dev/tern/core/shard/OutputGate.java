@@ -1,0 +1,22 @@
+package dev.tern.core.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The replies, messages and next steps that wait for one commit. */
+final class OutputGate {
+  private final List<Shard> shards = new ArrayList<>();
+  private final List<Runnable> outputs = new ArrayList<>();
+
+  void hold(Shard shard, Runnable output) {
+    shards.add(shard);
+    outputs.add(output);
+  }
+
+  /** Lets out, in order, all but what belongs to a shard that has since been lost. */
+  void open() {
+    for (int i = 0; i < outputs.size(); i++) {
+      shards.get(i).run(outputs.get(i));
+    }
+  }
+}

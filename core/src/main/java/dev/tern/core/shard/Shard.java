@@ -1,0 +1,320 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One shard under one epoch. When the epoch ends the object is dropped, with all that it held. */
+public final class Shard {
+  private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+  private static final int READ_RETRY_MS = 50;
+  private static final int KEPT_BUFFER_BYTES = 16 << 10;
+
+  /**
+   * The clock is saved with any batch once it is this far ahead, which bounds what a crash sets it
+   * back.
+   */
+  private static final int CLOCK_SAVE_S = 30;
+
+  private final Site site;
+  private final Lane lane;
+  private final int number;
+  private final long epoch;
+  private final Consumer<Shard> onLost;
+  private final Memories memories = new Memories(this);
+  private final List<Runnable> beforeCommit = new ArrayList<>();
+  private Output writes = new Output();
+  private boolean touched;
+  private long sealedSequence;
+  private long confirmedSequence;
+  private boolean closed;
+
+  private Meta meta = Meta.FRESH;
+  private long clockOriginMs;
+  private long lastTicket;
+
+  /**
+   * What a shard stores about itself.
+   *
+   * @param heir once the shard is sealed, the region that gets all it holds; otherwise 0
+   */
+  record Meta(long clockS, boolean hasMemories, int heir) {
+    static final Meta FRESH = new Meta(1, false, 0);
+
+    static Meta read(Input in) {
+      return new Meta(in.readVarLong(), in.readBoolean(), in.readVarInt());
+    }
+
+    Output write() {
+      return new Output().writeVarLong(clockS).writeBoolean(hasMemories).writeVarLong(heir);
+    }
+  }
+
+  /**
+   * {@code onLost} runs if the store refuses the epoch, or a turn fails and memory is not to be
+   * trusted.
+   */
+  public Shard(Site site, Lane lane, int number, long epoch, Consumer<Shard> onLost) {
+    this.site = site;
+    this.lane = lane;
+    this.number = number;
+    this.epoch = epoch;
+    this.onLost = onLost;
+  }
+
+  /** Reads what the shard stores about itself, and finds whose entries lie in its outbox. */
+  public void open(Consumer<List<Outbox.Sender>> opened) {
+    Outbox.survey(
+        this,
+        (stored, senders) -> {
+          meta = stored;
+          clockOriginMs = site.loop().millis() - 1000 * stored.clockS();
+          memories.open(stored.hasMemories());
+          opened.accept(senders);
+        });
+  }
+
+  public Site site() {
+    return site;
+  }
+
+  public int number() {
+    return number;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public Memories memories() {
+    return memories;
+  }
+
+  /** Seconds for which the shard has had an owner. It never runs fast, whatever wall clocks do. */
+  public long clockS() {
+    return (site.loop().millis() - clockOriginMs) / 1000;
+  }
+
+  /** A number above all that this shard has given out, in any epoch. */
+  public long nextTicket() {
+    return (epoch << 36) + ++lastTicket;
+  }
+
+  /** The region that inherits this shard, or 0 unless it is sealed. */
+  public int heir() {
+    return meta.heir();
+  }
+
+  public boolean sealed() {
+    return meta.heir() != 0;
+  }
+
+  /**
+   * From this batch on, and in every later epoch, the shard takes no new actor or tentative update.
+   */
+  public void seal(int heir) {
+    saveMeta(new Meta(clockS(), meta.hasMemories(), heir));
+  }
+
+  /** Null if the store is keeping up; otherwise the refusal for work that needs it. */
+  public Answer.@Nullable Refused storeTrouble() {
+    if (lane.stalled()) {
+      return new Answer.Refused(
+          Answer.Cause.STORE_UNAVAILABLE, "the region's store is not answering; try again shortly");
+    }
+    return backlog();
+  }
+
+  /** Null unless so many writes wait for the store that even tentative ones must be refused. */
+  public Answer.@Nullable Refused backlog() {
+    return site.unconfirmed().exceeded()
+        ? new Answer.Refused(Answer.Cause.OVERLOADED, "too many writes await the store; slow down")
+        : null;
+  }
+
+  public void put(byte[] key, byte[] value) {
+    write(Commit.Operation.PUT, key, value, value.length);
+  }
+
+  public void delete(byte[] key) {
+    write(Commit.Operation.DELETE, key, key, 0);
+  }
+
+  /** Adds a write to the open batch. */
+  public void write(Commit.Operation operation, byte[] key, byte[] value, int valueLength) {
+    Commit.addWrite(writes, operation, key, value, valueLength);
+    touch();
+    lane.grew(key.length + valueLength);
+  }
+
+  /** Names the commit that writes now go into. */
+  public long openCommit() {
+    return lane.openCommit();
+  }
+
+  /**
+   * Runs the task just before the open batch is sealed, so that it can write once for many turns.
+   */
+  public void beforeCommit(Runnable task) {
+    beforeCommit.add(task);
+    touch();
+  }
+
+  /**
+   * Holds an output at the gate until all written so far is durable, and the epoch was current at
+   * some time after now. If the shard is lost first, the output never runs.
+   */
+  public void afterCommit(Runnable output) {
+    lane.hold(this, output);
+    touch();
+  }
+
+  /** Sends a message to this shard's owner in a region, at once. */
+  public boolean send(int region, ShardMessage message) {
+    return site.links().send(region, number, message);
+  }
+
+  public boolean reaches(int region) {
+    return site.links().reachable(region, number);
+  }
+
+  /** Reads what is confirmed, trying for as long as the shard is held. */
+  public void read(byte[] key, Consumer<Optional<byte[]>> then) {
+    site.store().read(mark(), key, result -> resume(result, then, () -> read(key, then)));
+  }
+
+  /** Scans what is confirmed in {@code [from, to)}, trying for as long as the shard is held. */
+  public void scan(byte[] from, byte[] to, int maxBytes, Consumer<Store.Page> then) {
+    site.store()
+        .scan(
+            mark(),
+            from,
+            to,
+            maxBytes,
+            result -> resume(result, then, () -> scan(from, to, maxBytes, then)));
+  }
+
+  /** Runs a turn later, unless the shard is lost by then. */
+  public void schedule(long delayMs, Runnable turn) {
+    site.loop().scheduleMs(delayMs, () -> run(turn));
+  }
+
+  /**
+   * Runs a turn, unless the shard is lost. A turn that fails may have left memory ahead of the open
+   * batch, so the shard is given up, and the next epoch starts from what the store holds.
+   */
+  public void run(Runnable turn) {
+    if (closed) {
+      return;
+    }
+    try {
+      turn.run();
+    } catch (RuntimeException | Error e) {
+      LOG.error(
+          "shard {} failed in epoch {}, and will be reloaded from the store", number, epoch, e);
+      site.stats().add(Stats.Event.SHARD_CRASHED);
+      lose();
+    }
+  }
+
+  /** Ends the epoch here. What is not yet sealed is never written. */
+  public void close() {
+    closed = true;
+  }
+
+  public boolean closed() {
+    return closed;
+  }
+
+  void markHasMemories() {
+    if (!meta.hasMemories()) {
+      saveMeta(new Meta(clockS(), true, meta.heir()));
+    }
+  }
+
+  void finishBatch() {
+    for (int i = 0; i < beforeCommit.size(); i++) {
+      run(beforeCommit.get(i));
+    }
+    beforeCommit.clear();
+    if (writes.size() > 0 && clockS() - meta.clockS() >= CLOCK_SAVE_S) {
+      saveMeta(new Meta(clockS(), meta.hasMemories(), meta.heir()));
+    }
+  }
+
+  /** Adds the open batch to a commit, and returns whether it has any write. */
+  boolean sealBatch(Output commit) {
+    boolean wrote = writes.size() > 0 && !closed;
+    if (!closed) {
+      Commit.addBatch(commit, number, epoch, wrote ? ++sealedSequence : 0, writes);
+    }
+    writes =
+        writes.array().length > KEPT_BUFFER_BYTES
+            ? new Output(KEPT_BUFFER_BYTES)
+            : writes.truncate(0);
+    touched = false;
+    // Asked for while the batch was being finished, and too late for it.
+    if (!beforeCommit.isEmpty() && !closed) {
+      touch();
+    }
+    return wrote;
+  }
+
+  long sealedSequence() {
+    return sealedSequence;
+  }
+
+  void confirmed(long sequence) {
+    confirmedSequence = sequence;
+  }
+
+  void fencedOut() {
+    if (!closed) {
+      site.stats().add(Stats.Event.SHARD_FENCED_OUT);
+      lose();
+    }
+  }
+
+  private void lose() {
+    close();
+    onLost.accept(this);
+  }
+
+  private void saveMeta(Meta next) {
+    meta = next;
+    put(Keys.META, next.write().toBytes());
+  }
+
+  private void touch() {
+    if (!touched) {
+      touched = true;
+      lane.touch(this);
+    }
+  }
+
+  private Store.Mark mark() {
+    return new Store.Mark(number, epoch, confirmedSequence);
+  }
+
+  /**
+   * A failed read waits for a fence check: that spares a store that is down, and notices a lost
+   * epoch.
+   */
+  private <T> void resume(Result<T> result, Consumer<T> then, Runnable again) {
+    switch (result) {
+      case Result.Ok<T> ok -> run(() -> then.accept(ok.value()));
+      case Result.Failed<T> _ -> schedule(READ_RETRY_MS, () -> afterCommit(again));
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Output;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.directory.Directory;
+import dev.tern.core.link.Links;
+import dev.tern.core.port.Loop;
+import dev.tern.core.store.Store;
+
+/**
+ * What all the shards of one host share.
+ *
+ * @param resting bounds the actors that are idle in memory
+ * @param lingering bounds the large actors that stay decoded between calls
+ * @param queued bounds the tentative updates held in memory; beyond it they spill to the journal
+ * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
+ * @param scratch for encoding within one call, never across a callback
+ */
+public record Site(
+    Loop loop,
+    Store store,
+    Directory directory,
+    Cluster cluster,
+    Links links,
+    Chores chores,
+    Stats stats,
+    Budget resting,
+    Budget lingering,
+    Budget queued,
+    Budget unconfirmed,
+    Output scratch) {}

@@ -1,0 +1,64 @@
+package dev.tern.core.shard;
+
+/**
+ * Running counts of what one host has done. Written on its loop; other threads read them loosely.
+ */
+public final class Stats {
+  /** What is counted. The rarer ones let a simulation show that it reached their branch. */
+  public enum Event {
+    CALL,
+    CALL_REFUSED,
+    CALL_IN_DOUBT,
+    CALL_REPEATED,
+    CALL_FORWARDED,
+    CALL_REDIRECTED,
+    TASK,
+    COMMIT,
+    COMMIT_BYTES,
+    COMMIT_MICROS,
+    COMMIT_RESENT,
+    FENCE_CHECK,
+    SHARD_OPENED,
+    SHARD_FENCED_OUT,
+    SHARD_CRASHED,
+    OUTBOX_RESUMED,
+    ACTOR_LOADED,
+    ACTOR_EVICTED,
+    SNAPSHOT_WRITTEN,
+    DELTA_WRITTEN,
+    STATE_TOO_LARGE,
+    OUTCOME_READ,
+    CLAIM,
+    HANDOVER_STARTED,
+    HANDOVER_TAKEN,
+    HANDOVER_REPEATED,
+    POINTER_INHERITED,
+    RECEIPT_INHERITED,
+    UPDATE_TENTATIVE,
+    UPDATE_SEQUENCED,
+    UPDATE_LOST,
+    BATCH_RESENT,
+    BATCH_SPILLED,
+    PUSH_FROM_TAIL,
+    PUSH_FROM_SNAPSHOT,
+    PUSH_GAP,
+    CHECKSUM_MISMATCH,
+    SHADOW_REBASE,
+    COLD_COPY_SERVED,
+    UNSUBSCRIBED
+  }
+
+  private final long[] counts = new long[Event.values().length];
+
+  public void add(Event event) {
+    counts[event.ordinal()]++;
+  }
+
+  public void add(Event event, long amount) {
+    counts[event.ordinal()] += amount;
+  }
+
+  public long count(Event event) {
+    return counts[event.ordinal()];
+  }
+}

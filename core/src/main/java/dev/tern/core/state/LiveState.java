@@ -1,0 +1,230 @@
+package dev.tern.core.state;
+
+import dev.tern.api.Context;
+import dev.tern.api.Rejected;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.Limits;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An actor as an object that runs. An update that throws is undone by decoding the last checkpoint
+ * and running the good updates since, so one that succeeds pays for no defensive copy.
+ */
+public final class LiveState {
+  private static final Logger LOG = LoggerFactory.getLogger(LiveState.class);
+  private static final int MAX_REASON_CHARS = 1000;
+
+  private final ActorType<Object> type;
+  private final ActorId id;
+  private final Output scratch;
+  private final TurnContext context = new TurnContext();
+  private final List<Update> sinceCheckpoint = new ArrayList<>();
+  private byte[] checkpoint;
+  private long version;
+  private @Nullable Object actor;
+
+  /** Nothing is decoded until it is needed. The scratch buffer is used only within a call. */
+  @SuppressWarnings("unchecked") // Only objects that the type itself made are passed back to it.
+  public LiveState(ActorType<?> type, ActorId id, byte[] state, long version, Output scratch) {
+    this.type = (ActorType<Object>) type;
+    this.id = id;
+    this.checkpoint = state;
+    this.version = version;
+    this.scratch = scratch;
+  }
+
+  public long version() {
+    return version;
+  }
+
+  /**
+   * Null if the state can be run; otherwise the refusal that says why this build cannot read it.
+   */
+  public Answer.@Nullable Refused unreadable() {
+    try {
+      actor();
+      return null;
+    } catch (RuntimeException | LinkageError e) {
+      String reason =
+          "this build of "
+              + type.name()
+              + " cannot read the state of '"
+              + id.key()
+              + "' ("
+              + e
+              + "); deploy one that can";
+      LOG.error(reason);
+      return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, reason);
+    }
+  }
+
+  /** Answers {@code Confirmed}, as if this state were; or {@code Rejected} or {@code Invalid}. */
+  public Answer query(int method, byte[] arguments, long wallMs) {
+    return invoke(
+        new Update(
+            CallId.NONE, method, Request.ANY_VERSION, wallMs, arguments, 0, arguments.length),
+        version);
+  }
+
+  /** Answers as {@link #query} does. Only a {@code Confirmed} update has changed the state. */
+  public Answer apply(Update update) {
+    if (update.ifVersion() != Request.ANY_VERSION && update.ifVersion() != version) {
+      return new Answer.Rejected(
+          "the version is " + version + ", not " + update.ifVersion(), false);
+    }
+    Answer answer = invoke(update, version + 1);
+    if (answer instanceof Answer.Confirmed) {
+      version++;
+      sinceCheckpoint.add(update);
+    } else if (context.tainted) {
+      undo();
+    }
+    return answer;
+  }
+
+  /** As {@link #apply}, but also declines an update that leaves a state too large to be saved. */
+  public Answer applyAndEncode(Update update) {
+    Answer answer = apply(update);
+    if (answer instanceof Answer.Confirmed && encode() == null) {
+      version--;
+      sinceCheckpoint.removeLast();
+      undo();
+      return new Answer.Invalid(
+          Answer.Flaw.TOO_LARGE,
+          "the state would pass "
+              + Limits.STATE_BYTES
+              + " bytes or nest too deeply to be saved; split the actor");
+    }
+    return answer;
+  }
+
+  /** The state's bytes, which become the checkpoint, or null if it cannot be saved. */
+  public byte @Nullable [] encode() {
+    if (!sinceCheckpoint.isEmpty()) {
+      try {
+        type.writeState(actor(), scratch.truncate(0));
+      } catch (RuntimeException | StackOverflowError e) {
+        return null;
+      }
+      if (scratch.size() > Limits.STATE_BYTES) {
+        return null;
+      }
+      checkpoint = scratch.toBytes();
+      sinceCheckpoint.clear();
+    }
+    return checkpoint;
+  }
+
+  /** Whether an undo would now cost more than a checkpoint. */
+  public boolean checkpointDue() {
+    return sinceCheckpoint.size() > 256 + checkpoint.length / 128;
+  }
+
+  private Answer invoke(Update turn, long versionAfter) {
+    Object target = actor();
+    context.begin(turn);
+    try {
+      type.invoke(target, turn.method(), turn.arguments(), context, scratch.truncate(0));
+    } catch (Malformed e) {
+      context.tainted = false;
+      return new Answer.Invalid(
+          Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
+    } catch (Rejected e) {
+      ActorMethod method = type.method(turn.method());
+      context.tainted = method == null || !method.rejectsCleanly();
+      return rejection(e);
+    } catch (Throwable e) {
+      LOG.debug("{} '{}' threw", type.name(), id.key(), e);
+      return rejection(e);
+    }
+    if (scratch.size() > Limits.RESULT_BYTES) {
+      return new Answer.Invalid(
+          Answer.Flaw.TOO_LARGE,
+          "the result passes " + Limits.RESULT_BYTES + " bytes; return less");
+    }
+    return new Answer.Confirmed(versionAfter, scratch.toBytes());
+  }
+
+  /** What a caller is told when an actor's code throws. */
+  public static Answer.Rejected rejection(Throwable thrown) {
+    String reason =
+        thrown instanceof Rejected
+            ? String.valueOf(thrown.getMessage())
+            : "the method threw " + thrown;
+    return new Answer.Rejected(
+        reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)), false);
+  }
+
+  private void undo() {
+    actor = null;
+    for (Update update : sinceCheckpoint) {
+      if (!(invoke(update, version) instanceof Answer.Confirmed)) {
+        throw new IllegalStateException(
+            "an update of "
+                + type.name()
+                + " '"
+                + id.key()
+                + "' failed when run again; updates must be deterministic");
+      }
+    }
+    // Or a string of failing updates would each repeat all the good ones.
+    encode();
+  }
+
+  private Object actor() {
+    if (actor == null) {
+      boolean fresh = version == sinceCheckpoint.size();
+      actor = fresh ? type.create() : type.readState(new Input(checkpoint));
+    }
+    return actor;
+  }
+
+  private final class TurnContext implements Context {
+    private CallId call = CallId.NONE;
+    private long wallMs;
+    private @Nullable RandomGenerator random;
+
+    /** Whether the turn, if it failed, may have changed the object first. */
+    private boolean tainted;
+
+    void begin(Update turn) {
+      call = turn.id();
+      wallMs = turn.wallMs();
+      random = null;
+      tainted = true;
+    }
+
+    @Override
+    public String key() {
+      return id.key();
+    }
+
+    @Override
+    public Instant now() {
+      return Instant.ofEpochMilli(wallMs);
+    }
+
+    @Override
+    public RandomGenerator random() {
+      if (random == null) {
+        random = new SplittableRandom(call.seed() + wallMs);
+      }
+      return random;
+    }
+  }
+}
