@@ -91,10 +91,11 @@ public sealed interface CallMessage extends Message {
    * yields a bounded number of verdicts at once: send it again while the oldest update stays open.
    *
    * @param from no higher than the client's floor needs to be; it does not move the floor
+   * @param issuedAtS no later than any of their receipts was issued; see {@link UpdateReceipt}
    * @param except sorted numbers in the range that have had no tentative answer and are being
    *     retried
    */
-  record Track(ActorId actor, long client, long from, long to, List<Long> except)
+  record Track(ActorId actor, long client, long from, long to, List<Long> except, long issuedAtS)
       implements CallMessage {}
 
   /** Asks what became of one update. If the reply is tentative, a {@link Verdict} follows. */
@@ -122,6 +123,7 @@ public sealed interface CallMessage extends Message {
         it.actor().write(out.writeByte(3));
         out.writeLong(it.client()).writeVarLong(it.from()).writeVarLong(it.to());
         out.writeList(it.except(), (number, to) -> to.writeVarLong(number));
+        out.writeVarLong(it.issuedAtS());
       }
       case Inquiry it -> it.receipt().write(out.writeByte(4).writeVarLong(it.ticket()));
     }
@@ -138,7 +140,8 @@ public sealed interface CallMessage extends Message {
               in.readLong(),
               in.readVarLong(),
               in.readVarLong(),
-              in.readList(Input::readVarLong));
+              in.readList(Input::readVarLong),
+              in.readVarLong());
       case 4 -> new Inquiry(in.readVarLong(), UpdateReceipt.read(in));
       default -> throw new Malformed("unknown kind of call message");
     };

@@ -139,6 +139,14 @@ final class NumberedUpdates {
     /** The host that was last asked for verdicts, and up to which number. */
     @Nullable Address host;
 
+    /**
+     * No open update was accepted before this time; nor any from the mark's number before its time.
+     */
+    long issuedSinceS;
+
+    long markNumber;
+    long markS;
+
     long trackedTo;
     long quietMs;
     long trackAtMs;
@@ -148,8 +156,13 @@ final class NumberedUpdates {
       this.window = new Window<>(first);
     }
 
-    void await(Update update) {
+    void await(Update update, long issuedAtS) {
       long number = update.id.sequence();
+      if (tentative == 0 || window.first() >= markNumber) {
+        issuedSinceS = tentative == 0 ? issuedAtS : markS;
+        markNumber = window.next();
+        markS = issuedAtS;
+      }
       window.replace(number, update.listener);
       highestTentative = Math.max(highestTentative, number);
       NumberedUpdates.this.tentative++;
@@ -197,7 +210,8 @@ final class NumberedUpdates {
       host =
           courier.post(
               actor.shard(),
-              new CallMessage.Track(actor, client, window.first(), trackedTo, retried));
+              new CallMessage.Track(
+                  actor, client, window.first(), trackedTo, retried, issuedSinceS));
       expectProgressWithin(thenQuietMs);
     }
 
@@ -223,7 +237,7 @@ final class NumberedUpdates {
     @Override
     void answered(Answer answer, long issuedAtS) {
       if (answer instanceof Answer.Tentative it) {
-        lane.await(this);
+        lane.await(this, issuedAtS);
         accept(it.withReceipt(receipt(routes.region(), issuedAtS)));
       } else {
         lane.close(id.sequence());

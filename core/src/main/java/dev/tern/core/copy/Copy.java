@@ -1,0 +1,464 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.activation.Activation;
+import dev.tern.core.activation.Activations;
+import dev.tern.core.activation.Pace;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.directory.Location;
+import dev.tern.core.link.ShardMessage.Cached;
+import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Step;
+import dev.tern.core.link.ShardMessage.Submit;
+import dev.tern.core.port.Peer;
+import dev.tern.core.sequencer.Batch;
+import dev.tern.core.sequencer.Verdicts;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Delta;
+import dev.tern.core.state.Image;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Update;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This region's copy of one multi-instance actor. */
+public final class Copy extends Activation {
+  private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
+
+  /** A copy unused for this long stops following at the next push. */
+  private static final long FOLLOWS_FOR_S = 3600;
+
+  /** How long a copy with nothing queued goes on asking a sequencer that does not answer. */
+  private static final long ASKS_FOR_S = 30;
+
+  private final Journal journal;
+  private final TentativeView view;
+  private final Receipts receipts;
+  private final Subscription subscription;
+  private final Pace pace = new Pace(this, this::persist);
+
+  /** Calls that wait for a cold copy's first push. */
+  private final List<Attempt> cold = new ArrayList<>();
+
+  /**
+   * The confirmed prefix, and the delta that leads to it from the saved one, if that is at hand.
+   */
+  private long version;
+
+  private byte[] state = Image.NO_BYTES;
+  private byte @Nullable [] change;
+  private @Nullable LiveState confirmed;
+
+  private long usedAtS;
+  private long savedUsedAtS;
+  private boolean dirty;
+
+  /** The subscription of the last push that has not yet been acknowledged, or 0. */
+  private long owedAck;
+
+  public Copy(Activations<?> among, ActorType<?> type, ActorId id) {
+    super(among, type, id);
+    subscription = new Subscription(shard, id);
+    journal =
+        new Journal(
+            shard,
+            id,
+            this,
+            batch -> subscription.send(new Submit(id, subscription.number(), batch.bytes())));
+    view = new TentativeView(shard, this, journal, this::prefix);
+    receipts = new Receipts(shard, id, journal.ids());
+  }
+
+  /** Runs an update, or a query of the tentative or confirmed view. */
+  public void call(Attempt attempt) {
+    usedAtS = shard.clockS();
+    if (usedAtS - savedUsedAtS > FOLLOWS_FOR_S / 2 && subscription.current()) {
+      saveSoon();
+    }
+    subscription.begin(version);
+    if (subscription.worthWaiting() || !cold.isEmpty()) {
+      cold.add(attempt);
+    } else {
+      serve(attempt);
+    }
+  }
+
+  public void track(CallMessage.Track track, Peer from) {
+    if (receipts.track(track, from)) {
+      saveSoon();
+    }
+  }
+
+  public void inquire(Attempt attempt, UpdateReceipt receipt) {
+    shard
+        .memories()
+        .recall(
+            receipts.key(receipt.id()),
+            this.<@Nullable Memory>pinned(
+                memory -> {
+                  Answer answer = standing(receipt, memory == null ? null : memory.answer());
+                  if (answer instanceof Answer.Tentative) {
+                    receipts.watch(receipt.id(), attempt.from());
+                    attempt.answer(answer, receipt.issuedAtS());
+                  } else {
+                    attempt.answerAfterCommit(answer);
+                  }
+                }));
+  }
+
+  /** Takes a hint of where the sequencer is. */
+  public void learn(Location location) {
+    if (subscription.learn(location)) {
+      if (subscription.awaited()) {
+        subscription.ask(version);
+      }
+      journal.rewind();
+      thaw();
+    }
+  }
+
+  public void receive(Push push) {
+    boolean moved = subscription.learn(push.sequencer());
+    boolean unused = shard.clockS() - usedAtS > FOLLOWS_FOR_S && journal.isEmpty();
+    if (subscription.current() && unused) {
+      site.stats().add(Stats.Event.UNSUBSCRIBED);
+      subscription.end();
+      dirty = true;
+    }
+    if (subscription.number() != 0
+        && push.version() >= version
+        && push.position() >= journal.resolved()) {
+      if (!advance(push)) {
+        site.stats().add(Stats.Event.PUSH_GAP);
+        return;
+      }
+      dirty |= subscription.confirm(push.subscription()) || moved;
+    }
+    if (moved) {
+      journal.rewind();
+    }
+    owedAck = Math.max(owedAck, push.subscription());
+    pace.request();
+    thaw();
+  }
+
+  /**
+   * Whether every update that the copy accepted has its verdict, in the open batch or an earlier
+   * one.
+   */
+  public boolean drained() {
+    return loaded() && journal.isEmpty() && !dirty;
+  }
+
+  @Override
+  protected void restore(Image image) {
+    CopyHeader header = CopyHeader.read(image.header());
+    version = header.version();
+    state = image.state();
+    usedAtS = header.usedAtS();
+    savedUsedAtS = usedAtS;
+    journal.startAt(header.position());
+    receipts.restore(header.outcomes());
+    subscription.restore(header);
+  }
+
+  @Override
+  protected void restoreEntry(byte[] entry) {
+    Batch batch = Batch.of(entry);
+    batch.forEach(view::apply);
+    journal.restore(batch);
+  }
+
+  @Override
+  protected void resume() {
+    usedAtS = shard.clockS();
+    subscription.begin(version);
+    journal.rewind();
+  }
+
+  @Override
+  protected boolean unfinished() {
+    return !journal.isEmpty() || subscription.awaited() || !cold.isEmpty();
+  }
+
+  @Override
+  protected void pursue(long nowMs) {
+    thaw();
+    if (subscription.awaited() && journal.isEmpty() && shard.clockS() - usedAtS > ASKS_FOR_S) {
+      subscription.end();
+    }
+    subscription.pursue(nowMs, version);
+    journal.pursue(nowMs, subscription.reachable());
+    view.pursue(nowMs);
+  }
+
+  @Override
+  protected void discard() {
+    super.discard();
+    journal.discard();
+  }
+
+  private void thaw() {
+    if (!cold.isEmpty() && !subscription.worthWaiting()) {
+      site.stats().add(Stats.Event.COLD_COPY_SERVED, subscription.current() ? 0 : 1);
+      cold.forEach(this::serve);
+      cold.clear();
+    }
+  }
+
+  private void serve(Attempt attempt) {
+    CallId call = attempt.call().id();
+    if (attempt.answered()) {
+      return;
+    }
+    if (attempt.isQuery()) {
+      attempt.answer(query(attempt.call()));
+    } else if (call.named()) {
+      shard
+          .memories()
+          .recall(
+              receipts.key(call),
+              this.<@Nullable Memory>pinned(
+                  memory -> {
+                    if (memory == null) {
+                      update(attempt, null, shard.clockS());
+                    } else {
+                      update(attempt, memory.answerTo(attempt.call()), memory.keptAtS());
+                    }
+                  }));
+    } else {
+      receipts.outcomes().raiseFloor(call.client(), attempt.call().floor(), usedAtS);
+      receipts.follow(call.client(), attempt.from());
+      update(
+          attempt,
+          journal.ids().contains(call) ? stillQueued() : receipts.outcomes().recall(call),
+          usedAtS);
+    }
+  }
+
+  private Answer query(CallMessage.Call call) {
+    boolean tentative = call.view() == View.TENTATIVE && !journal.isEmpty();
+    if (!tentative && confirmed == null) {
+      confirmed = prefix();
+    }
+    LiveState source = tentative ? view.current() : Objects.requireNonNull(confirmed);
+    Answer answer = source.unreadable();
+    if (answer == null) {
+      answer = source.query(call.method(), call.arguments(), site.loop().wallMs());
+    }
+    if (!(answer instanceof Answer.Confirmed it)) {
+      return answer;
+    }
+    return tentative
+        ? tentative(it.result(), null, journal.accepted())
+        : new Answer.Confirmed(version, it.result(), subscription.staleMs());
+  }
+
+  /** {@code earlier} is what an earlier attempt at the call came to, if there was one. */
+  private void update(Attempt attempt, @Nullable Answer earlier, long issuedAtS) {
+    CallId call = attempt.call().id();
+    Answer answer = earlier;
+    if (attempt.answered()) {
+      return;
+    }
+    if (earlier != null) {
+      site.stats().add(Stats.Event.CALL_REPEATED);
+    } else {
+      answer = accept(Update.of(attempt.call(), site.loop().wallMs()));
+    }
+    if (answer instanceof Answer.Tentative) {
+      if (call.named()) {
+        receipts.watch(call, attempt.from());
+      }
+      attempt.answer(answer, issuedAtS);
+    } else if (earlier == null) {
+      attempt.answer(answer);
+    } else {
+      attempt.answerAfterCommit(earlier);
+    }
+  }
+
+  private Answer accept(Update update) {
+    if (shard.sealed()) {
+      return new Answer.Refused(
+          Answer.Cause.REGION_LEAVING, "this region is leaving; call another");
+    }
+    if (journal.full()) {
+      return new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "too many of this actor's updates await its sequencer; try again later");
+    }
+    Answer refusal = shard.backlog() != null ? shard.backlog() : view.current().unreadable();
+    if (refusal != null) {
+      return refusal;
+    }
+    Answer.Tentative answer;
+    switch (view.apply(update)) {
+      case Answer.Confirmed it -> answer = tentative(it.result(), null, journal.accepted() + 1);
+      // The view may be behind, so only the sequencer can reject for good.
+      case Answer.Rejected it -> answer = tentative(null, it.reason(), journal.accepted() + 1);
+      case Answer invalid -> {
+        return invalid;
+      }
+    }
+    journal.add(update);
+    if (update.id().named()) {
+      shard.memories().keep(receipts.key(update.id()), update.method(), answer);
+    }
+    site.stats().add(Stats.Event.UPDATE_TENTATIVE);
+    return answer;
+  }
+
+  private Answer.Tentative tentative(
+      byte @Nullable [] result, @Nullable String objection, long position) {
+    return new Answer.Tentative(
+        view.baseVersion(),
+        result,
+        objection,
+        shard.epoch(),
+        position,
+        subscription.staleMs(),
+        null);
+  }
+
+  private Answer stillQueued() {
+    return new Answer.Tentative(
+        version, null, null, shard.epoch(), 0, subscription.staleMs(), null);
+  }
+
+  private Answer standing(UpdateReceipt receipt, @Nullable Answer remembered) {
+    CallId call = receipt.id();
+    if (remembered != null) {
+      return remembered;
+    }
+    if (!call.named() && journal.ids().contains(call)) {
+      return stillQueued();
+    }
+    Answer outcome = call.named() ? null : receipts.outcomes().find(call);
+    if (outcome != null) {
+      return outcome;
+    }
+    if (!Estate.recent(receipt.issuedAtS(), shard.clockS())) {
+      return Estate.FORGOTTEN;
+    }
+    if (!call.named() && call.sequence() < receipts.outcomes().floor(call.client())) {
+      return new Answer.Confirmed(version, null);
+    }
+    receipts.lose(call, receipt.method());
+    // Not paced, because the answer leaves with this batch and the rejection must be in it.
+    dirty = true;
+    persist();
+    return Estate.LOST;
+  }
+
+  /** Takes a push's state and verdicts, both or neither. */
+  private boolean advance(Push push) {
+    List<Verdicts> pages =
+        push.verdicts().stream()
+            .map(Verdicts::of)
+            .filter(page -> page.last() > journal.resolved())
+            .toList();
+    boolean verdictsFollow =
+        pages.isEmpty()
+            ? push.position() == journal.resolved()
+            : pages.getFirst().first() <= journal.resolved() + 1;
+    List<Step> steps =
+        push.steps().stream()
+            .dropWhile(step -> step.baseVersion() != version && step.baseVersion() != Step.NO_BASE)
+            .toList();
+    if (!verdictsFollow || (steps.isEmpty() && push.version() != version)) {
+      subscription.reportGap(version);
+      return false;
+    }
+    byte[] next = state;
+    for (Step step : steps) {
+      next =
+          step.baseVersion() == Step.NO_BASE
+              ? step.bytes()
+              : Delta.apply(next, new Input(step.bytes()));
+    }
+    if (Push.checksum(next) != push.checksum()) {
+      LOG.error(
+          "the copy of {} '{}' differs from its sequencer at version {}; reloading it",
+          type.name(),
+          id.key(),
+          push.version());
+      site.stats().add(Stats.Event.CHECKSUM_MISMATCH);
+      subscription.reportGap(Step.NO_BASE);
+      return false;
+    }
+    if (steps.isEmpty() && pages.isEmpty()) {
+      return true;
+    }
+    if (!steps.isEmpty()) {
+      boolean oneDelta =
+          steps.size() == 1
+              && steps.getFirst().baseVersion() == version
+              && state == image().state();
+      change = oneDelta ? steps.getFirst().bytes() : null;
+      state = next;
+      version = push.version();
+      confirmed = null;
+    }
+    pages.forEach(
+        page -> page.forEach((_, call, method, verdict) -> receipts.decide(call, method, verdict)));
+    journal.resolve(push.position(), push.creditBytes());
+    view.prefixChanged();
+    dirty = true;
+    return true;
+  }
+
+  private LiveState prefix() {
+    return new LiveState(type, id, state, version, site.scratch());
+  }
+
+  private void saveSoon() {
+    dirty = true;
+    pace.request();
+  }
+
+  /**
+   * Caches the prefix and trims the journal in one batch. Verdicts and the acknowledgement wait for
+   * it.
+   */
+  private int persist() {
+    int writtenBytes = 0;
+    if (dirty) {
+      receipts.outcomes().forgetExpired(shard.clockS());
+      savedUsedAtS = usedAtS;
+      long following = subscription.current() ? subscription.number() : 0;
+      CopyHeader header =
+          new CopyHeader(
+              version,
+              journal.resolved(),
+              following,
+              usedAtS,
+              subscription.sequencer(),
+              receipts.outcomes());
+      byte[] delta = state == image().state() ? Image.NO_BYTES : change;
+      save(header.toBytes(site.scratch()), state, delta);
+      journal.trim();
+      dirty = false;
+      writtenBytes = delta == null ? state.length : delta.length;
+    }
+    shard.afterCommit(receipts.takeUnsent());
+    if (owedAck != 0) {
+      Cached ack = new Cached(id, owedAck, version, journal.resolved(), subscription.number() != 0);
+      owedAck = 0;
+      shard.afterCommit(() -> subscription.send(ack));
+    }
+    return writtenBytes;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.directory.Location;
+import dev.tern.core.state.Outcomes;
+
+/**
+ * What a copy stores beside its cached state.
+ *
+ * @param position of the region's last update that the state reflects
+ * @param subscription under which the sequencer keeps the cache current, or 0 if it does not
+ * @param usedAtS roughly when a caller last used the copy, on the shard's clock
+ */
+record CopyHeader(
+    long version,
+    long position,
+    long subscription,
+    long usedAtS,
+    Location sequencer,
+    Outcomes outcomes) {
+  static CopyHeader read(byte[] bytes) {
+    if (bytes.length == 0) {
+      return new CopyHeader(0, 0, 0, 0, Location.UNKNOWN, new Outcomes());
+    }
+    Input in = new Input(bytes);
+    return new CopyHeader(
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        Location.read(in),
+        Outcomes.read(in));
+  }
+
+  byte[] toBytes(Output scratch) {
+    scratch
+        .truncate(0)
+        .writeVarLong(version)
+        .writeVarLong(position)
+        .writeVarLong(subscription)
+        .writeVarLong(usedAtS);
+    sequencer.write(scratch);
+    outcomes.write(scratch);
+    return scratch.toBytes();
+  }
+}

@@ -1,0 +1,293 @@
+package dev.tern.core.copy;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.activation.Activation;
+import dev.tern.core.link.Retry;
+import dev.tern.core.sequencer.Batch;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Update;
+import dev.tern.core.store.Store;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A region's unresolved updates of one actor, in batches. Each batch is stored in the outbox before
+ * it is sent, and its bytes are dropped from memory when too many wait.
+ */
+final class Journal {
+  /** Beyond this, new updates are refused. */
+  private static final long MAX_BYTES = 2L << 30;
+
+  private static final int MAX_RESIDENT_BYTES = 16 << 20;
+  private static final int BATCH_BYTES = 64 << 10;
+  private static final int REFILL_BYTES = 512 << 10;
+
+  /** Until the sequencer has granted any. */
+  private static final int FIRST_CREDIT_BYTES = 1 << 20;
+
+  /** One batch. The chain stays walkable from an entry that has since been resolved. */
+  static final class Entry {
+    final long first;
+    final long last;
+    final int sizeBytes;
+    @Nullable Batch batch;
+    @Nullable Entry next;
+    boolean journaled;
+
+    Entry(Batch batch) {
+      this.first = batch.first();
+      this.last = batch.last();
+      this.sizeBytes = batch.bytes().length;
+      this.batch = batch;
+    }
+  }
+
+  private final Shard shard;
+  private final ActorId id;
+  private final Activation activation;
+  private final Predicate<Batch> sender;
+  private final QueuedIds ids = new QueuedIds();
+  private final Retry retry = new Retry();
+
+  private @Nullable Entry oldest;
+  private @Nullable Entry newest;
+  private @Nullable Entry unsent;
+  private Batch.@Nullable Builder open;
+
+  /** Positions: of the last update with a verdict, and of the last one accepted. */
+  private long resolved;
+
+  private long accepted;
+
+  /** The first positions of resolved batches that are still in the store. */
+  private final LongArrayList obsolete = new LongArrayList();
+
+  private long totalBytes;
+  private long residentBytes;
+  private long sentBytes;
+  private int creditBytes = FIRST_CREDIT_BYTES;
+  private boolean refilling;
+
+  /** {@code sender} passes a batch to the sequencer, and says whether it left. */
+  Journal(Shard shard, ActorId id, Activation activation, Predicate<Batch> sender) {
+    this.shard = shard;
+    this.id = id;
+    this.activation = activation;
+    this.sender = sender;
+  }
+
+  void startAt(long position) {
+    resolved = position;
+    accepted = position;
+  }
+
+  long resolved() {
+    return resolved;
+  }
+
+  long accepted() {
+    return accepted;
+  }
+
+  /** The position of the last update that is not in the open batch. */
+  long closedThrough() {
+    return open == null ? accepted : open.first() - 1;
+  }
+
+  boolean isEmpty() {
+    return accepted == resolved;
+  }
+
+  boolean full() {
+    return totalBytes > MAX_BYTES;
+  }
+
+  boolean spilled() {
+    return residentBytes < totalBytes;
+  }
+
+  QueuedIds ids() {
+    return ids;
+  }
+
+  @Nullable Entry oldest() {
+    return oldest;
+  }
+
+  /** The updates accepted since the newest entry. */
+  @Nullable Batch openBatch() {
+    return open == null ? null : open.build();
+  }
+
+  /** Takes up a batch that an earlier epoch journaled. */
+  void restore(Batch batch) {
+    batch.forEach(this::note);
+    journaled(link(batch));
+  }
+
+  void add(Update update) {
+    if (open == null) {
+      open = new Batch.Builder(accepted + 1);
+      shard.beforeCommit(activation.pinned(this::closeBatch));
+    }
+    open.add(update);
+    note(update);
+    if (open.sizeBytes() >= BATCH_BYTES) {
+      closeBatch();
+    }
+  }
+
+  /** Forgets the batches up to a position, whose ids the caller has taken out. */
+  void resolve(long position, int grantedBytes) {
+    creditBytes = grantedBytes;
+    if (position == resolved) {
+      return;
+    }
+    resolved = position;
+    for (; oldest != null && oldest.last <= position; oldest = oldest.next) {
+      obsolete.add(oldest.first);
+      totalBytes -= oldest.sizeBytes;
+      reside(oldest.batch == null ? 0 : -oldest.sizeBytes);
+      if (oldest == unsent) {
+        unsent = oldest.next;
+      } else {
+        sentBytes -= oldest.sizeBytes;
+      }
+    }
+    newest = oldest == null ? null : newest;
+    retry.restart(shard.site().loop().millis());
+    send();
+  }
+
+  /** Deletes resolved batches. Call it only in the batch that caches a state containing them. */
+  void trim() {
+    obsolete.forEach(first -> shard.delete(key(first)));
+    obsolete.clear();
+  }
+
+  /** Sends on, or again from the oldest batch if nothing has been resolved for too long. */
+  void pursue(long nowMs, boolean reachable) {
+    if (!reachable) {
+      retry.expedite();
+    } else if (sentBytes > 0 && retry.fire(nowMs)) {
+      rewind();
+    } else {
+      send();
+    }
+  }
+
+  void rewind() {
+    if (sentBytes > 0) {
+      shard.site().stats().add(Stats.Event.BATCH_RESENT);
+    }
+    unsent = oldest;
+    sentBytes = 0;
+    send();
+  }
+
+  void discard() {
+    reside(-residentBytes);
+  }
+
+  private void note(Update update) {
+    accepted++;
+    if (!update.id().named()) {
+      ids.add(update.id());
+    }
+  }
+
+  private void closeBatch() {
+    if (open == null) {
+      return;
+    }
+    Batch batch = open.build();
+    open = null;
+    Entry entry = link(batch);
+    shard.put(key(batch.first()), batch.bytes());
+    shard.afterCommit(
+        activation.pinned(
+            () -> {
+              journaled(entry);
+              send();
+            }));
+  }
+
+  private Entry link(Batch batch) {
+    Entry entry = new Entry(batch);
+    if (newest == null) {
+      oldest = entry;
+      retry.restart(shard.site().loop().millis());
+    } else {
+      newest.next = entry;
+    }
+    newest = entry;
+    unsent = unsent == null ? entry : unsent;
+    totalBytes += entry.sizeBytes;
+    reside(entry.sizeBytes);
+    return entry;
+  }
+
+  private void journaled(Entry entry) {
+    entry.journaled = true;
+    if (entry != unsent
+        && (residentBytes > MAX_RESIDENT_BYTES || shard.site().queued().exceeded())) {
+      entry.batch = null;
+      reside(-entry.sizeBytes);
+      shard.site().stats().add(Stats.Event.BATCH_SPILLED);
+    }
+  }
+
+  private void send() {
+    while (unsent != null && unsent.journaled && sentBytes < creditBytes) {
+      if (unsent.batch == null) {
+        refill(unsent);
+        return;
+      }
+      if (!sender.test(unsent.batch)) {
+        return;
+      }
+      sentBytes += unsent.sizeBytes;
+      unsent = unsent.next;
+    }
+  }
+
+  private void refill(Entry from) {
+    if (refilling) {
+      return;
+    }
+    refilling = true;
+    byte[] end = Keys.beyond(Keys.outbox(Keys.Role.COPY, id));
+    shard.scan(
+        key(from.first),
+        end,
+        REFILL_BYTES,
+        activation.<Store.Page>pinned(
+            page -> {
+              refilling = false;
+              Entry entry = from;
+              for (Store.Entry stored : page.entries()) {
+                Batch batch = Batch.of(stored.value());
+                while (entry.first < batch.first() && entry.next != null) {
+                  entry = entry.next;
+                }
+                if (entry.first == batch.first() && entry.batch == null && entry.last > resolved) {
+                  entry.batch = batch;
+                  reside(entry.sizeBytes);
+                }
+              }
+              send();
+            }));
+  }
+
+  private void reside(long bytes) {
+    residentBytes += bytes;
+    shard.site().queued().take(bytes);
+  }
+
+  private byte[] key(long first) {
+    return Keys.outbox(Keys.Role.COPY, id, 0, first);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.tern.core.copy;
+
+import dev.tern.core.CallId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The numbered ids in a journal, as ranges, so that millions from one client take a few bytes. */
+final class QueuedIds {
+  private final Long2ObjectOpenHashMap<Ranges> clients = new Long2ObjectOpenHashMap<>(2);
+
+  void add(CallId id) {
+    clients.computeIfAbsent(id.client(), _ -> new Ranges()).add(id.sequence());
+  }
+
+  void remove(CallId id) {
+    Ranges ranges = clients.get(id.client());
+    if (ranges != null) {
+      ranges.remove(id.sequence());
+    }
+  }
+
+  /**
+   * The first number from this id's on that is not queued, which is its own unless it is queued.
+   */
+  long endOfRun(CallId id) {
+    Ranges ranges = clients.get(id.client());
+    Range range = ranges == null ? null : ranges.holding(id.sequence());
+    return range == null ? id.sequence() : range.end;
+  }
+
+  boolean contains(CallId id) {
+    return endOfRun(id) != id.sequence();
+  }
+
+  /** The numbers from {@code start} up to, but not including, {@code end}. */
+  private static final class Range {
+    long start;
+    long end;
+
+    Range(long start, long end) {
+      this.start = start;
+      this.end = end;
+    }
+  }
+
+  private static final class Ranges {
+    /** The highest range, kept apart because nearly every new number extends it. */
+    private Range top = new Range(0, 0);
+
+    private final TreeMap<Long, Range> lowerByEnd = new TreeMap<>();
+
+    void add(long number) {
+      if (number == top.end) {
+        top.end++;
+      } else if (number > top.end) {
+        file(top);
+        top = new Range(number, number + 1);
+      } else {
+        file(new Range(number, number + 1));
+      }
+    }
+
+    void remove(long number) {
+      Range range = holding(number);
+      if (range == null) {
+        return;
+      }
+      if (number > range.start) {
+        file(new Range(range.start, number));
+      }
+      range.start = number + 1;
+      if (range.start == range.end && range != top) {
+        lowerByEnd.remove(range.end);
+      }
+    }
+
+    @Nullable Range holding(long number) {
+      if (number >= top.start) {
+        return number < top.end ? top : null;
+      }
+      Map.Entry<Long, Range> above = lowerByEnd.higherEntry(number);
+      return above != null && above.getValue().start <= number ? above.getValue() : null;
+    }
+
+    private void file(Range range) {
+      if (range.start < range.end) {
+        lowerByEnd.put(range.end, range);
+      }
+    }
+  }
+}

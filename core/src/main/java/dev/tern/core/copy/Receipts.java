@@ -1,0 +1,145 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Outcomes;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Decides what became of a region's updates of one actor, and tells those who wait to know. */
+final class Receipts {
+  /**
+   * Bounds the turn that one {@link CallMessage.Track} takes. The client asks again for the rest.
+   */
+  private static final int VERDICTS_A_TRACK = 32_768;
+
+  private static final int MAX_WATCHERS = 16;
+
+  private final Shard shard;
+  private final ActorId id;
+  private final QueuedIds queued;
+  private Outcomes outcomes = new Outcomes();
+
+  private final Long2ObjectOpenHashMap<Peer> clients = new Long2ObjectOpenHashMap<>(2);
+  private final Map<CallId, List<Peer>> watchers = new HashMap<>();
+
+  /** Verdicts that leave once the copy is next saved. */
+  private List<CallMessage.Verdict> unsent = new ArrayList<>();
+
+  Receipts(Shard shard, ActorId id, QueuedIds queued) {
+    this.shard = shard;
+    this.id = id;
+    this.queued = queued;
+  }
+
+  void restore(Outcomes stored) {
+    outcomes = stored;
+  }
+
+  Outcomes outcomes() {
+    return outcomes;
+  }
+
+  byte[] key(CallId call) {
+    return Keys.memory(id, shard.site().cluster().region(), call);
+  }
+
+  /** Sends this client's verdicts to its latest connection. */
+  void follow(long client, Peer peer) {
+    clients.put(client, peer);
+  }
+
+  /** Sends one update's verdict to a peer. */
+  void watch(CallId call, Peer peer) {
+    List<Peer> peers = watchers.computeIfAbsent(call, _ -> new ArrayList<>(1));
+    if (!peers.contains(peer)) {
+      peers.add(peer);
+    }
+    if (peers.size() > MAX_WATCHERS) {
+      peers.removeFirst();
+    }
+  }
+
+  /** Records an update's end. The copy must be saved afterwards. */
+  void decide(CallId call, int method, Answer verdict) {
+    // A confirmed numbered update needs no memory: a floor above it, and no rejection, say as much.
+    if (call.named() || verdict instanceof Answer.Rejected) {
+      shard.memories().keep(key(call), method, verdict);
+    }
+    if (!call.named()) {
+      queued.remove(call);
+      outcomes.add(call, verdict, shard.clockS());
+    }
+    unsent.add(new CallMessage.Verdict(id, call, verdict));
+  }
+
+  /**
+   * Rejects an update that no epoch journaled, so that a late repeat of it cannot be accepted
+   * either.
+   */
+  void lose(CallId call, int method) {
+    shard.site().stats().add(Stats.Event.UPDATE_LOST);
+    decide(call, method, Estate.LOST);
+  }
+
+  /** Queues the verdicts that a client asks for, and returns whether there are any. */
+  boolean track(CallMessage.Track track, Peer from) {
+    follow(track.client(), from);
+    int before = unsent.size();
+    long sequence = Math.max(track.from(), outcomes.floor(track.client()));
+    for (int steps = 0; sequence <= track.to() && steps < VERDICTS_A_TRACK; steps++) {
+      CallId call = CallId.numbered(track.client(), sequence);
+      long endOfRun = queued.endOfRun(call);
+      if (endOfRun == sequence) {
+        Answer outcome = outcomes.find(call);
+        if (outcome != null) {
+          unsent.add(new CallMessage.Verdict(id, call, outcome));
+        } else if (Collections.binarySearch(track.except(), sequence) < 0) {
+          loseOrForget(call, track.issuedAtS());
+        }
+      }
+      sequence = Math.max(endOfRun, sequence + 1);
+    }
+    return unsent.size() > before;
+  }
+
+  private void loseOrForget(CallId call, long issuedAtS) {
+    if (!Estate.recent(issuedAtS, shard.clockS())) {
+      unsent.add(
+          new CallMessage.Verdict(
+              id,
+              call,
+              new Answer.InDoubt("the client was away for longer than outcomes are kept")));
+    } else {
+      lose(call, 0);
+    }
+  }
+
+  /** The task that delivers the verdicts queued so far. */
+  Runnable takeUnsent() {
+    List<CallMessage.Verdict> verdicts = unsent;
+    unsent = new ArrayList<>();
+    return () -> verdicts.forEach(this::deliver);
+  }
+
+  private void deliver(CallMessage.Verdict verdict) {
+    Peer client = verdict.id().named() ? null : clients.get(verdict.id().client());
+    if (client != null) {
+      client.send(verdict);
+    }
+    List<Peer> peers = watchers.isEmpty() ? null : watchers.remove(verdict.id());
+    if (peers != null) {
+      peers.forEach(peer -> peer.send(verdict));
+    }
+  }
+}

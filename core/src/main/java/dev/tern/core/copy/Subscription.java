@@ -1,0 +1,144 @@
+package dev.tern.core.copy;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.directory.Location;
+import dev.tern.core.link.Retry;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.link.ShardMessage.Subscribe;
+import dev.tern.core.shard.Shard;
+
+/**
+ * A copy's standing with its sequencer. Both sides keep it durably, so a cached prefix stays
+ * current through failovers with no traffic, and a copy loaded from the store can serve at once.
+ */
+final class Subscription {
+  /** How long a cold copy's callers wait for the sequencer before they get the cached prefix. */
+  private static final int COLD_WAIT_MS = 900;
+
+  private static final int GAP_REPORT_EVERY_MS = 300;
+
+  private final Shard shard;
+  private final ActorId id;
+  private final Retry retry = new Retry();
+  private Location sequencer = Location.UNKNOWN;
+
+  /** 0 while the copy does not follow the sequencer. */
+  private long number;
+
+  /**
+   * Whether a push has come under this subscription, so that the cache is known to be kept current.
+   */
+  private boolean current;
+
+  private long askedAtMs;
+  private long nextGapReportMs = Long.MIN_VALUE;
+
+  Subscription(Shard shard, ActorId id) {
+    this.shard = shard;
+    this.id = id;
+  }
+
+  void restore(CopyHeader header) {
+    sequencer = header.sequencer();
+    number = header.subscription();
+    current = number != 0;
+  }
+
+  long number() {
+    return number;
+  }
+
+  boolean current() {
+    return current;
+  }
+
+  boolean awaited() {
+    return number != 0 && !current;
+  }
+
+  Location sequencer() {
+    return sequencer;
+  }
+
+  /** Returns whether the hint was news. */
+  boolean learn(Location location) {
+    boolean news = location.generation() > sequencer.generation();
+    sequencer = news ? location : sequencer;
+    return news;
+  }
+
+  /** Begins to follow, unless the copy already does. */
+  void begin(long version) {
+    if (number == 0) {
+      number = shard.nextTicket();
+      askedAtMs = shard.site().loop().millis();
+      retry.restart(askedAtMs);
+      ask(version);
+    }
+  }
+
+  void end() {
+    number = 0;
+    current = false;
+  }
+
+  /** Notes a push that was applied in full, and returns whether that changed the subscription. */
+  boolean confirm(long pushedUnder) {
+    boolean changed = pushedUnder > number || (pushedUnder == number && !current);
+    if (changed) {
+      number = pushedUnder;
+      current = true;
+    }
+    return changed;
+  }
+
+  /** Whether callers should still wait for the sequencer's first word. */
+  boolean worthWaiting() {
+    return !current && shard.site().loop().millis() - askedAtMs < COLD_WAIT_MS && reachable();
+  }
+
+  /** For how long the copy may have been missing confirmed updates, as far as it can tell. */
+  long staleMs() {
+    long outageMs = shard.site().links().outageMs(region(), shard.number());
+    return current ? outageMs : Math.max(outageMs, shard.site().loop().millis() - askedAtMs + 1);
+  }
+
+  void pursue(long nowMs, long version) {
+    if (!reachable()) {
+      retry.expedite();
+    } else if (awaited() && retry.fire(nowMs)) {
+      ask(version);
+    }
+  }
+
+  void reportGap(long version) {
+    long nowMs = shard.site().loop().millis();
+    if (nowMs >= nextGapReportMs) {
+      nextGapReportMs = nowMs + GAP_REPORT_EVERY_MS;
+      ask(version);
+    }
+  }
+
+  void ask(long version) {
+    send(new Subscribe(id, number, version));
+  }
+
+  boolean reachable() {
+    return shard.reaches(region());
+  }
+
+  boolean send(ShardMessage.ToSequencer message) {
+    return reachable() && shard.send(region(), message);
+  }
+
+  /**
+   * With no better idea, the region's own shard is asked. It finds the sequencer, or becomes it.
+   */
+  private int region() {
+    Cluster cluster = shard.site().cluster();
+    return sequencer.region() == 0
+        ? cluster.region()
+        : cluster.topology().successor(sequencer.region());
+  }
+}

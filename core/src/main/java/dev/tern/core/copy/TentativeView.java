@@ -1,0 +1,170 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.activation.Activation;
+import dev.tern.core.port.Loop;
+import dev.tern.core.sequencer.Batch;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Update;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A confirmed prefix with the region's unresolved updates applied on top.
+ *
+ * <p>Updates need not commute, so a longer prefix means applying them all again. A short queue is
+ * rebased when next used. A long one is rebased on a shadow, in slices and with rests in between,
+ * while the view on the older prefix goes on serving.
+ */
+final class TentativeView {
+  private static final int SHORT_QUEUE = 128;
+  private static final long SLICE_NANOS = 300_000;
+  private static final int SLICE_BATCHES = 16;
+
+  /** Rebasing takes at most one part in this many of the loop's time. */
+  private static final int REST_FACTOR = 10;
+
+  private static final int LEAST_REST_MS = 50;
+  private static final int LONGEST_REST_MS = 1000;
+
+  private final Shard shard;
+  private final Activation activation;
+  private final Journal journal;
+  private final Supplier<LiveState> prefix;
+
+  private @Nullable LiveState view;
+  private long baseVersion;
+  private boolean outdated;
+  private @Nullable Shadow shadow;
+  private long restUntilMs = Long.MIN_VALUE;
+
+  /** {@code prefix} gives a new running instance of the confirmed state each time. */
+  TentativeView(Shard shard, Activation activation, Journal journal, Supplier<LiveState> prefix) {
+    this.shard = shard;
+    this.activation = activation;
+    this.journal = journal;
+    this.prefix = prefix;
+  }
+
+  /** The view, with every accepted update applied. */
+  LiveState current() {
+    boolean cheap = journal.accepted() - journal.resolved() <= SHORT_QUEUE && !journal.spilled();
+    if (view == null || (outdated && cheap)) {
+      Shadow whole = new Shadow();
+      whole.advance(Long.MAX_VALUE, Integer.MAX_VALUE);
+      whole.takeOver();
+    }
+    return Objects.requireNonNull(view);
+  }
+
+  /** The confirmed version beneath {@link #current}. */
+  long baseVersion() {
+    return baseVersion;
+  }
+
+  /** Applies an update that is not yet in the journal. */
+  Answer apply(Update update) {
+    return applyTo(current(), update);
+  }
+
+  /** Says that the confirmed prefix has grown, or that updates have left the queue. */
+  void prefixChanged() {
+    outdated = true;
+    if (journal.isEmpty()) {
+      view = null;
+      shadow = null;
+    }
+  }
+
+  /** Starts a rebase in the background, if one is due. */
+  void pursue(long nowMs) {
+    if (outdated && view != null && shadow == null && nowMs >= restUntilMs && !journal.spilled()) {
+      outdated = false;
+      Shadow started = new Shadow();
+      shadow = started;
+      shard.site().stats().add(Stats.Event.SHADOW_REBASE);
+      slice(started);
+    }
+  }
+
+  private void slice(Shadow own) {
+    if (shadow != own) {
+      return;
+    }
+    Loop loop = shard.site().loop();
+    long startNanos = loop.nanos();
+    boolean done = own.advance(startNanos + SLICE_NANOS, SLICE_BATCHES);
+    own.spentNanos += loop.nanos() - startNanos;
+    if (done) {
+      boolean stillOutdated = outdated;
+      own.takeOver();
+      outdated = stillOutdated;
+      restUntilMs =
+          loop.millis()
+              + Math.clamp(
+                  REST_FACTOR * own.spentNanos / 1_000_000, LEAST_REST_MS, LONGEST_REST_MS);
+    } else if (own.blocked()) {
+      shadow = null;
+      outdated = true;
+    } else {
+      shard.schedule(0, activation.pinned(() -> slice(own)));
+    }
+  }
+
+  private static Answer applyTo(LiveState state, Update update) {
+    if (state.unreadable() instanceof Answer refusal) {
+      return refusal;
+    }
+    Answer answer = state.apply(update);
+    if (state.checkpointDue()) {
+      state.encode();
+    }
+    return answer;
+  }
+
+  /** The next view, being built. */
+  private final class Shadow {
+    private final LiveState state = prefix.get();
+    private final long version = state.version();
+    private Journal.@Nullable Entry applied;
+    long spentNanos;
+
+    /** Applies batches until the time or count runs out, and returns whether none is left. */
+    boolean advance(long endNanos, int batches) {
+      for (Journal.Entry entry = next(); entry != null; entry = next()) {
+        if (entry.batch == null
+            || batches-- == 0
+            || (applied != null && shard.site().loop().nanos() > endNanos)) {
+          return false;
+        }
+        entry.batch.forEach(update -> applyTo(state, update));
+        applied = entry;
+      }
+      // The chain ends at a resolved entry if the journal ran dry of closed batches meanwhile.
+      return applied == null || applied.last == journal.closedThrough();
+    }
+
+    boolean blocked() {
+      Journal.Entry entry = next();
+      return entry == null || entry.batch == null;
+    }
+
+    void takeOver() {
+      Batch open = journal.openBatch();
+      if (open != null) {
+        open.forEach(update -> applyTo(state, update));
+      }
+      view = state;
+      baseVersion = version;
+      outdated = false;
+      shadow = null;
+    }
+
+    private Journal.@Nullable Entry next() {
+      return applied == null ? journal.oldest() : applied.next;
+    }
+  }
+}

@@ -1,0 +1,10 @@
+/**
+ * A region's copy of a multi-instance actor: a cached prefix of the confirmed order, and a journal
+ * of the region's own updates beyond it. An update is sent on only once it is journaled, and leaves
+ * the journal only in the batch that caches a state containing it. So every receipt is decidable
+ * here.
+ */
+@NullMarked
+package dev.tern.core.copy;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,88 @@
+package dev.tern.core.sequencer;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
+import dev.tern.core.state.Update;
+import java.util.function.Consumer;
+
+/**
+ * Consecutive updates of one actor from one region, packed once and then journaled, sent and
+ * ordered as they are.
+ *
+ * @param first the first update's position in the region's submission order, which counts from 1
+ */
+public record Batch(long first, int count, byte[] bytes) {
+  private static final int CONDITIONAL = Packing.FIRST_FREE_FLAG;
+  private static final int NEW_TIME = 2 * Packing.FIRST_FREE_FLAG;
+
+  public static Batch of(byte[] bytes) {
+    Input in = new Input(bytes);
+    return new Batch(in.readLong(), in.readInt(), bytes);
+  }
+
+  public long last() {
+    return first + count - 1;
+  }
+
+  public void forEach(Consumer<Update> action) {
+    Input in = new Input(bytes);
+    in.skip(Long.BYTES + Integer.BYTES);
+    Packing entry = new Packing();
+    long wallMs = 0;
+    for (int i = 0; i < count; i++) {
+      int flags = entry.read(in);
+      long ifVersion = (flags & CONDITIONAL) != 0 ? in.readVarLong() : Request.ANY_VERSION;
+      wallMs = (flags & NEW_TIME) != 0 ? in.readVarLong() : wallMs;
+      int length = in.readCount();
+      action.accept(
+          new Update(entry.id, entry.method, ifVersion, wallMs, bytes, in.skip(length), length));
+    }
+  }
+
+  /** A batch being filled. */
+  public static final class Builder {
+    private final long first;
+    private final Output out = new Output(256);
+    private final Packing entry = new Packing();
+    private int count;
+    private long wallMs;
+
+    public Builder(long first) {
+      this.first = first;
+      out.writeLong(first).writeInt(0);
+    }
+
+    public void add(Update update) {
+      boolean conditional = update.ifVersion() != Request.ANY_VERSION;
+      boolean newTime = update.wallMs() != wallMs;
+      entry.write(
+          update.id(),
+          update.method(),
+          (conditional ? CONDITIONAL : 0) | (newTime ? NEW_TIME : 0),
+          out);
+      if (conditional) {
+        out.writeVarLong(update.ifVersion());
+      }
+      if (newTime) {
+        wallMs = update.wallMs();
+        out.writeVarLong(wallMs);
+      }
+      out.writeBytes(update.bytes(), update.argumentsAt(), update.argumentsLength());
+      count++;
+    }
+
+    public long first() {
+      return first;
+    }
+
+    public int sizeBytes() {
+      return out.size();
+    }
+
+    public Batch build() {
+      out.setInt(Long.BYTES, count);
+      return new Batch(first, count, out.toBytes());
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tern.core.sequencer;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.link.Retry;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** What a sequencer knows of one region's copy. The position and the subscription are durable. */
+final class Follower {
+  static final long UNKNOWN = -1;
+
+  final int region;
+
+  /** The position of the region's last update in the saved state. */
+  long position;
+
+  /** The highest subscription heard of, and whether it still stands. */
+  long subscription;
+
+  boolean following;
+
+  /** Batches that wait to be ordered, and the position that they reach. */
+  final ArrayDeque<Batch> inbox = new ArrayDeque<>(2);
+
+  long received;
+
+  /** Verdicts on what has been ordered since the last save. */
+  Verdicts.@Nullable Builder unsaved;
+
+  /** Saved verdicts that the region has yet to take. */
+  final ArrayDeque<Verdicts> untaken = new ArrayDeque<>(2);
+
+  long untakenBytes;
+
+  /** The page of the last save, until it has been pushed. */
+  @Nullable Verdicts unpushed;
+
+  /** The version that the copy has durably cached, and the one that the next push builds on. */
+  long cachedVersion;
+
+  long baseVersion;
+
+  /** Whether the next push must bring all that is untaken, and not just what is new. */
+  boolean catchingUp;
+
+  final Retry retry = new Retry();
+
+  Follower(int region, long version) {
+    this.region = region;
+    this.cachedVersion = version;
+    this.baseVersion = version;
+  }
+
+  static Follower read(Input in, long version) {
+    Follower follower = new Follower(in.readVarInt(), version);
+    follower.position = in.readVarLong();
+    follower.received = follower.position;
+    follower.subscription = in.readVarLong();
+    follower.following = in.readBoolean();
+    return follower;
+  }
+
+  void write(Output out) {
+    out.writeVarLong(region)
+        .writeVarLong(position)
+        .writeVarLong(subscription)
+        .writeBoolean(following);
+  }
+
+  /** Whether the copy has yet to acknowledge something. */
+  boolean behind(long version) {
+    return !untaken.isEmpty() || (following && cachedVersion < version);
+  }
+
+  void keep(Verdicts page) {
+    untaken.add(page);
+    untakenBytes += page.bytes().length;
+  }
+}

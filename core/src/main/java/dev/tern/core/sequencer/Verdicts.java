@@ -1,0 +1,67 @@
+package dev.tern.core.sequencer;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.CallId;
+import dev.tern.core.call.Answers;
+import dev.tern.core.state.Update;
+
+/** A page of the sequencer's verdicts on consecutive updates from one region. */
+public record Verdicts(int region, long first, int count, byte[] bytes) {
+  private static final int COUNT_AT = Integer.BYTES + Long.BYTES;
+
+  /** Takes one verdict, which is {@code Confirmed} or {@code Rejected}. */
+  public interface Visitor {
+    void verdict(long position, CallId id, int method, Answer answer);
+  }
+
+  public static Verdicts of(byte[] bytes) {
+    Input in = new Input(bytes);
+    return new Verdicts(in.readInt(), in.readLong(), in.readInt(), bytes);
+  }
+
+  public long last() {
+    return first + count - 1;
+  }
+
+  public void forEach(Visitor visitor) {
+    Input in = new Input(bytes);
+    in.skip(COUNT_AT + Integer.BYTES);
+    Packing entry = new Packing();
+    for (int i = 0; i < count; i++) {
+      entry.read(in);
+      visitor.verdict(first + i, entry.id, entry.method, Answers.read(in));
+    }
+  }
+
+  /** A page being filled. */
+  static final class Builder {
+    private final int region;
+    private final long first;
+    private final Output out = new Output(128);
+    private final Packing entry = new Packing();
+    private int count;
+
+    Builder(int region, long first) {
+      this.region = region;
+      this.first = first;
+      out.writeInt(region).writeLong(first).writeInt(0);
+    }
+
+    void add(Update update, Answer answer) {
+      entry.write(update.id(), update.method(), 0, out);
+      Answers.write(answer, out);
+      count++;
+    }
+
+    int sizeBytes() {
+      return out.size();
+    }
+
+    Verdicts build() {
+      out.setInt(COUNT_AT, count);
+      return new Verdicts(region, first, count, out.toBytes());
+    }
+  }
+}

@@ -1,0 +1,9 @@
+/**
+ * The one writer of a multi-instance actor. It takes each region's batches in their order, commits
+ * them in one order, and pushes the result to the copies. A region's verdicts stay in the outbox
+ * until that region has durably taken them, and nothing is pushed before it is confirmed.
+ */
+@NullMarked
+package dev.tern.core.sequencer;
+
+import org.jspecify.annotations.NullMarked;
