@@ -1,0 +1,174 @@
+package dev.tern.core.host;
+
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.port.Result;
+import dev.tern.core.shard.Lane;
+import dev.tern.core.shard.Outbox;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Site;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.store.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One shard number on one host: fencing it, opening it, losing it and letting it go. */
+final class Slot {
+  private static final int FENCE_AGAIN_MS = 100;
+
+  /**
+   * A shard lost while still assigned here has a rival owner. The pause lets one of the two win.
+   */
+  private static final int RETAKE_MS = 250;
+
+  private static final int RELEASE_WITHIN_MS = 1000;
+  private static final int EXPECT_FOR_MS = 1500;
+
+  /** What a slot needs from its host. */
+  interface Landlord {
+    Tenancy open(Shard shard, List<Outbox.Sender> senders);
+
+    /** Says that a shard was closed, perhaps with attempts unanswered. */
+    void closed();
+  }
+
+  /** Something that came before the shard was open. It is told null if the shard is not coming. */
+  private record Early(long untilMs, Consumer<@Nullable Tenancy> turn) {}
+
+  private final Site site;
+  private final Lane lane;
+  private final int number;
+  private final Landlord landlord;
+  private final ArrayDeque<Early> early = new ArrayDeque<>(1);
+
+  private long assignment;
+  private boolean wanted;
+  private long expectedUntilMs = Long.MIN_VALUE;
+  private boolean fencing;
+
+  /** The current epoch, from its fence on; and what lives in it, from its opening on. */
+  private @Nullable Shard shard;
+
+  private @Nullable Tenancy tenancy;
+
+  /** Those who wait for the current epoch's last commit. */
+  private final List<Runnable> releases = new ArrayList<>(0);
+
+  long work;
+
+  Slot(Site site, Lane lane, int number, Landlord landlord) {
+    this.site = site;
+    this.lane = lane;
+    this.number = number;
+    this.landlord = landlord;
+  }
+
+  /** The shard's contents, if it is taking calls. */
+  @Nullable Tenancy serving() {
+    return wanted && releases.isEmpty() ? tenancy : null;
+  }
+
+  /** Runs a turn on the shard: now, once it is open, or with null if it is not this host's. */
+  void enter(Consumer<@Nullable Tenancy> turn) {
+    work++;
+    Tenancy serving = serving();
+    if (serving != null) {
+      serving.shard().run(() -> turn.accept(serving));
+      return;
+    }
+    long nowMs = site.loop().millis();
+    while (!early.isEmpty() && early.element().untilMs() < nowMs) {
+      early.remove().turn().accept(null);
+    }
+    if (wanted || nowMs < expectedUntilMs) {
+      early.add(new Early(nowMs + CallMessage.REPLY_WITHIN_MS, turn));
+    } else {
+      turn.accept(null);
+    }
+  }
+
+  void expect() {
+    expectedUntilMs = site.loop().millis() + EXPECT_FOR_MS;
+  }
+
+  void acquire(long latest) {
+    assignment = latest;
+    wanted = true;
+    fence();
+  }
+
+  void release(Runnable released) {
+    giveUp();
+    Shard last = shard;
+    if (last == null) {
+      site.loop().execute(released);
+      return;
+    }
+    releases.add(released);
+    last.afterCommit(() -> close(last));
+    last.schedule(RELEASE_WITHIN_MS, () -> close(last));
+  }
+
+  private void giveUp() {
+    wanted = false;
+    expectedUntilMs = Long.MIN_VALUE;
+    while (!early.isEmpty()) {
+      early.remove().turn().accept(null);
+    }
+  }
+
+  private void fence() {
+    if (!wanted || fencing || shard != null) {
+      return;
+    }
+    fencing = true;
+    long used = assignment;
+    site.store()
+        .fence(
+            number,
+            used,
+            result -> {
+              fencing = false;
+              switch (result) {
+                case Result.Failed<Long> _ -> site.loop().scheduleMs(FENCE_AGAIN_MS, this::fence);
+                case Result.Ok<Long> ok when ok.value() != Store.DECLINED -> open(ok.value());
+                case Result.Ok<Long> _ when assignment != used -> fence();
+                case Result.Ok<Long> _ -> giveUp();
+              }
+            });
+  }
+
+  private void open(long epoch) {
+    if (!wanted) {
+      return;
+    }
+    Shard opening = new Shard(site, lane, number, epoch, this::close);
+    shard = opening;
+    opening.open(
+        senders -> {
+          site.stats().add(Stats.Event.SHARD_OPENED);
+          tenancy = landlord.open(opening, senders);
+          while (serving() != null && !early.isEmpty()) {
+            enter(early.remove().turn());
+          }
+        });
+  }
+
+  private void close(Shard ended) {
+    ended.close();
+    if (shard != ended) {
+      return;
+    }
+    if (tenancy != null) {
+      tenancy.discard();
+    }
+    shard = null;
+    tenancy = null;
+    landlord.closed();
+    site.loop().scheduleMs(releases.isEmpty() ? RETAKE_MS : 0, this::fence);
+    releases.forEach(site.loop()::execute);
+    releases.clear();
+  }
+}

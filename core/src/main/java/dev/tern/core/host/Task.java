@@ -1,0 +1,162 @@
+package dev.tern.core.host;
+
+import dev.tern.api.Instances;
+import dev.tern.api.TaskContext;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.LiveState;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a method that awaits other actors. It holds no actor and no state, so it blocks
+ * nothing. Its updates take ids derived from its own, so running it again applies none of them
+ * twice.
+ */
+final class Task implements TaskContext {
+  private final Shard shard;
+  private final Caller caller;
+  private final Attempt attempt;
+  private final CallMessage.Call call;
+  private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
+
+  /** The highest version of the task's own actor that it has seen. */
+  private long version;
+
+  /** Whether some call ended with no outcome, so that a failure of the task need not be final. */
+  private boolean interrupted;
+
+  Task(Shard shard, Caller caller, Attempt attempt) {
+    this.shard = shard;
+    this.caller = caller;
+    this.attempt = attempt;
+    this.call = attempt.call();
+  }
+
+  void start() {
+    shard.site().stats().add(Stats.Event.TASK);
+    unlessRemembered(this::run);
+  }
+
+  @Override
+  public String key() {
+    return call.actor().key();
+  }
+
+  @Override
+  public void call(Request request, Consumer<Answer> listener) {
+    ActorType<?> type = request.method().type();
+    ActorId callee = ActorId.of(type.id(), request.key());
+    Consumer<Answer> watched =
+        answer -> {
+          interrupted |= answer instanceof Answer.Refused || answer instanceof Answer.InDoubt;
+          if (answer instanceof Answer.Confirmed it && callee.equals(call.actor())) {
+            version = Math.max(version, it.version());
+          }
+          listener.accept(answer);
+        };
+    if (request.method().kind() == ActorMethod.Kind.QUERY || request.idempotencyKey() != null) {
+      caller.call(request, watched);
+      return;
+    }
+    CallId id = call.id().child(call.actor(), updatesByCallee.merge(callee, 1, Integer::sum));
+    // A tentative update may outlive the task, and so must not depend on the floor of the task's
+    // caller.
+    boolean named = id.named() || type.instances() == Instances.MULTI;
+    caller.call(request, new CallId(named, id.client(), id.sequence()), call.floor(), watched);
+  }
+
+  @Override
+  public void inquire(String receipt, Consumer<Answer> listener) {
+    caller.inquire(receipt, listener);
+  }
+
+  @Override
+  public String mintKey() {
+    return caller.mintKey();
+  }
+
+  private void run() {
+    if (attempt.answered()) {
+      return;
+    }
+    attempt.expose();
+    CompletableFuture<byte[]> running;
+    try {
+      running = attempt.method().type().start(call.method(), new Input(call.arguments()), this);
+    } catch (Malformed e) {
+      attempt.answer(
+          new Answer.Invalid(
+              Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage()));
+      return;
+    } catch (Throwable e) {
+      running = CompletableFuture.failedFuture(e);
+    }
+    var _ =
+        running.whenComplete(
+            (result, failure) ->
+                shard.site().loop().execute(() -> shard.run(() -> finish(result, failure))));
+  }
+
+  private void finish(byte @Nullable [] result, @Nullable Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    if (cause != null && interrupted) {
+      attempt.answer(
+          new Answer.InDoubt(
+              "an actor that the task called did not answer; retry with the same id"));
+      return;
+    }
+    Answer answer =
+        cause == null ? new Answer.Confirmed(version, result) : LiveState.rejection(cause);
+    if (!call.id().named()) {
+      attempt.answer(answer);
+      return;
+    }
+    unlessRemembered(
+        () -> {
+          shard.memories().keep(memoryKey(), call.method(), answer);
+          attempt.answerAfterCommit(answer);
+        });
+  }
+
+  private void unlessRemembered(Runnable otherwise) {
+    if (!call.id().named()) {
+      otherwise.run();
+      return;
+    }
+    shard
+        .memories()
+        .recall(
+            memoryKey(),
+            memory -> {
+              if (memory == null) {
+                otherwise.run();
+              } else {
+                attempt.answerAfterCommit(memory.answerTo(call));
+              }
+            });
+  }
+
+  private byte[] memoryKey() {
+    return Keys.memory(call.actor(), shard.site().cluster().region(), call.id());
+  }
+}

@@ -1,0 +1,182 @@
+package dev.tern.core.host;
+
+import dev.tern.api.Instances;
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
+import dev.tern.core.activation.Activations;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.copy.Copy;
+import dev.tern.core.copy.Estate;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.ownership.Departure;
+import dev.tern.core.ownership.Ownership;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Outbox;
+import dev.tern.core.shard.Shard;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard that is open under one epoch, with all that lives in it. */
+final class Tenancy {
+  private final Shard shard;
+  private final Catalog catalog;
+  private final Caller caller;
+  private final Ownership ownership;
+  private final Activations<Copy> copies;
+  private @Nullable Departure departure;
+
+  /**
+   * Whether the outbox has entries of a type that this build lacks. They wait for one that has it.
+   */
+  private boolean strangers;
+
+  Tenancy(Shard shard, Catalog catalog, Caller caller, List<Outbox.Sender> senders) {
+    this.shard = shard;
+    this.catalog = catalog;
+    this.caller = caller;
+    this.ownership = new Ownership(shard, catalog);
+    this.copies = new Activations<>(shard, Keys.Role.COPY, Copy::new);
+    for (Outbox.Sender sender : senders) {
+      ActorType<?> type = catalog.type(sender.actor().type());
+      if (type != null) {
+        (sender.role() == Keys.Role.HOME ? ownership.homes() : copies).resume(type, sender.actor());
+      } else {
+        strangers = true;
+      }
+    }
+  }
+
+  Shard shard() {
+    return shard;
+  }
+
+  void call(Attempt attempt) {
+    CallMessage.Call call = attempt.call();
+    ActorType<?> type = attempt.method().type();
+    attempt.enter(shard);
+    if (attempt.method().kind() == ActorMethod.Kind.TASK) {
+      new Task(shard, caller, attempt).start();
+    } else if (type.instances() == Instances.SINGLE
+        || (attempt.isQuery() && call.view() == View.LATEST)) {
+      ownership.call(attempt);
+    } else if (shard.site().cluster().isolated()) {
+      attempt.refuse(Answer.Cause.NOT_OWNER, "this host is cut off from its region; call another");
+    } else if (shard
+        .site()
+        .cluster()
+        .topology()
+        .is(shard.site().cluster().region(), Topology.Standing.LEFT)) {
+      attempt.refuse(Answer.Cause.REGION_LEAVING, "this region has left; call another");
+    } else if (shard.storeTrouble() instanceof Answer trouble && !copies.inMemory(call.actor())) {
+      attempt.answer(trouble);
+    } else {
+      Copy copy = copies.activate(type, call.actor());
+      copy.submit(() -> copy.call(attempt));
+    }
+  }
+
+  void inquire(Attempt attempt, UpdateReceipt receipt) {
+    Cluster cluster = shard.site().cluster();
+    attempt.enter(shard);
+    if (receipt.region() == cluster.region()) {
+      visitCopy(receipt.actor(), copy -> copy.inquire(attempt, receipt));
+    } else if (cluster.topology().successor(receipt.region()) == cluster.region()) {
+      Estate.inquire(shard, attempt, receipt);
+    } else if (cluster.topology().is(receipt.region(), Topology.Standing.LEAVING)) {
+      attempt.refuse(
+          Answer.Cause.REGION_LEAVING,
+          "the region that issued this receipt is leaving; ask it, or its heir shortly");
+    } else {
+      attempt.answer(
+          new Answer.Invalid(
+              Answer.Flaw.NOT_FOUND, "another region issued this receipt; ask a node there"));
+    }
+  }
+
+  void track(CallMessage.Track track, Peer from) {
+    visitCopy(track.actor(), copy -> copy.track(track, from));
+  }
+
+  void receive(int from, ShardMessage message) {
+    // While the store is away, loads would only pile up. The sender will repeat itself.
+    if (message instanceof ShardMessage.AboutActor about
+        && shard.storeTrouble() != null
+        && !copies.inMemory(about.actor())
+        && !ownership.homes().inMemory(about.actor())) {
+      return;
+    }
+    if (message instanceof ShardMessage.Push push) {
+      visitCopy(push.actor(), copy -> copy.receive(push));
+      return;
+    }
+    if (message instanceof ShardMessage.Moved moved && copies.active(moved.actor()) != null) {
+      visitCopy(moved.actor(), copy -> copy.learn(moved.location()));
+    }
+    ownership.receive(from, message);
+  }
+
+  /** Starts emptying the shard, if the region is leaving. */
+  void departIfLeaving(Departure.Turns turns) {
+    Cluster cluster = shard.site().cluster();
+    Topology.Region own = cluster.topology().region(cluster.region());
+    if (departure == null && own != null && own.standing() == Topology.Standing.LEAVING) {
+      departure =
+          new Departure(
+              shard,
+              ownership,
+              () -> !strangers && copies.active().stream().allMatch(Copy::drained),
+              turns);
+      departure.start(own.heir());
+    }
+  }
+
+  boolean emptied() {
+    return departure != null && departure.emptied();
+  }
+
+  int actorsInMemory() {
+    return ownership.homes().restingCount() + copies.restingCount();
+  }
+
+  /** Evicts one of the actors or copies at rest, and returns false if there is none. */
+  boolean evictOne() {
+    int resting = actorsInMemory();
+    return resting > 0
+        && (shard.site().loop().random().nextInt(resting) < copies.restingCount()
+                ? copies
+                : ownership.homes())
+            .evictOne();
+  }
+
+  void evictIdle(long idleS) {
+    ownership.homes().evictIdle(idleS);
+    copies.evictIdle(idleS);
+  }
+
+  void discard() {
+    ownership.homes().discard();
+    copies.discard();
+    if (departure != null) {
+      departure.abandon();
+    }
+  }
+
+  private void visitCopy(ActorId actor, Consumer<Copy> turn) {
+    ActorType<?> type = catalog.type(actor.type());
+    if (type != null && type.instances() == Instances.MULTI) {
+      Copy copy = copies.activate(type, actor);
+      copy.submit(() -> turn.accept(copy));
+    }
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * One loop's worth of shards. A host checks and admits what arrives, passes it to the right shard,
+ * and takes and gives up shards as membership directs. It answers every call within two seconds.
+ */
+@NullMarked
+package dev.tern.core.host;
+
+import org.jspecify.annotations.NullMarked;

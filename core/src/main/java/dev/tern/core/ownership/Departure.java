@@ -1,0 +1,191 @@
+package dev.tern.core.ownership;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.copy.Estate;
+import dev.tern.core.directory.Location;
+import dev.tern.core.link.ShardMessage.Moved;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.store.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Empties one shard of a leaving region into its heir: seals it, hands over every actor, awake or
+ * not, and every pointer, waits for the journals to drain, and bequeaths the receipts. Each step is
+ * harmless to repeat, so after a crash the next owner simply starts again.
+ */
+public final class Departure {
+  private static final int PAGE_BYTES = 128 << 10;
+  private static final int LOOK_AGAIN_MS = 100;
+
+  /** Bounds how many of a host's shards move actors at once, so that callers hardly notice. */
+  public static final class Turns {
+    private static final int AT_ONCE = 16;
+
+    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private final Set<Departure> moving = new HashSet<>();
+
+    private boolean take(Departure departure, Runnable later) {
+      if (moving.contains(departure) || moving.size() < AT_ONCE) {
+        moving.add(departure);
+        return true;
+      }
+      waiting.add(later);
+      return false;
+    }
+
+    private void giveBack(Departure departure) {
+      moving.remove(departure);
+      for (int free = AT_ONCE - moving.size(); free > 0 && !waiting.isEmpty(); free--) {
+        waiting.remove().run();
+      }
+    }
+  }
+
+  private final Shard shard;
+  private final Ownership ownership;
+  private final BooleanSupplier journalsDrained;
+  private final Turns turns;
+  private boolean emptied;
+
+  public Departure(Shard shard, Ownership ownership, BooleanSupplier journalsDrained, Turns turns) {
+    this.shard = shard;
+    this.ownership = ownership;
+    this.journalsDrained = journalsDrained;
+    this.turns = turns;
+  }
+
+  public void start(int heir) {
+    shard.seal(heir);
+    shard.afterCommit(() -> moveActors(Keys.images(Keys.Role.HOME)));
+  }
+
+  public boolean emptied() {
+    return emptied;
+  }
+
+  /** Call this when the shard is lost. */
+  public void abandon() {
+    turns.giveBack(this);
+  }
+
+  /**
+   * A page is read again until it holds only pointers, which a sealed shard never turns back into
+   * actors.
+   */
+  private void moveActors(byte[] from) {
+    shard.scan(
+        from,
+        Keys.beyond(Keys.images(Keys.Role.HOME)),
+        PAGE_BYTES,
+        page -> {
+          List<ActorId> held = new ArrayList<>();
+          List<Moved> pointers = new ArrayList<>();
+          for (Store.Entry entry : page.entries()) {
+            Location pointer = Home.pointerIn(entry.value());
+            if (pointer == null) {
+              held.add(Keys.actorOf(entry.key()));
+            } else {
+              pointers.add(new Moved(Keys.actorOf(entry.key()), pointer));
+            }
+          }
+          if (held.isEmpty()) {
+            bequeath(
+                List.of(),
+                pointers,
+                page,
+                this::moveActors,
+                () -> {
+                  turns.giveBack(this);
+                  awaitJournals();
+                });
+          } else if (turns.take(this, () -> resume(from))) {
+            held.forEach(actor -> ownership.visit(actor, home -> home.moveTo(shard.heir())));
+            shard.schedule(LOOK_AGAIN_MS, () -> awaitHandovers(held, from));
+          }
+        });
+  }
+
+  private void resume(byte[] from) {
+    if (shard.closed()) {
+      turns.giveBack(this);
+    } else if (turns.take(this, () -> resume(from))) {
+      moveActors(from);
+    }
+  }
+
+  private void awaitHandovers(List<ActorId> held, byte[] from) {
+    held.removeIf(
+        actor -> !(ownership.homes().active(actor) instanceof Home home && home.handingOver()));
+    if (held.isEmpty()) {
+      shard.afterCommit(() -> moveActors(from));
+    } else {
+      shard.schedule(LOOK_AGAIN_MS, () -> awaitHandovers(held, from));
+    }
+  }
+
+  private void awaitJournals() {
+    if (journalsDrained.getAsBoolean()) {
+      shard.afterCommit(
+          () ->
+              ownership.bequeath(
+                  shard.heir(),
+                  List.of(Estate.clock(shard)),
+                  List.of(),
+                  () -> bequeathOutcomes(Keys.images(Keys.Role.COPY))));
+    } else {
+      shard.schedule(LOOK_AGAIN_MS, this::awaitJournals);
+    }
+  }
+
+  private void bequeathOutcomes(byte[] from) {
+    shard.scan(
+        from,
+        Keys.beyond(Keys.images(Keys.Role.COPY)),
+        4 * PAGE_BYTES,
+        page -> {
+          List<Store.Entry> outcomes =
+              page.entries().stream()
+                  .flatMap(image -> Estate.outcomes(shard, image).stream())
+                  .toList();
+          bequeath(
+              outcomes,
+              List.of(),
+              page,
+              this::bequeathOutcomes,
+              () -> bequeathMemories(Keys.memories()));
+        });
+  }
+
+  private void bequeathMemories(byte[] from) {
+    shard.scan(
+        from,
+        Keys.beyond(Keys.memories()),
+        PAGE_BYTES,
+        page ->
+            bequeath(
+                page.entries(), List.of(), page, this::bequeathMemories, () -> emptied = true));
+  }
+
+  /** Has the heir keep what one page yielded, then goes on to the next page or the next step. */
+  private void bequeath(
+      List<Store.Entry> memories,
+      List<Moved> pointers,
+      Store.Page page,
+      Consumer<byte[]> nextPage,
+      Runnable nextStep) {
+    Runnable next =
+        page.more() ? () -> nextPage.accept(Keys.after(page.entries().getLast().key())) : nextStep;
+    if (memories.isEmpty() && pointers.isEmpty()) {
+      next.run();
+    } else {
+      ownership.bequeath(shard.heir(), memories, pointers, next);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.tern.core.ownership;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Location;
+import dev.tern.core.link.Retry;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.sequencer.Sequencer;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.state.Image;
+import dev.tern.core.store.Store;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings an actor that has been given up to its next region: its named outcomes first, then itself.
+ */
+final class Handover {
+  private static final int MEMORY_PAGE_BYTES = 1 << 20;
+
+  private final Shard shard;
+  private final Ownership ownership;
+  private final ActorId id;
+  private final Image image;
+  private final Location destination;
+  private final Resident resident;
+  private final Retry retry = new Retry();
+
+  /** Null until all earlier pages have been taken. */
+  private @Nullable List<Store.Entry> lastMemories;
+
+  private boolean ended;
+
+  Handover(
+      Shard shard,
+      Ownership ownership,
+      ActorId id,
+      Image image,
+      Location destination,
+      Resident resident) {
+    this.shard = shard;
+    this.ownership = ownership;
+    this.id = id;
+    this.image = image;
+    this.destination = destination;
+    this.resident = resident;
+  }
+
+  /** Call this once the actor's giving up is confirmed. */
+  void start() {
+    if (resident.hasMemories()) {
+      sendMemories(Keys.memories(id));
+    } else {
+      ready(List.of());
+    }
+  }
+
+  void pursue(long nowMs) {
+    int region = shard.site().cluster().topology().successor(destination.region());
+    if (lastMemories == null || ended) {
+      return;
+    }
+    if (!shard.reaches(region)) {
+      retry.expedite();
+    } else if (retry.fire(nowMs)) {
+      List<byte[]> verdicts =
+          resident.sequencer() instanceof Sequencer sequencer ? sequencer.untaken() : List.of();
+      shard.send(
+          region,
+          new ShardMessage.Handover(
+              id, shard.clockS(), image.header(), image.state(), verdicts, lastMemories));
+    }
+  }
+
+  /** Stops, and deletes from the outbox the verdicts that went along. */
+  void end() {
+    ended = true;
+    if (resident.sequencer() instanceof Sequencer sequencer) {
+      sequencer.clearOutbox();
+    }
+  }
+
+  private void sendMemories(byte[] from) {
+    shard.scan(
+        from,
+        Keys.beyond(Keys.memories(id)),
+        MEMORY_PAGE_BYTES,
+        page -> {
+          if (page.more() && !ended) {
+            ownership.bequeath(
+                destination.region(),
+                page.entries(),
+                List.of(),
+                () -> sendMemories(Keys.after(page.entries().getLast().key())));
+          } else {
+            ready(page.entries());
+          }
+        });
+  }
+
+  private void ready(List<Store.Entry> memories) {
+    lastMemories = memories;
+    pursue(shard.site().loop().millis());
+  }
+}

@@ -1,0 +1,261 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.directory.Location;
+import dev.tern.core.sequencer.Sequencer;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Image;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Outcomes;
+import dev.tern.core.state.Update;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An actor that this region owns: its state, its outcomes, and the calls about to run on it. */
+final class Resident implements Sequencer.Seat {
+  private final Home home;
+  private final Shard shard;
+  private final ActorType<?> type;
+  private final ActorId id;
+  private final @Nullable Sequencer sequencer;
+
+  private long version;
+  private Outcomes outcomes = new Outcomes();
+
+  /** Until when the store may hold named outcomes, which a handover must then take along. */
+  private long memoriesUntilS;
+
+  private @Nullable LiveState live;
+  private List<Attempt> queued = new ArrayList<>(1);
+  private long savedInCommit = -1;
+
+  Resident(Home home, Shard shard, ActorType<?> type, ActorId id) {
+    this.home = home;
+    this.shard = shard;
+    this.type = type;
+    this.id = id;
+    this.sequencer =
+        type.instances() == Instances.MULTI ? new Sequencer(shard, id, home, this) : null;
+  }
+
+  /** {@code shiftS} restates times from the clock of the shard that wrote the header. */
+  void readHeader(Input in, long shiftS) {
+    version = in.readVarLong();
+    long untilS = in.readVarLong();
+    memoriesUntilS = untilS == 0 ? 0 : Math.max(0, untilS + shiftS);
+    outcomes = Outcomes.read(in);
+    outcomes.shiftClock(shiftS);
+    if (sequencer != null) {
+      sequencer.readHeader(in);
+    }
+  }
+
+  void writeHeader(Output out) {
+    outcomes.forgetExpired(shard.clockS());
+    outcomes.write(out.writeVarLong(version).writeVarLong(memoriesUntilS));
+    if (sequencer != null) {
+      sequencer.writeHeader(out);
+    }
+  }
+
+  @Nullable Sequencer sequencer() {
+    return sequencer;
+  }
+
+  boolean hasMemories() {
+    return memoriesUntilS >= shard.clockS();
+  }
+
+  /** Runs a call of a single-instance actor, or a linearizable query of a multi-instance one. */
+  void call(Attempt attempt) {
+    if (shard.storeTrouble() instanceof Answer trouble) {
+      attempt.answer(trouble);
+      return;
+    }
+    if (attempt.isQuery() || !attempt.call().id().named()) {
+      enqueue(attempt);
+      return;
+    }
+    shard
+        .memories()
+        .recall(
+            Keys.memory(id, 0, attempt.call().id()),
+            home.<@Nullable Memory>pinned(
+                memory -> {
+                  if (!home.houses(this)) {
+                    home.call(attempt);
+                  } else if (memory == null) {
+                    enqueue(attempt);
+                  } else {
+                    shard.site().stats().add(Stats.Event.CALL_REPEATED);
+                    attempt.answerAfterCommit(memory.answerTo(attempt.call()));
+                  }
+                }));
+  }
+
+  /** Finishes what has been accepted, because the actor is being handed over. */
+  void retire() {
+    if (sequencer != null) {
+      sequencer.retire();
+    }
+    runQueued();
+  }
+
+  @Override
+  public LiveState live() {
+    if (live == null) {
+      live = new LiveState(type, id, savedState(), version, shard.site().scratch());
+    }
+    return live;
+  }
+
+  @Override
+  public void revert() {
+    live = null;
+  }
+
+  @Override
+  public byte[] savedState() {
+    return home.state();
+  }
+
+  @Override
+  public long savedVersion() {
+    return version;
+  }
+
+  @Override
+  public Location location() {
+    return home.location();
+  }
+
+  @Override
+  public void saveLive(byte[] state, byte @Nullable [] change) {
+    version = live == null ? version : live.version();
+    savedInCommit = shard.openCommit();
+    home.write(state, change);
+  }
+
+  @Override
+  public void published() {
+    runQueued();
+  }
+
+  /**
+   * The first update of a commit runs at once. Later ones, and all those of a large actor, run
+   * together just before the commit leaves, so that a hot actor is encoded once or twice a commit.
+   */
+  private void enqueue(Attempt attempt) {
+    queued.add(attempt);
+    if (sequencer != null) {
+      sequencer.requestPublication();
+    } else if (queued.size() > 1) {
+      return;
+    } else if (attempt.isQuery() || (savedInCommit != shard.openCommit() && !home.large())) {
+      runQueued();
+    } else {
+      shard.beforeCommit(home.pinned(this::runQueued));
+    }
+  }
+
+  private void runQueued() {
+    if (queued.isEmpty()) {
+      return;
+    }
+    List<Attempt> attempts = queued;
+    queued = new ArrayList<>(1);
+    attempts.removeIf(Attempt::answered);
+    Answer unreadable = live().unreadable();
+    if (unreadable != null) {
+      attempts.forEach(attempt -> attempt.answer(unreadable));
+      return;
+    }
+    Run run = new Run(attempts, false);
+    byte[] state = live().encode();
+    if (state == null) {
+      shard.site().stats().add(Stats.Event.STATE_TOO_LARGE);
+      revert();
+      run = new Run(attempts, true);
+      state = Objects.requireNonNull(live().encode());
+    }
+    if (run.remember()) {
+      saveLive(state, Image.change(savedState(), state));
+    }
+    for (int i = 0; i < attempts.size(); i++) {
+      attempts.get(i).expose();
+      attempts.get(i).answerAfterCommit(run.answers[i]);
+    }
+  }
+
+  /** Some calls run in order. Only the running state is touched, so that they can be run again. */
+  private final class Run {
+    final Answer[] answers;
+    private final List<Attempt> attempts;
+
+    /** For each update that ran, its index among the attempts. */
+    private final Map<CallId, Integer> ran;
+
+    Run(List<Attempt> attempts, boolean checkingSize) {
+      this.attempts = attempts;
+      this.answers = new Answer[attempts.size()];
+      this.ran = new LinkedHashMap<>(2 * attempts.size());
+      long wallMs = shard.site().loop().wallMs();
+      for (int i = 0; i < answers.length; i++) {
+        CallMessage.Call call = attempts.get(i).call();
+        answers[i] =
+            attempts.get(i).isQuery()
+                ? live().query(call.method(), call.arguments(), wallMs)
+                : update(i, Update.of(call, wallMs), checkingSize);
+      }
+    }
+
+    private Answer update(int index, Update update, boolean checkingSize) {
+      Answer earlier = update.id().named() ? null : outcomes.recall(update.id());
+      Integer twin = earlier == null ? ran.putIfAbsent(update.id(), index) : null;
+      if (earlier == null && twin == null) {
+        return checkingSize ? live().applyAndEncode(update) : live().apply(update);
+      }
+      shard.site().stats().add(Stats.Event.CALL_REPEATED);
+      return earlier != null
+          ? earlier
+          : new Memory(0, attempts.get(twin).call().method(), answers[twin])
+              .answerTo(attempts.get(index).call());
+    }
+
+    /** Records the outcomes of the updates that ran, and returns whether there are any. */
+    boolean remember() {
+      boolean any = false;
+      long nowS = ran.isEmpty() ? 0 : shard.clockS();
+      for (int index : ran.values()) {
+        CallMessage.Call call = attempts.get(index).call();
+        if (answers[index] instanceof Answer.Invalid it && it.flaw() == Answer.Flaw.MALFORMED) {
+          continue;
+        }
+        any = true;
+        if (call.id().named()) {
+          shard.memories().keep(Keys.memory(id, 0, call.id()), call.method(), answers[index]);
+          memoriesUntilS = nowS + Outcomes.KEPT_S;
+        } else {
+          outcomes.raiseFloor(call.id().client(), call.floor(), nowS);
+          outcomes.add(call.id(), answers[index], nowS);
+        }
+      }
+      return any;
+    }
+  }
+}

@@ -1,0 +1,10 @@
+/**
+ * Which region has an actor, and running it there. The record in the owner's shard is the
+ * authority, and everything else is a hint. An actor is created only on a linearizable claim or in
+ * its birth region, and it arrives only after its last owner has durably given it up. The highest
+ * generation wins.
+ */
+@NullMarked
+package dev.tern.core.ownership;
+
+import org.jspecify.annotations.NullMarked;
