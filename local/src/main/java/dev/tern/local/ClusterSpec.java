@@ -1,5 +1,6 @@
 package dev.tern.local;
 
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,8 +16,7 @@ import java.util.Optional;
  * @param mbitS the cap of each direction of each link
  * @param zones nodes are dealt to this many zones in turn
  * @param basePort the first HTTP port; a cluster takes 100 ports from here for each 48 nodes
- * @param apps jars of actors, beyond what is on the class path of the process that starts the
- *     cluster
+ * @param apps the jars whose actors are hosted; if none, all on the class path of whoever starts it
  * @param settings more keys for each node's configuration file
  * @param faultShim whether nodes run under the shim that disk, clock and isolation faults need
  */
@@ -67,6 +67,11 @@ public record ClusterSpec(
   /** A base port with 100 free ports from it, all below those that the system hands out. */
   public static int freeBasePort() {
     return Ports.freeBlock();
+  }
+
+  /** The jar, or the folder of classes, that an actor's class was loaded from. */
+  public static Path appOf(Class<?> actor) {
+    return Path.of(URI.create(actor.getProtectionDomain().getCodeSource().getLocation().toString()));
   }
 
   /** The round trip between two regions, whether or not this spec lists them. */

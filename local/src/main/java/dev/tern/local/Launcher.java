@@ -7,6 +7,10 @@ import dev.tern.local.wan.LinkEmulator;
 import dev.tern.server.config.JvmOptions;
 import java.io.File;
 import java.io.IOException;
+import dev.tern.api.spi.ActorType;
+import java.io.UncheckedIOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,11 +51,11 @@ final class Launcher {
       }
     }
     Path lib = FileTrees.renew(folder.lib());
-    Stream<Path> own =
-        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-            .filter(entry -> !entry.isEmpty())
-            .map(Path::of)
-            .filter(Files::exists);
+    Stream<Path> own = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .filter(entry -> !entry.isEmpty())
+        .map(Path::of)
+        .filter(Files::exists)
+        .filter(entry -> ledger.spec.apps().isEmpty() || !holdsActors(entry));
     var copies = new ArrayList<String>();
     for (Path entry : Stream.concat(ledger.spec.apps().stream(), own).toList()) {
       Path copy = lib.resolve(copies.size() + "-" + entry.getFileName());
@@ -61,6 +65,14 @@ final class Launcher {
     ledger.classPath = copies;
     if (ledger.spec.faultShim()) {
       compileShim();
+    }
+  }
+
+  private static boolean holdsActors(Path entry) {
+    try (var loader = new URLClassLoader(new URL[] {entry.toUri().toURL()}, null)) {
+      return loader.findResource("META-INF/services/" + ActorType.class.getName()) != null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,0 +1,22 @@
+package dev.tern.cli;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** What this machine, or the container on it, has to share among nodes. */
+public record Machine(int cores, long memoryMib) {
+  public static Machine here() {
+    return new Machine(
+        Runtime.getRuntime().availableProcessors(),
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20);
+  }
+
+  int loopsForEachOf(int nodes) {
+    return Math.clamp(cores / nodes / 2, 1, 4);
+  }
+
+  /** A third of the memory, since a node takes about as much again outside its heap. */
+  int heapMibForEachOf(int nodes) {
+    return Math.clamp(memoryMib / 3 / nodes, 192, 4096);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.tern.cli;
+
+import dev.tern.cli.demo.DemoCommand;
+import dev.tern.local.LocalClusterException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. Exits with 0 on success, 1 on failure, and 2 if the command line is wrong. */
+@Command(
+    name = "tern",
+    description = "Virtual actors that stay correct and responsive across distant regions.",
+    synopsisSubcommandLabel = "COMMAND",
+    footer = "%n./tern test runs every test.",
+    subcommands = {
+      DemoCommand.class,
+      UpCommand.class,
+      StatusCommand.class,
+      DownCommand.class,
+      FaultCommand.class,
+      RegionCommand.class,
+    })
+public final class Main {
+  @Option(names = {"-h", "--help"}, usageHelp = true, scope = ScopeType.INHERIT, description = "Show this help.")
+  boolean help;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  public static CommandLine commandLine() {
+    return new CommandLine(new Main()).setExecutionExceptionHandler(Main::explain);
+  }
+
+  /** What the user can mend needs no stack trace. Anything else is a bug, and keeps its own. */
+  private static int explain(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+    if (failure instanceof LocalClusterException) {
+      command.getErr().println(failure.getMessage());
+      return CommandLine.ExitCode.SOFTWARE;
+    }
+    throw failure;
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tern.cli;
+
+import dev.tern.lanternfall.Player;
+import dev.tern.local.ClusterSpec;
+import dev.tern.local.LocalCluster;
+import dev.tern.local.LocalClusterException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = {
+      "Start a local cluster in the background, one process a node.",
+      "Returns once it serves. A folder that holds a cluster keeps its data, regions, nodes and ports."
+    },
+    sortOptions = false)
+final class UpCommand extends ClusterCommand implements Runnable {
+  @Option(names = "--regions", paramLabel = "N", description = "Regions, 70 to 250 ms apart (default: ${DEFAULT-VALUE}).")
+  int regions = 5;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Nodes in each region (default: ${DEFAULT-VALUE}).")
+  int nodes = 3;
+
+  @Option(names = "--base-port", paramLabel = "P", description = "The first HTTP port; the next 99 ports are used too (default: ${DEFAULT-VALUE}).")
+  int basePort = ClusterSpec.DEFAULT_BASE_PORT;
+
+  @Option(names = "--app", paramLabel = "JAR", description = "Host this jar's actors instead of the Lanternfall sample. May be repeated.")
+  List<Path> apps = new ArrayList<>();
+
+  @Option(names = "--loops", paramLabel = "N", description = "Host loops in each node (default: by the cores here).")
+  @Nullable Integer loops;
+
+  @Option(names = "--heap-mib", paramLabel = "MIB", description = "The heap of each node (default: by the memory here).")
+  @Nullable Integer heapMib;
+
+  @Option(names = "--fault-shim", description = "Allow faults of power, disk, clock and isolation. Needs Linux and gcc.")
+  boolean faultShim;
+
+  @Override
+  public void run() {
+    LocalCluster cluster = LocalCluster.exists(dir) ? reopen() : LocalCluster.create(dir, spec());
+    say("Starting the cluster in " + cluster.dir() + " ...");
+    boolean wasDown = cluster.nodes().stream().noneMatch(node -> node.state().holdsProcess());
+    try {
+      cluster.up();
+    } catch (LocalClusterException e) {
+      if (wasDown) {
+        cluster.down();
+      }
+      throw e;
+    }
+    StatusCommand.describe(cluster).forEach(this::say);
+    say("Stop it with: ./tern down --dir " + dir);
+  }
+
+  private LocalCluster reopen() {
+    LocalCluster cluster = cluster();
+    if (!apps.isEmpty()) {
+      cluster.replaceApps(apps);
+    }
+    if (command.commandLine().getParseResult().matchedOptions().size() > 1) {
+      say(dir + " holds a cluster already. It keeps its data, regions, nodes and ports.");
+    }
+    return cluster;
+  }
+
+  private ClusterSpec spec() {
+    if (regions < 1 || nodes < 1) {
+      throw new LocalClusterException("--regions and --nodes must be 1 or more.");
+    }
+    Machine machine = Machine.here();
+    int heap = heapMib != null ? heapMib : machine.heapMibForEachOf(regions * nodes);
+    return ClusterSpec.builder()
+        .regions(regions, nodes, loops != null ? loops : machine.loopsForEachOf(regions * nodes), heap)
+        .basePort(basePort)
+        .apps(apps.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : apps)
+        .settings(Map.of("store.memory_mib", Math.max(64, heap / 4)))
+        .faultShim(faultShim)
+        .build();
+  }
+}
