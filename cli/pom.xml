@@ -29,6 +29,10 @@
       <groupId>dev.tern</groupId>
       <artifactId>tern-lanternfall</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

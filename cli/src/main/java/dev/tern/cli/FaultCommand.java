@@ -24,7 +24,11 @@ final class FaultCommand extends ClusterCommand {
     nodes.forEach(cluster::start);
     for (String node : nodes) {
       cluster.awaitListening(node);
-      say(node + " runs as process " + cluster.node(node).pid() + ". 'tern status' shows when it has caught up.");
+      say(
+          node
+              + " runs as process "
+              + cluster.node(node).pid()
+              + ". 'tern status' shows when it has caught up.");
     }
   }
 
@@ -65,25 +69,32 @@ final class FaultCommand extends ClusterCommand {
   }
 
   @Command(description = "* Cut a node off from other servers, but not from clients.")
-  void isolate(@Parameters(paramLabel = "NODE") String node, @Option(names = "--end", description = "End it.") boolean end) {
+  void isolate(
+      @Parameters(paramLabel = "NODE") String node,
+      @Option(names = "--end", description = "End it.") boolean end) {
     cluster().faults().isolate(node, !end);
     say(node + (end ? " reaches the other servers again." : " is isolated."));
   }
 
   @Command(description = "* Set a node's wall clock this far from the true time.")
-  void clock(@Parameters(paramLabel = "NODE") String node, @Parameters(paramLabel = "OFFSET_MS") long offsetMs) {
+  void clock(
+      @Parameters(paramLabel = "NODE") String node,
+      @Parameters(paramLabel = "OFFSET_MS") long offsetMs) {
     cluster().faults().stepClock(node, offsetMs);
     say("The clock of " + node + " is off by " + offsetMs + " ms.");
   }
 
   @Command(name = "slow-disk", description = "* Add this much to each fsync of a node. 0 ends it.")
-  void slowDisk(@Parameters(paramLabel = "NODE") String node, @Parameters(paramLabel = "MS") double delayMs) {
+  void slowDisk(
+      @Parameters(paramLabel = "NODE") String node, @Parameters(paramLabel = "MS") double delayMs) {
     cluster().faults().slowSync(node, new SyncDelay(delayMs, delayMs, delayMs));
     say("Each fsync of " + node + " takes " + delayMs + " ms more.");
   }
 
   @Command(name = "full-disk", description = "* Fail a node's writes with ENOSPC.")
-  void fullDisk(@Parameters(paramLabel = "NODE") String node, @Option(names = "--end", description = "End it.") boolean end) {
+  void fullDisk(
+      @Parameters(paramLabel = "NODE") String node,
+      @Option(names = "--end", description = "End it.") boolean end) {
     cluster().faults().fillDisk(node, !end);
     say("The disk of " + node + (end ? " has room again." : " is full."));
   }
@@ -93,10 +104,18 @@ final class FaultCommand extends ClusterCommand {
       @Parameters(paramLabel = "A") String from,
       @Parameters(paramLabel = "B", arity = "0..1") @Nullable String to,
       @Option(names = "--one-way", description = "Drop only what A sends.") boolean oneWay,
-      @Option(names = "--flap", paramLabel = "SECONDS", description = "Cut and heal in turn, for this long each.") double flapS) {
+      @Option(
+              names = "--flap",
+              paramLabel = "SECONDS",
+              description = "Cut and heal in turn, for this long each.")
+          double flapS) {
     LocalCluster cluster = cluster();
-    List<String> others = to != null ? List.of(to) : cluster.regions().stream().filter(region -> !region.equals(from)).toList();
-    others.forEach(other -> cluster.links().cut(new Cut(from, other, oneWay, Math.round(flapS * 1000))));
+    List<String> others =
+        to != null
+            ? List.of(to)
+            : cluster.regions().stream().filter(region -> !region.equals(from)).toList();
+    others.forEach(
+        other -> cluster.links().cut(new Cut(from, other, oneWay, Math.round(flapS * 1000))));
     say("Cut " + from + (oneWay ? "'s traffic to " : " from ") + String.join(", ", others) + ".");
   }
 
@@ -108,7 +127,8 @@ final class FaultCommand extends ClusterCommand {
       cluster().links().heal();
       say("Healed every link.");
     } else if (b == null) {
-      throw new LocalClusterException("Name two regions to heal the link between them, or none to heal all.");
+      throw new LocalClusterException(
+          "Name two regions to heal the link between them, or none to heal all.");
     } else {
       cluster().links().heal(a, b);
       say("Healed the link between " + a + " and " + b + ".");
@@ -119,9 +139,15 @@ final class FaultCommand extends ClusterCommand {
   void degrade(
       @Parameters(paramLabel = "A") String a,
       @Parameters(paramLabel = "B") String b,
-      @Option(names = "--extra-rtt-ms", paramLabel = "MS", description = "Add this to the round trip.") double extraRttMs,
-      @Option(names = "--loss-pct", paramLabel = "PCT", description = "Lose this share of packets.") double lossPct,
-      @Option(names = "--mbit-s", paramLabel = "MBIT", description = "Cap each direction.") double mbitS) {
+      @Option(
+              names = "--extra-rtt-ms",
+              paramLabel = "MS",
+              description = "Add this to the round trip.")
+          double extraRttMs,
+      @Option(names = "--loss-pct", paramLabel = "PCT", description = "Lose this share of packets.")
+          double lossPct,
+      @Option(names = "--mbit-s", paramLabel = "MBIT", description = "Cap each direction.")
+          double mbitS) {
     cluster().links().degrade(a, b, new Degradation(extraRttMs, lossPct, mbitS));
     say("Degraded the link between " + a + " and " + b + ".");
   }

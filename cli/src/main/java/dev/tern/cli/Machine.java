@@ -8,7 +8,8 @@ public record Machine(int cores, long memoryMib) {
   public static Machine here() {
     return new Machine(
         Runtime.getRuntime().availableProcessors(),
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20);
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+            >> 20);
   }
 
   int loopsForEachOf(int nodes) {

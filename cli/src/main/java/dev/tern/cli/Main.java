@@ -23,7 +23,11 @@ import picocli.CommandLine.ScopeType;
       RegionCommand.class,
     })
 public final class Main {
-  @Option(names = {"-h", "--help"}, usageHelp = true, scope = ScopeType.INHERIT, description = "Show this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
   boolean help;
 
   private Main() {}
@@ -37,7 +41,8 @@ public final class Main {
   }
 
   /** What the user can mend needs no stack trace. Anything else is a bug, and keeps its own. */
-  private static int explain(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+  private static int explain(Exception failure, CommandLine command, ParseResult parsed)
+      throws Exception {
     if (failure instanceof LocalClusterException) {
       command.getErr().println(failure.getMessage());
       return CommandLine.ExitCode.SOFTWARE;

@@ -19,7 +19,9 @@ final class RegionCommand extends ClusterCommand {
     say(region + " has joined.");
   }
 
-  @Command(description = "Move all of a region's actors to another, then stop its nodes and delete their disks.")
+  @Command(
+      description =
+          "Move all of a region's actors to another, then stop its nodes and delete their disks.")
   void leave(@Parameters(paramLabel = "NAME") String region) {
     cluster().growth().leave(region, progress());
     say(region + " has left, and its nodes are gone.");
@@ -31,7 +33,10 @@ final class RegionCommand extends ClusterCommand {
     say(node.name() + " serves at " + node.http() + ".");
   }
 
-  @Command(name = "drain-node", description = "Move a node's shards and replicas to others, then stop it and delete its disk.")
+  @Command(
+      name = "drain-node",
+      description =
+          "Move a node's shards and replicas to others, then stop it and delete its disk.")
   void drainNode(@Parameters(paramLabel = "NODE") String node) {
     cluster().growth().drainNode(node, progress());
     say(node + " is drained and gone.");

@@ -22,7 +22,13 @@ final class StatusCommand extends ClusterCommand implements Runnable {
     lines.add(row.formatted("node", "state", "pid", "HTTP", "Java client"));
     for (LocalNode node : nodes) {
       String pid = node.state().holdsProcess() ? Long.toString(node.pid()) : "-";
-      lines.add(row.formatted(node.name(), state(cluster, node), pid, node.http(), node.address().host() + ":" + node.port()));
+      lines.add(
+          row.formatted(
+              node.name(),
+              state(cluster, node),
+              pid,
+              node.http(),
+              node.address().host() + ":" + node.port()));
     }
     for (Cut cut : cluster.links().cuts()) {
       String flapping = cut.flapMs() > 0 ? ", flapping every " + cut.flapMs() + " ms" : "";

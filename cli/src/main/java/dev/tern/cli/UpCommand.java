@@ -20,25 +20,46 @@ import picocli.CommandLine.Option;
     },
     sortOptions = false)
 final class UpCommand extends ClusterCommand implements Runnable {
-  @Option(names = "--regions", paramLabel = "N", description = "Regions, 70 to 250 ms apart (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--regions",
+      paramLabel = "N",
+      description = "Regions, 70 to 250 ms apart (default: ${DEFAULT-VALUE}).")
   int regions = 5;
 
-  @Option(names = "--nodes", paramLabel = "N", description = "Nodes in each region (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Nodes in each region (default: ${DEFAULT-VALUE}).")
   int nodes = 3;
 
-  @Option(names = "--base-port", paramLabel = "P", description = "The first HTTP port; the next 99 ports are used too (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description =
+          "The first HTTP port; the next 99 ports are used too (default: ${DEFAULT-VALUE}).")
   int basePort = ClusterSpec.DEFAULT_BASE_PORT;
 
-  @Option(names = "--app", paramLabel = "JAR", description = "Host this jar's actors instead of the Lanternfall sample. May be repeated.")
+  @Option(
+      names = "--app",
+      paramLabel = "JAR",
+      description = "Host this jar's actors instead of the Lanternfall sample. May be repeated.")
   List<Path> apps = new ArrayList<>();
 
-  @Option(names = "--loops", paramLabel = "N", description = "Host loops in each node (default: by the cores here).")
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description = "Host loops in each node (default: by the cores here).")
   @Nullable Integer loops;
 
-  @Option(names = "--heap-mib", paramLabel = "MIB", description = "The heap of each node (default: by the memory here).")
+  @Option(
+      names = "--heap-mib",
+      paramLabel = "MIB",
+      description = "The heap of each node (default: by the memory here).")
   @Nullable Integer heapMib;
 
-  @Option(names = "--fault-shim", description = "Allow faults of power, disk, clock and isolation. Needs Linux and gcc.")
+  @Option(
+      names = "--fault-shim",
+      description = "Allow faults of power, disk, clock and isolation. Needs Linux and gcc.")
   boolean faultShim;
 
   @Override
@@ -76,7 +97,8 @@ final class UpCommand extends ClusterCommand implements Runnable {
     Machine machine = Machine.here();
     int heap = heapMib != null ? heapMib : machine.heapMibForEachOf(regions * nodes);
     return ClusterSpec.builder()
-        .regions(regions, nodes, loops != null ? loops : machine.loopsForEachOf(regions * nodes), heap)
+        .regions(
+            regions, nodes, loops != null ? loops : machine.loopsForEachOf(regions * nodes), heap)
         .basePort(basePort)
         .apps(apps.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : apps)
         .settings(Map.of("store.memory_mib", Math.max(64, heap / 4)))

@@ -71,7 +71,8 @@ public record ClusterSpec(
 
   /** The jar, or the folder of classes, that an actor's class was loaded from. */
   public static Path appOf(Class<?> actor) {
-    return Path.of(URI.create(actor.getProtectionDomain().getCodeSource().getLocation().toString()));
+    return Path.of(
+        URI.create(actor.getProtectionDomain().getCodeSource().getLocation().toString()));
   }
 
   /** The round trip between two regions, whether or not this spec lists them. */

@@ -1,5 +1,6 @@
 package dev.tern.local;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.local.Ledger.Seat;
 import dev.tern.local.shim.Shim;
 import dev.tern.local.shim.ShimLibrary;
@@ -7,7 +8,6 @@ import dev.tern.local.wan.LinkEmulator;
 import dev.tern.server.config.JvmOptions;
 import java.io.File;
 import java.io.IOException;
-import dev.tern.api.spi.ActorType;
 import java.io.UncheckedIOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -51,11 +51,12 @@ final class Launcher {
       }
     }
     Path lib = FileTrees.renew(folder.lib());
-    Stream<Path> own = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-        .filter(entry -> !entry.isEmpty())
-        .map(Path::of)
-        .filter(Files::exists)
-        .filter(entry -> ledger.spec.apps().isEmpty() || !holdsActors(entry));
+    Stream<Path> own =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .filter(entry -> !entry.isEmpty())
+            .map(Path::of)
+            .filter(Files::exists)
+            .filter(entry -> ledger.spec.apps().isEmpty() || !holdsActors(entry));
     var copies = new ArrayList<String>();
     for (Path entry : Stream.concat(ledger.spec.apps().stream(), own).toList()) {
       Path copy = lib.resolve(copies.size() + "-" + entry.getFileName());

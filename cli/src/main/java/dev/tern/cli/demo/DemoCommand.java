@@ -27,13 +27,17 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var narrator = new Narrator(command.commandLine().getOut(), command.commandLine().getColorScheme().ansi());
-    LocalCluster cluster = LocalCluster.create(Files.createTempDirectory("tern-demo-"), spec(Machine.here()));
-    var onCtrlC = new Thread(() -> {
-      interrupted = true;
-      narrator.lastWords("Stopping every node ...");
-      cluster.destroy();
-    });
+    var narrator =
+        new Narrator(command.commandLine().getOut(), command.commandLine().getColorScheme().ansi());
+    LocalCluster cluster =
+        LocalCluster.create(Files.createTempDirectory("tern-demo-"), spec(Machine.here()));
+    var onCtrlC =
+        new Thread(
+            () -> {
+              interrupted = true;
+              narrator.lastWords("Stopping every node ...");
+              cluster.destroy();
+            });
     Runtime.getRuntime().addShutdownHook(onCtrlC);
     try (var story = new Story(cluster, narrator)) {
       return story.tell() ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -51,7 +55,9 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   static ClusterSpec spec(Machine machine) {
-    boolean roomy = machine.cores() >= ROOM_FOR_REPLICAS.cores() && machine.memoryMib() >= ROOM_FOR_REPLICAS.memoryMib();
+    boolean roomy =
+        machine.cores() >= ROOM_FOR_REPLICAS.cores()
+            && machine.memoryMib() >= ROOM_FOR_REPLICAS.memoryMib();
     return ClusterSpec.builder()
         .regions(REGIONS, roomy ? 3 : 1, 1, HEAP_MIB)
         .basePort(ClusterSpec.freeBasePort())

@@ -47,7 +47,10 @@ final class Narrator {
 
   void saw(Gamer who, String action, Mark mark, long ms, String outcome) {
     String word = ansi.string("@|%s %-9s|@".formatted(mark.colour, mark.word));
-    line("%-9s  %-30s %s %5d ms  %s".formatted(who.region(), who.name() + " " + action, word, ms, outcome).stripTrailing());
+    line(
+        "%-9s  %-30s %s %5d ms  %s"
+            .formatted(who.region(), who.name() + " " + action, word, ms, outcome)
+            .stripTrailing());
   }
 
   /** Nothing is printed after this. */

@@ -30,22 +30,37 @@ final class Stage {
   }
 
   /** A call that is answered from confirmed state, or not at all. */
-  <T> Mark call(Gamer who, String action, Supplier<CompletableFuture<T>> call, Function<T, String> words) {
+  <T> Mark call(
+      Gamer who, String action, Supplier<CompletableFuture<T>> call, Function<T, String> words) {
     long startNanos = System.nanoTime();
     return tell(who, action, watch(call.get().thenApply(words), startNanos).join());
   }
 
   /** An update that the player's own region answers at once. */
-  <T> Pending submit(Gamer who, String action, Supplier<CompletableFuture<Tentative<T>>> call, Function<T, String> words) {
+  <T> Pending submit(
+      Gamer who,
+      String action,
+      Supplier<CompletableFuture<Tentative<T>>> call,
+      Function<T, String> words) {
     long startNanos = System.nanoTime();
     Tentative<T> answer = call.get().join();
     T expected = answer.result();
-    narrator.saw(who, action, Mark.TENTATIVE, msSince(startNanos), expected == null ? "" : words.apply(expected));
-    return new Pending(who, action, watch(answer.verdict().thenApply(confirmed -> words.apply(confirmed.result())), startNanos));
+    narrator.saw(
+        who,
+        action,
+        Mark.TENTATIVE,
+        msSince(startNanos),
+        expected == null ? "" : words.apply(expected));
+    return new Pending(
+        who,
+        action,
+        watch(
+            answer.verdict().thenApply(confirmed -> words.apply(confirmed.result())), startNanos));
   }
 
   Mark settle(Pending update) {
-    return tell(update.who, update.action, update.verdict.orTimeout(VERDICT_LIMIT_S, SECONDS).join());
+    return tell(
+        update.who, update.action, update.verdict.orTimeout(VERDICT_LIMIT_S, SECONDS).join());
   }
 
   private Mark tell(Gamer who, String action, Seen seen) {
@@ -54,13 +69,17 @@ final class Stage {
   }
 
   private static CompletableFuture<Seen> watch(CompletableFuture<String> outcome, long startNanos) {
-    return outcome.handle((words, failure) -> switch (failure instanceof CompletionException ? failure.getCause() : failure) {
-      case null -> new Seen(Mark.CONFIRMED, msSince(startNanos), words);
-      case Rejected no -> new Seen(Mark.REJECTED, msSince(startNanos), String.valueOf(no.getMessage()));
-      case Refused no -> new Seen(Mark.REFUSED, msSince(startNanos), words(no));
-      case InDoubt _ -> new Seen(Mark.IN_DOUBT, msSince(startNanos), "ask again to find out");
-      default -> throw new CompletionException(failure);
-    });
+    return outcome.handle(
+        (words, failure) ->
+            switch (failure instanceof CompletionException ? failure.getCause() : failure) {
+              case null -> new Seen(Mark.CONFIRMED, msSince(startNanos), words);
+              case Rejected no ->
+                  new Seen(Mark.REJECTED, msSince(startNanos), String.valueOf(no.getMessage()));
+              case Refused no -> new Seen(Mark.REFUSED, msSince(startNanos), words(no));
+              case InDoubt _ ->
+                  new Seen(Mark.IN_DOUBT, msSince(startNanos), "ask again to find out");
+              default -> throw new CompletionException(failure);
+            });
   }
 
   private static String words(Refused refusal) {

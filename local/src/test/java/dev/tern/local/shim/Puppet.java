@@ -23,7 +23,9 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
 
-/** Runs under the shim in place of a node, does what each line of input says, and answers in a line. */
+/**
+ * Runs under the shim in place of a node, does what each line of input says, and answers in a line.
+ */
 final class Puppet {
   private final Path data;
   private final Map<String, FileChannel> files = new HashMap<>();
@@ -63,7 +65,12 @@ final class Puppet {
       }
       case "rename" -> Files.move(data.resolve(words.get(1)), data.resolve(subject));
       case "delete" -> Files.delete(data.resolve(subject));
-      case "put" -> database(subject).put(new WriteOptions().setSync(words.get(1).equals("synced")), words.get(1).getBytes(UTF_8), new byte[] {1});
+      case "put" ->
+          database(subject)
+              .put(
+                  new WriteOptions().setSync(words.get(1).equals("synced")),
+                  words.get(1).getBytes(UTF_8),
+                  new byte[] {1});
       case "clock" -> {
         return System.currentTimeMillis();
       }
@@ -76,15 +83,19 @@ final class Puppet {
   }
 
   private FileChannel file(String name) throws IOException {
-    FileChannel file = files.containsKey(name) ? files.get(name) : FileChannel.open(data.resolve(name), CREATE, WRITE);
+    FileChannel file =
+        files.containsKey(name)
+            ? files.get(name)
+            : FileChannel.open(data.resolve(name), CREATE, WRITE);
     files.put(name, file);
     return file;
   }
 
   private RocksDB database(String name) throws RocksDBException {
-    RocksDB database = databases.containsKey(name)
-        ? databases.get(name)
-        : RocksDB.open(new Options().setCreateIfMissing(true), data.resolve(name).toString());
+    RocksDB database =
+        databases.containsKey(name)
+            ? databases.get(name)
+            : RocksDB.open(new Options().setCreateIfMissing(true), data.resolve(name).toString());
     databases.put(name, database);
     return database;
   }
@@ -96,16 +107,17 @@ final class Puppet {
   /** Starts a server that sends back what it gets, and says its port. */
   private static int listen() throws IOException {
     var server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-    Thread.startVirtualThread(() -> {
-      try (server) {
-        while (true) {
-          Socket socket = server.accept();
-          Thread.startVirtualThread(() -> echo(socket));
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    });
+    Thread.startVirtualThread(
+        () -> {
+          try (server) {
+            while (true) {
+              Socket socket = server.accept();
+              Thread.startVirtualThread(() -> echo(socket));
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
     return server.getLocalPort();
   }
 

@@ -40,14 +40,17 @@ class ShimIT {
   void start() throws IOException {
     data = Files.createDirectories(folder.resolve("data")).toRealPath();
     shim = new Shim(folder, data);
-    var builder = new ProcessBuilder(
-        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-        "--enable-native-access=ALL-UNNAMED",
-        "-Djava.net.preferIPv4Stack=true",
-        "-Djava.io.tmpdir=" + folder,
-        "-XX:+PerfDisableSharedMem",
-        "-cp", System.getProperty("java.class.path"),
-        Puppet.class.getName(), data.toString());
+    var builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--enable-native-access=ALL-UNNAMED",
+            "-Djava.net.preferIPv4Stack=true",
+            "-Djava.io.tmpdir=" + folder,
+            "-XX:+PerfDisableSharedMem",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Puppet.class.getName(),
+            data.toString());
     builder.environment().putAll(shim.beginRun(ShimLibrary.in(built), 0, 1));
     puppet = builder.redirectError(folder.resolve("errors").toFile()).start();
   }
@@ -68,7 +71,12 @@ class ShimIT {
   @Test
   void unsyncedOverwritesAreUndoneToTheLastSyncOfTheirOwnFile() throws Exception {
     run("append 00000000 a", "sync a", "append 00000000 b", "sync b");
-    run("overwrite BB 0 b", "overwrite 11 0 a", "sync a", "overwrite 222 1 a", "overwrite 33333333 2 a");
+    run(
+        "overwrite BB 0 b",
+        "overwrite 11 0 a",
+        "sync a",
+        "overwrite 222 1 a",
+        "overwrite 33333333 2 a");
     assertThat(data.resolve("a")).hasContent("1233333333");
     losePower();
     assertThat(data.resolve("a")).hasContent("11000000");
@@ -113,7 +121,8 @@ class ShimIT {
   }
 
   @Test
-  void rocksDbKeepsOnlyItsSyncedWrites() throws IOException, InterruptedException, RocksDBException {
+  void rocksDbKeepsOnlyItsSyncedWrites()
+      throws IOException, InterruptedException, RocksDBException {
     run("put synced db", "put unsynced db");
     losePower();
     try (RocksDB database = RocksDB.open(data.resolve("db").toString())) {
@@ -128,7 +137,8 @@ class ShimIT {
     shim.delaySyncs(300, 300, 300);
     long startNanos = System.nanoTime();
     run("sync log");
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(300));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(300));
   }
 
   @Test
@@ -166,7 +176,9 @@ class ShimIT {
 
       shim.isolate(false);
       server.setSoTimeout(30_000);
-      assertThatThrownBy(() -> echo(server, 4)).as("a stream with a hole in it").isNotInstanceOf(SocketTimeoutException.class);
+      assertThatThrownBy(() -> echo(server, 4))
+          .as("a stream with a hole in it")
+          .isNotInstanceOf(SocketTimeoutException.class);
     }
     try (var server = new Socket(loopback, port, InetAddress.getByName(Shim.EMULATOR_SOURCE), 0)) {
       assertThat(echo(server, 5)).isEqualTo(5);

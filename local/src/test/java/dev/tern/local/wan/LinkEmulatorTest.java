@@ -29,7 +29,8 @@ class LinkEmulatorTest {
   private static final LinkPlan.Outage CUT = new LinkPlan.Outage(0, 0);
 
   private final LinkEmulator emulator = new LinkEmulator(0, 0, "127.0.0.1");
-  private final EmulatorControl control = new EmulatorControl(URI.create("http://127.0.0.1:" + emulator.controlPort()));
+  private final EmulatorControl control =
+      new EmulatorControl(URI.create("http://127.0.0.1:" + emulator.controlPort()));
   private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new ArrayList<>();
 
@@ -69,7 +70,8 @@ class LinkEmulatorTest {
     assertThat(ends.west.getInputStream().readAllBytes()).isEqualTo(sent);
     sending.join();
     assertThat(since(startNanos)).as("32 Mbit at 64 Mbit/s").isGreaterThan(Duration.ofMillis(500));
-    assertThat(control.traffic()).contains(new EmulatorControl.Traffic("east", "west", sent.length));
+    assertThat(control.traffic())
+        .contains(new EmulatorControl.Traffic("east", "west", sent.length));
   }
 
   @Test
@@ -98,7 +100,8 @@ class LinkEmulatorTest {
     plan(CUT, null);
     byte[] sent = new byte[96 << 20];
     CompletableFuture<Void> sending = sendAndClose(ends.east, sent);
-    assertThatThrownBy(() -> sending.get(1500, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    assertThatThrownBy(() -> sending.get(1500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
     plan(null, null);
     ends.west.getInputStream().skipNBytes(sent.length);
     assertThat(ends.west.getInputStream().read()).isEqualTo(-1);
@@ -116,14 +119,17 @@ class LinkEmulatorTest {
   @Test
   void badTargetsAreRefused() throws IOException {
     assertThat(head(ask("192.0.2.1:80", "west"))).startsWith("HTTP/1.1 400");
-    assertThat(head(ask("127.0.0.1:" + server.getLocalPort(), "atlantis"))).startsWith("HTTP/1.1 404");
+    assertThat(head(ask("127.0.0.1:" + server.getLocalPort(), "atlantis")))
+        .startsWith("HTTP/1.1 404");
     assertThat(head(ask("127.0.0.1:1", "west"))).startsWith("HTTP/1.1 502");
   }
 
-  private void plan(LinkPlan.@Nullable Outage eastToWest, LinkPlan.@Nullable Outage westToEast) throws IOException {
-    control.replace(List.of(
-        new LinkPlan("east", "west", 30, 0, 0, 100_000, eastToWest),
-        new LinkPlan("west", "east", 30, 0, 0, 100_000, westToEast)));
+  private void plan(LinkPlan.@Nullable Outage eastToWest, LinkPlan.@Nullable Outage westToEast)
+      throws IOException {
+    control.replace(
+        List.of(
+            new LinkPlan("east", "west", 30, 0, 0, 100_000, eastToWest),
+            new LinkPlan("west", "east", 30, 0, 0, 100_000, westToEast)));
   }
 
   private Ends connect() throws IOException {
@@ -134,7 +140,8 @@ class LinkEmulatorTest {
 
   private Socket ask(String target, String region) throws IOException {
     Socket socket = keep(new Socket(InetAddress.getLoopbackAddress(), emulator.proxyPort()));
-    String request = "CONNECT %s HTTP/1.1\r\nTern-From: east\r\nTern-To: %s\r\n\r\n".formatted(target, region);
+    String request =
+        "CONNECT %s HTTP/1.1\r\nTern-From: east\r\nTern-To: %s\r\n\r\n".formatted(target, region);
     socket.getOutputStream().write(request.getBytes(US_ASCII));
     return socket;
   }
@@ -157,18 +164,20 @@ class LinkEmulatorTest {
 
   private static void assertSilent(Socket socket) throws IOException {
     socket.setSoTimeout(SILENCE_MS);
-    assertThatThrownBy(() -> socket.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
+    assertThatThrownBy(() -> socket.getInputStream().read())
+        .isInstanceOf(SocketTimeoutException.class);
     socket.setSoTimeout(PATIENCE_MS);
   }
 
   private static CompletableFuture<Void> sendAndClose(Socket socket, byte[] bytes) {
-    Runnable send = () -> {
-      try (socket) {
-        socket.getOutputStream().write(bytes);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    };
+    Runnable send =
+        () -> {
+          try (socket) {
+            socket.getOutputStream().write(bytes);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
     return CompletableFuture.runAsync(send, Thread::startVirtualThread);
   }
 
