@@ -8,8 +8,10 @@ import java.util.List;
  *
  * @param memoryBytes for the actors of all loops together, on the heap
  * @param apps jars or class folders with actors, besides the class path
+ * @param lingerNanos the least time between two rounds of a loop's sending
  */
-public record HostConfig(int loops, long memoryBytes, List<Path> apps, long commitIntervalNanos) {
+public record HostConfig(
+    int loops, long memoryBytes, List<Path> apps, long commitIntervalNanos, long lingerNanos) {
   static HostConfig read(Settings settings, Path base) {
     // Half of the cores, up to a point: the store needs some, and fewer loops make fuller batches.
     int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
@@ -18,6 +20,7 @@ public record HostConfig(int loops, long memoryBytes, List<Path> apps, long comm
         settings.number("host.loops", loops, 1, 256),
         (long) settings.number("host.memory_mib", halfTheHeapMib, 16, 1 << 24) << 20,
         settings.list("host.apps", List.of(), path -> base.resolve(Values.text(path))),
-        settings.number("host.commit_interval_us", 2000, 0, 1_000_000) * 1000L);
+        settings.number("host.commit_interval_us", 2000, 0, 1_000_000) * 1000L,
+        settings.number("host.linger_us", 0, 0, 100_000) * 1000L);
   }
 }

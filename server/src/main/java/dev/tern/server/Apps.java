@@ -1,0 +1,50 @@
+package dev.tern.server;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.Catalog;
+import dev.tern.server.config.BadConfig;
+import java.net.MalformedURLException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+
+/** Finds the actor types on the class path and in the configured jars. */
+final class Apps {
+  private Apps() {}
+
+  static Catalog load(List<Path> apps) {
+    ClassLoader parent = Apps.class.getClassLoader();
+    URL[] urls = apps.stream().map(Apps::url).toArray(URL[]::new);
+    // Never closed: actors load classes from it for as long as the process runs.
+    ClassLoader loader = apps.isEmpty() ? parent : new URLClassLoader(urls, parent);
+    try {
+      List<ActorType<?>> types = new ArrayList<>();
+      for (ActorType<?> type : ServiceLoader.load(ActorType.class, loader)) {
+        types.add(type);
+      }
+      if (types.isEmpty() && !apps.isEmpty()) {
+        throw new BadConfig(
+            "there are no actors in " + apps + "; compile them with the tern-codegen processor");
+      }
+      return new Catalog(types);
+    } catch (ServiceConfigurationError | LinkageError | IllegalArgumentException e) {
+      throw new BadConfig("cannot load the actors (" + e + "); check host.apps", e);
+    }
+  }
+
+  private static URL url(Path app) {
+    if (!Files.isReadable(app)) {
+      throw new BadConfig("host.apps names " + app + ", which cannot be read; check the path");
+    }
+    try {
+      return app.toUri().toURL();
+    } catch (MalformedURLException e) {
+      throw new BadConfig("host.apps names " + app + ", which is not a local file", e);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tern.server;
+
+import dev.tern.core.Catalog;
+import dev.tern.core.cluster.Membership;
+import dev.tern.core.cluster.MembershipSettings;
+import dev.tern.core.host.Host;
+import dev.tern.core.host.HostSettings;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.server.http.Gateway;
+import dev.tern.store.raft.StoreAdapters;
+import dev.tern.transport.Endpoint;
+import java.util.concurrent.CompletableFuture;
+
+/** One thread that hosts shards, and all that lives on it. */
+record HostLoop(Endpoint endpoint, StoreAdapters stores, Membership membership, Host host) {
+  static CompletableFuture<HostLoop> start(Endpoint endpoint, NodeConfig config, Catalog catalog) {
+    return endpoint.submit(() -> wire(endpoint, config, catalog));
+  }
+
+  private static HostLoop wire(Endpoint loop, NodeConfig config, Catalog catalog) {
+    StoreAdapters stores =
+        StoreAdapters.connect(
+            loop,
+            loop,
+            loop.address(),
+            config.store().nodes(),
+            config.store().groups(),
+            config.store().directory());
+    MembershipSettings place =
+        new MembershipSettings(loop.address(), config.name(), config.zone(), config.seeds());
+    Membership membership = new Membership(loop, loop, stores.store(), stores.directory(), place);
+    HostSettings settings =
+        HostSettings.defaults(config.host().memoryBytes() / config.host().loops())
+            .withCommitIntervalNanos(config.host().commitIntervalNanos());
+    Host host =
+        new Host(loop, loop, stores.store(), stores.directory(), membership, catalog, settings);
+    membership.start(host);
+    return new HostLoop(loop, stores, membership, host);
+  }
+
+  Gateway gateway() {
+    return new Gateway(endpoint, host.caller(), membership);
+  }
+
+  /** Completes once this loop's shards are with other hosts, or none will take them. */
+  CompletableFuture<Void> drain() {
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    endpoint.execute(() -> membership.drain(() -> drained.complete(null)));
+    return drained;
+  }
+}

@@ -1,0 +1,74 @@
+package dev.tern.server;
+
+import ch.qos.logback.classic.LoggerContext;
+import dev.tern.server.config.BadConfig;
+import dev.tern.server.config.ConfigFile;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.rocksdb.NativeLibraryLoader;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node until the process is told to stop. */
+public final class NodeMain {
+  /** The exit code when the node cannot run as configured, so that a restart would not help. */
+  public static final int BAD_CONFIG = 2;
+
+  private NodeMain() {}
+
+  public static void main(String[] arguments) {
+    if (arguments.length != 1) {
+      System.err.println("Give one argument: the node's configuration file.");
+      System.exit(BAD_CONFIG);
+    }
+    System.exit(run(Path.of(arguments[0])));
+  }
+
+  /**
+   * Returns an exit code if the node cannot start. Otherwise it never returns: SIGTERM or Ctrl-C
+   * stops the node in good order and ends the process with code 0.
+   */
+  public static int run(Path configFile) {
+    System.getProperties().putIfAbsent("logback.configurationFile", "dev/tern/server/logback.xml");
+    // These three take about as long as each other, and a restart is an outage until they are done.
+    var rocks = CompletableFuture.runAsync(NodeMain::loadRocksDb, Thread.ofPlatform()::start);
+    var logs =
+        CompletableFuture.runAsync(LoggerFactory::getILoggerFactory, Thread.ofPlatform()::start);
+    try {
+      var config = ConfigFile.read(configFile);
+      CompletableFuture.allOf(rocks, logs).join();
+      TernNode node = TernNode.start(config);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "tern-stop"));
+    } catch (BadConfig e) {
+      System.err.println("The node cannot start: " + e.getMessage());
+      rocks.join();
+      return BAD_CONFIG;
+    }
+    return new CompletableFuture<Integer>().join();
+  }
+
+  /** Left to itself, RocksDB leaves a copy of its library in the temp folder after each crash. */
+  private static void loadRocksDb() {
+    try {
+      Path folder = Files.createTempDirectory("tern-rocksdb");
+      NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+      try (var files = Files.list(folder)) {
+        files.map(Path::toFile).forEach(File::delete);
+      }
+      folder.toFile().delete();
+    } catch (IOException e) {
+      System.err.println("Cannot unpack RocksDB (" + e + "); check java.io.tmpdir");
+    }
+  }
+
+  private static void stop(TernNode node) {
+    node.close();
+    if (LoggerFactory.getILoggerFactory() instanceof LoggerContext logs) {
+      logs.stop();
+    }
+    // The JVM would report the signal, and a service manager would take that for a failure.
+    Runtime.getRuntime().halt(0);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.tern.server;
+
+import dev.tern.core.Catalog;
+import dev.tern.core.Limits;
+import dev.tern.core.cluster.MembershipStatus;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.server.http.Gateway;
+import dev.tern.server.http.Operations;
+import dev.tern.store.raft.StoreNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers an operator from the parts of one node. Any thread may call it. */
+final class NodeOperations implements Operations {
+  private final NodeConfig config;
+  private final Parts parts;
+  private final Catalog catalog;
+  private final Reporter reporter;
+  private @Nullable CompletableFuture<Void> hostsDrained;
+  private @Nullable CompletableFuture<Void> replicasDrained;
+
+  NodeOperations(NodeConfig config, Parts parts, Catalog catalog, Reporter reporter) {
+    this.config = config;
+    this.parts = parts;
+    this.catalog = catalog;
+    this.reporter = reporter;
+  }
+
+  @Override
+  public CompletableFuture<List<String>> waitingFor() {
+    Gateway first = parts.gateways().getFirst();
+    return first
+        .endpoint()
+        .submit(() -> routingGaps(first.routes()))
+        .thenCombine(parts.askHosts(host -> host.membership().status()), this::withOwnParts);
+  }
+
+  private static List<String> routingGaps(Routes routes) {
+    if (routes.region() == 0) {
+      return List.of("the region is not in the topology yet");
+    }
+    long unowned = IntStream.range(0, Limits.SHARDS).filter(s -> routes.owner(s) == null).count();
+    return unowned == 0 ? List.of() : List.of(unowned + " shards have no owner");
+  }
+
+  private List<String> withOwnParts(List<String> routingGaps, List<MembershipStatus> hosts) {
+    List<String> waits = new ArrayList<>(routingGaps);
+    if (draining()) {
+      waits.add("this node is draining");
+    }
+    for (MembershipStatus host : hosts) {
+      if (host.problem() != null) {
+        waits.add(host.problem());
+      } else if (!host.ready() && !host.draining()) {
+        waits.add("this node does not serve all of its shards yet");
+      }
+    }
+    if (parts.store() != null && !parts.store().ready()) {
+      waits.add("this node's replicas have not caught up");
+      parts
+          .replicas()
+          .forEach((group, it) -> waits.add(group + " is " + it.phase() + ": " + it.detail()));
+    }
+    return waits.stream().distinct().toList();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> status() {
+    Gateway first = parts.gateways().getFirst();
+    CompletableFuture<NodeStatus.Region> region =
+        first
+            .endpoint()
+            .submit(
+                () ->
+                    parts.hosts().isEmpty()
+                        ? NodeStatus.Region.of(first.routes())
+                        : NodeStatus.Region.of(parts.hosts().getFirst().membership().status()));
+    return region
+        .thenCombine(
+            waitingFor(),
+            (view, waits) -> NodeStatus.of(config, catalog, view, waits, parts.replicas()))
+        .thenCompose(status -> reporter.render(status::toJson));
+  }
+
+  @Override
+  public CompletableFuture<String> metrics() {
+    return reporter.scrape();
+  }
+
+  @Override
+  public CompletableFuture<Progress> leaveRegion(@Nullable String heir) {
+    return parts.hosts().isEmpty()
+        ? wrong("this node hosts no actors; ask a host of the region that is to leave")
+        : new RegionLeave(parts.hosts().getFirst(), config.region()).advance(heir);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Progress> drainNode() {
+    CompletableFuture<Void> hosts = drainHosts();
+    if (replicasDrained == null || replicasDrained.isCompletedExceptionally()) {
+      StoreNode store = parts.store();
+      replicasDrained = store == null ? hosts : hosts.thenCompose(_ -> store.drain());
+    }
+    if (replicasDrained.isDone()) {
+      return replicasDrained.thenApply(_ -> new Progress(true, "the node may be stopped for good"));
+    }
+    String doing =
+        hosts.isDone()
+            ? "moving the replicas of " + parts.replicas().keySet() + " to spare store nodes"
+            : "handing over the shards";
+    return CompletableFuture.completedFuture(new Progress(false, doing));
+  }
+
+  synchronized CompletableFuture<Void> drainHosts() {
+    if (hostsDrained == null) {
+      hostsDrained = parts.drainHosts();
+    }
+    return hostsDrained;
+  }
+
+  private synchronized boolean draining() {
+    return hostsDrained != null;
+  }
+
+  @Override
+  public CompletableFuture<Progress> declareGone(Address node) {
+    if (parts.store() == null) {
+      return wrong("this node keeps no replicas; tell each store node that is left");
+    }
+    if (node.equals(config.address())) {
+      return wrong("that is this node, which is running; drain it instead");
+    }
+    parts.store().declareGone(node);
+    return CompletableFuture.completedFuture(
+        new Progress(true, "this node no longer waits for it; tell each other store node too"));
+  }
+
+  private static CompletableFuture<Progress> wrong(String reason) {
+    return CompletableFuture.failedFuture(new IllegalArgumentException(reason));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tern.server;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.Catalog;
+import dev.tern.core.Limits;
+import dev.tern.core.cluster.MembershipStatus;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.store.raft.group.Health;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The body of {@code GET /v1/status}. The names here are the names in the JSON. */
+record NodeStatus(
+    String cluster,
+    String node,
+    String zone,
+    List<NodeConfig.Role> roles,
+    List<String> actorTypes,
+    boolean ready,
+    List<String> waitingFor,
+    String regionName,
+    Region region,
+    Map<String, Health> replicas) {
+
+  /** The region as this node sees it. A node that hosts nothing knows only the topology. */
+  record Region(
+      int id,
+      Topology topology,
+      @Nullable Address coordinator,
+      List<MembershipStatus.Host> hosts,
+      List<MembershipStatus.Link> links,
+      int shards,
+      int emptiedShards) {
+
+    static Region of(MembershipStatus view) {
+      return new Region(
+          view.region(),
+          view.topology(),
+          view.coordinator(),
+          view.hosts(),
+          view.links(),
+          Limits.SHARDS,
+          view.emptiedShards());
+    }
+
+    static Region of(Routes routes) {
+      return new Region(
+          routes.region(), routes.topology(), null, List.of(), List.of(), Limits.SHARDS, 0);
+    }
+  }
+
+  /** Loaded on first use, which keeps it out of a node's start. */
+  private static final class Json {
+    static final ObjectMapper MAPPER =
+        new ObjectMapper()
+            .registerModule(
+                new SimpleModule().addSerializer(Address.class, ToStringSerializer.instance));
+  }
+
+  static NodeStatus of(
+      NodeConfig config,
+      Catalog catalog,
+      Region region,
+      List<String> waitingFor,
+      Map<String, Health> replicas) {
+    return new NodeStatus(
+        config.cluster(),
+        config.name(),
+        config.zone(),
+        config.roles().stream().sorted().toList(),
+        catalog.types().stream().map(ActorType::name).toList(),
+        waitingFor.isEmpty(),
+        waitingFor,
+        config.region(),
+        region,
+        replicas);
+  }
+
+  byte[] toJson() {
+    try {
+      return Json.MAPPER.writeValueAsBytes(this);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

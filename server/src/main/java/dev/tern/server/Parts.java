@@ -1,0 +1,88 @@
+package dev.tern.server;
+
+import dev.tern.core.Catalog;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.cluster.RemoteRoutes;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Protocol;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.server.config.NodeConfig.Role;
+import dev.tern.server.http.Gateway;
+import dev.tern.store.raft.StoreNode;
+import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.Health;
+import dev.tern.transport.Endpoint;
+import dev.tern.transport.Transport;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What runs on a node, by its roles.
+ *
+ * @param gateways the host loops, or on a node with none, one loop that only passes calls on
+ */
+record Parts(List<HostLoop> hosts, @Nullable StoreNode store, List<Gateway> gateways) {
+  /** Not 0, or the region's hosts would take this node's gateway for one of them. */
+  private static final int GATEWAY_ENDPOINT = 1001;
+
+  static Parts start(NodeConfig config, Transport transport, Catalog catalog, Path storeFolder) {
+    CompletableFuture<StoreNode> store =
+        config.is(Role.STORE) ? startStore(config, transport, storeFolder) : null;
+    List<CompletableFuture<HostLoop>> starting =
+        IntStream.range(0, config.is(Role.HOST) ? config.host().loops() : 0)
+            .mapToObj(
+                id ->
+                    HostLoop.start(
+                        transport.endpoint(id, config.host().lingerNanos()), config, catalog))
+            .toList();
+    List<HostLoop> hosts = starting.stream().map(CompletableFuture::join).toList();
+    List<Gateway> gateways =
+        hosts.isEmpty()
+            ? List.of(startGateway(config, transport).join())
+            : hosts.stream().map(HostLoop::gateway).toList();
+    return new Parts(hosts, store == null ? null : store.join(), gateways);
+  }
+
+  private static CompletableFuture<StoreNode> startStore(
+      NodeConfig config, Transport transport, Path folder) {
+    Endpoint loop = transport.endpoint(StoreSettings.ENDPOINT);
+    StoreSettings.Node self = new StoreSettings.Node(config.name(), config.zone(), loop.address());
+    return loop.submit(() -> StoreNode.start(folder, loop, loop, config.store().settingsOf(self)));
+  }
+
+  private static CompletableFuture<Gateway> startGateway(NodeConfig config, Transport transport) {
+    Endpoint loop = transport.endpoint(GATEWAY_ENDPOINT);
+    return loop.submit(
+        () -> {
+          Routes routes = new RemoteRoutes(loop, loop, config.seeds());
+          Caller caller = new Caller(loop, loop, routes, CallerSettings.withinHost());
+          loop.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
+          return new Gateway(loop, caller, routes);
+        });
+  }
+
+  /** Asks every host a question, each on its own loop. */
+  <T> CompletableFuture<List<T>> askHosts(Function<HostLoop, T> question) {
+    List<CompletableFuture<T>> answers =
+        hosts.stream().map(host -> host.endpoint().submit(() -> question.apply(host))).toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
+  }
+
+  CompletableFuture<Void> drainHosts() {
+    return CompletableFuture.allOf(
+        hosts.stream().map(HostLoop::drain).toArray(CompletableFuture<?>[]::new));
+  }
+
+  Map<String, Health> replicas() {
+    return store == null ? Map.of() : new TreeMap<>(store.health());
+  }
+}

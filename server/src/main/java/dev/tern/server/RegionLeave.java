@@ -1,0 +1,74 @@
+package dev.tern.server;
+
+import dev.tern.core.Limits;
+import dev.tern.core.cluster.MembershipStatus;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Result;
+import dev.tern.server.http.Operations.Progress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts this region's leave, or reports on it. It keeps no state, so any host of the region gives
+ * the same account, also after a restart.
+ */
+record RegionLeave(HostLoop host, String name) {
+  CompletableFuture<Progress> advance(@Nullable String heir) {
+    return host.endpoint().submit(() -> step(heir)).thenCompose(progress -> progress);
+  }
+
+  private CompletableFuture<Progress> step(@Nullable String heir) {
+    MembershipStatus status = host.membership().status();
+    Topology.Region own = status.topology().region(status.region());
+    if (own == null) {
+      throw new IllegalStateException("this node does not know its region yet");
+    }
+    return switch (own.standing()) {
+      case ACTIVE -> begin(status.topology(), heir);
+      case LEAVING ->
+          CompletableFuture.completedFuture(
+              new Progress(
+                  false, status.emptiedShards() + " of " + Limits.SHARDS + " shards handed over"));
+      case LEFT -> ask(host.stores()::directoryMembers).thenApply(this::afterLeaving);
+    };
+  }
+
+  private CompletableFuture<Progress> begin(Topology topology, @Nullable String heir) {
+    List<String> heirs =
+        topology.regions().stream()
+            .filter(region -> region.standing() == Standing.ACTIVE && !region.name().equals(name))
+            .map(Topology.Region::name)
+            .toList();
+    if (heirs.isEmpty()) {
+      throw new IllegalArgumentException(name + " is the last region; join another first");
+    }
+    if (heir != null && !heirs.contains(heir)) {
+      throw new IllegalArgumentException(heir + " cannot be the heir; use one of " + heirs);
+    }
+    return RegionLeave.<Topology>ask(done -> host.membership().requestLeave(heir, done))
+        .thenApply(_ -> new Progress(false, "marking the region as leaving"));
+  }
+
+  private Progress afterLeaving(List<Address> directoryMembers) {
+    return directoryMembers.stream().anyMatch(member -> member.region().equals(name))
+        ? new Progress(false, "moving the directory's replica to another region")
+        : new Progress(true, name + " has left; its nodes and disks may be destroyed");
+  }
+
+  private static <T> CompletableFuture<T> ask(Consumer<Consumer<Result<T>>> request) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    request.accept(
+        result -> {
+          switch (result) {
+            case Result.Ok<T> ok -> answer.complete(ok.value());
+            case Result.Failed<T> failed ->
+                answer.completeExceptionally(new IllegalStateException(failed.reason()));
+          }
+        });
+    return answer;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.tern.server;
+
+import dev.tern.transport.Traffic;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Renders reports on a thread of its own, because that takes long enough to make calls late. Both
+ * the thread and the meters come into being on first use, and so stay out of a node's start.
+ */
+final class Reporter implements AutoCloseable {
+  private static final int MOST_WAITING = 64;
+
+  private final ThreadPoolExecutor thread =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          5,
+          TimeUnit.MINUTES,
+          new ArrayBlockingQueue<>(MOST_WAITING),
+          Thread.ofPlatform().name("tern-reporter").daemon().factory());
+  private final Parts parts;
+  private final Traffic traffic;
+  private volatile @Nullable NodeMetrics metrics;
+
+  Reporter(Parts parts, Traffic traffic) {
+    this.parts = parts;
+    this.traffic = traffic;
+  }
+
+  <T> CompletableFuture<T> render(Supplier<T> report) {
+    try {
+      return CompletableFuture.supplyAsync(report, thread);
+    } catch (RejectedExecutionException e) {
+      return CompletableFuture.failedFuture(new IllegalStateException("too many reports are due"));
+    }
+  }
+
+  CompletableFuture<String> scrape() {
+    return render(
+        () -> {
+          NodeMetrics made = metrics;
+          if (made == null) {
+            made = new NodeMetrics(parts, traffic);
+            metrics = made;
+          }
+          return made.scrape();
+        });
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    NodeMetrics made = metrics;
+    if (made != null) {
+      made.close();
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.tern.server;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.Catalog;
+import dev.tern.server.config.BadConfig;
+import dev.tern.server.config.NetworkConfig;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.server.http.HttpServer;
+import dev.tern.transport.Transport;
+import dev.tern.transport.TransportSettings;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node. Several may share a JVM, each with its own ports and data folder. */
+public final class TernNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TernNode.class);
+
+  private final NodeConfig config;
+  private final NodeOperations operations;
+
+  /** How to stop each thing that has started, the latest first. */
+  private final Deque<Runnable> stops = new ArrayDeque<>();
+
+  /**
+   * Starts a node with the actors on the class path and in {@code host.apps}. It returns once the
+   * ports are open; see {@link #awaitReady}.
+   *
+   * @throws BadConfig if the node cannot run as configured
+   */
+  public static TernNode start(NodeConfig config) {
+    return start(config, Apps.load(config.host().apps()));
+  }
+
+  /** Starts a node with exactly these actors. */
+  public static TernNode start(NodeConfig config, Catalog catalog) {
+    return new TernNode(config, catalog);
+  }
+
+  private TernNode(NodeConfig config, Catalog catalog) {
+    this.config = config;
+    try {
+      DataFolder folder = DataFolder.open(config);
+      stops.push(folder::close);
+      Transport transport = listen(config);
+      stops.push(transport::close);
+      Parts parts = Parts.start(config, transport, catalog, folder.store());
+      if (parts.store() != null) {
+        stops.push(() -> await("close the replicas", parts.store().stop(), 15));
+      }
+      Reporter reporter = new Reporter(parts, transport.traffic());
+      stops.push(reporter::close);
+      operations = new NodeOperations(config, parts, catalog, reporter);
+      HttpServer http = new HttpServer(config, transport, parts.gateways(), catalog, operations);
+      stops.push(() -> await("finish the HTTP requests", http.finish(), 3));
+      stops.push(() -> await("hand over the shards", operations.drainHosts(), 10));
+    } catch (RuntimeException e) {
+      stopAll();
+      throw e instanceof UncheckedIOException
+          ? new BadConfig(String.valueOf(e.getMessage()), e)
+          : e;
+    }
+    LOG.info(
+        "{} listens at {}:{}, and for HTTP on port {}, with {}",
+        config.name(),
+        config.network().host(),
+        config.network().port(),
+        config.network().httpPort(),
+        catalog.types().stream().map(ActorType::name).toList());
+  }
+
+  private static Transport listen(NodeConfig config) {
+    NetworkConfig network = config.network();
+    return Transport.listening(
+        TransportSettings.of(config.cluster(), config.region()).withProxy(network.regionProxy()),
+        new InetSocketAddress(network.bind(), network.port()),
+        network.host());
+  }
+
+  public NodeConfig config() {
+    return config;
+  }
+
+  /**
+   * Waits until {@code /readyz} would answer 200.
+   *
+   * @throws IllegalStateException with what the node still waits for, if the time runs out
+   */
+  public void awaitReady(Duration limit) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    List<String> waits = operations.waitingFor().join();
+    while (!waits.isEmpty()) {
+      if (System.nanoTime() - startNanos > limit.toNanos()) {
+        throw new IllegalStateException(config.name() + " is not ready: " + waits);
+      }
+      Thread.sleep(50);
+      waits = operations.waitingFor().join();
+    }
+  }
+
+  /**
+   * Hands the shards to other hosts, answers the open HTTP requests, hands over Raft leadership,
+   * and stops. A step that takes too long is cut short, which costs no more than a crash would.
+   */
+  @Override
+  public synchronized void close() {
+    if (!stops.isEmpty()) {
+      LOG.info("{} is stopping", config.name());
+      stopAll();
+      LOG.info("{} has stopped", config.name());
+    }
+  }
+
+  private void stopAll() {
+    while (!stops.isEmpty()) {
+      stops.pop().run();
+    }
+  }
+
+  private static void await(String step, CompletableFuture<Void> done, long limitS) {
+    try {
+      done.copy().orTimeout(limitS, TimeUnit.SECONDS).join();
+    } catch (CompletionException e) {
+      LOG.warn("Could not {} within {} s ({}); stopping anyway", step, limitS, e.getMessage());
+    }
+  }
+}
