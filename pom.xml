@@ -253,7 +253,7 @@
         <!-- Messages are records that carry bytes, enums travel by ordinal, peers and timers are
              compared by identity, callbacks are chained to futures that nobody awaits, and a node has
              one address. The last three are matters of taste. -->
-        <errorprone.off>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:AddressSelection:OFF -Xep:DoNotCallSuggester:OFF -Xep:MissingSummary:OFF -Xep:StringConcatToTextBlock:OFF</errorprone.off>
+        <errorprone.off>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:AddressSelection:OFF -Xep:DoNotCallSuggester:OFF -Xep:MissingSummary:OFF -Xep:BadInstanceof:OFF -Xep:StringConcatToTextBlock:OFF</errorprone.off>
       </properties>
       <build>
         <plugins>

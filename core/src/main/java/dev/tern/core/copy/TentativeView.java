@@ -115,7 +115,7 @@ final class TentativeView {
   }
 
   private static Answer applyTo(LiveState state, Update update) {
-    if (state.unreadable() instanceof Answer refusal) {
+    if (state.unreadable() instanceof Answer.Refused refusal) {
       return refusal;
     }
     Answer answer = state.apply(update);

@@ -78,7 +78,8 @@ final class Tenancy {
         .topology()
         .is(shard.site().cluster().region(), Topology.Standing.LEFT)) {
       attempt.refuse(Answer.Cause.REGION_LEAVING, "this region has left; call another");
-    } else if (shard.storeTrouble() instanceof Answer trouble && !copies.inMemory(call.actor())) {
+    } else if (shard.storeTrouble() instanceof Answer.Refused trouble
+        && !copies.inMemory(call.actor())) {
       attempt.answer(trouble);
     } else {
       Copy copy = copies.activate(type, call.actor());

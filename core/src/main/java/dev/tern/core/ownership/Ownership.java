@@ -46,7 +46,8 @@ public final class Ownership {
   }
 
   public void call(Attempt attempt) {
-    if (shard.storeTrouble() instanceof Answer trouble && !homes.inMemory(attempt.call().actor())) {
+    if (shard.storeTrouble() instanceof Answer.Refused trouble
+        && !homes.inMemory(attempt.call().actor())) {
       attempt.answer(trouble);
       return;
     }

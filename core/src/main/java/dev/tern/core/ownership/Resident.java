@@ -83,7 +83,7 @@ final class Resident implements Sequencer.Seat {
 
   /** Runs a call of a single-instance actor, or a linearizable query of a multi-instance one. */
   void call(Attempt attempt) {
-    if (shard.storeTrouble() instanceof Answer trouble) {
+    if (shard.storeTrouble() instanceof Answer.Refused trouble) {
       attempt.answer(trouble);
       return;
     }
