@@ -59,7 +59,7 @@ final class Balancer {
     Scales scales = new Scales(layout, hosts, workPerS, setAside);
     List<Integer> orphans = new ArrayList<>();
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
-      if (layout.owner(shard) == null && scales.home(shard) != ShardMap.NONE) {
+      if (layout.owner(shard) == null && roomAtHome(scales, shard)) {
         scales.lend(shard, scales.home(shard));
       } else if (layout.owner(shard) == null) {
         orphans.add(shard);
@@ -108,15 +108,23 @@ final class Balancer {
     boolean moved = false;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       int home = scales.home(shard);
-      if (home != ShardMap.NONE
-          && home != scales.owner(shard)
-          && !scales.pinned(shard)
-          && received[home]++ < step) {
+      if (home == ShardMap.NONE || home == scales.owner(shard) || scales.pinned(shard)) {
+        continue;
+      }
+      if (!roomAtHome(scales, shard)) {
+        scales.give(shard, scales.owner(shard));
+      } else if (received[home]++ < step) {
         scales.lend(shard, home);
         moved = true;
       }
     }
     return moved;
+  }
+
+  /** A host that was home to many while the region was small has no claim to them all now. */
+  private static boolean roomAtHome(Scales scales, int shard) {
+    int home = scales.home(shard);
+    return home != ShardMap.NONE && scales.residentLoad(home) < (1 + PARTNER_BAND) * scales.mean();
   }
 
   private static boolean clearAroundHotShards(Scales scales, int step) {

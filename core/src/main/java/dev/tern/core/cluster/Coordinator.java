@@ -11,7 +11,6 @@ import dev.tern.core.store.Store;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -263,7 +262,7 @@ final class Coordinator {
         && roll.calm()) {
       nextRoundAtMs = clock.nowMs() + ROUND_MS;
       balancer.improve(layout, takers);
-      needed = IntStream.range(0, Limits.SHARDS).anyMatch(layout::moved);
+      needed = layout.changed();
     }
     return needed ? draft(layout, region.id()) : null;
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ final class Layout {
   private final Charter last;
   private final @Nullable Address[] owners = new Address[Limits.SHARDS];
   private final @Nullable Address[] homes = new Address[Limits.SHARDS];
+
+  private boolean rehomed;
 
   Layout(Charter last) {
     this.last = last;
@@ -42,10 +45,16 @@ final class Layout {
   }
 
   void setHome(int shard, Address home) {
+    rehomed |= !home.equals(homes[shard]);
     homes[shard] = home;
   }
 
-  boolean moved(int shard) {
+  /** Whether any shard has a new owner or a new home. */
+  boolean changed() {
+    return rehomed || IntStream.range(0, Limits.SHARDS).anyMatch(this::moved);
+  }
+
+  private boolean moved(int shard) {
     return !Objects.equals(owners[shard], last.assignment().ownerAddress(shard));
   }
 

@@ -33,9 +33,10 @@ final class Scales {
   private final double[] workPerS;
   private final double ballast;
   private final int[] owners = new int[Limits.SHARDS];
-  private final ShardMap homes;
+  private final int[] homes = new int[Limits.SHARDS];
   private final boolean[] pinned = new boolean[Limits.SHARDS];
   private final double[] loads;
+  private final double[] residentLoads;
   private final boolean[] setAside;
   private double poolLoad;
   private int poolSize;
@@ -46,16 +47,16 @@ final class Scales {
     this.hosts = hosts;
     this.workPerS = workPerS;
     this.ballast = BALLAST_PER_S * hosts.size() / Limits.SHARDS;
-    this.homes = Layout.positions(hosts, layout::home);
+
     this.loads = new double[hosts.size()];
+    this.residentLoads = new double[hosts.size()];
     this.setAside = new boolean[hosts.size()];
     this.poolSize = hosts.size();
+    Arrays.setAll(homes, Layout.positions(hosts, layout::home)::get);
     Arrays.setAll(owners, Layout.positions(hosts, layout::owner)::get);
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       poolLoad += weight(shard);
-      if (owners[shard] != ShardMap.NONE) {
-        loads[owners[shard]] += weight(shard);
-      }
+      count(shard, 1);
     }
     IntStream.range(0, Limits.SHARDS)
         .filter(
@@ -104,7 +105,7 @@ final class Scales {
 
   /** The shard's home if that is in the pool, or {@link ShardMap#NONE}. */
   int home(int shard) {
-    return inPool(homes.get(shard)) ? homes.get(shard) : ShardMap.NONE;
+    return inPool(homes[shard]) ? homes[shard] : ShardMap.NONE;
   }
 
   /** Whether the shard is too hot to move by choice. */
@@ -118,6 +119,11 @@ final class Scales {
 
   double load(int host) {
     return loads[host];
+  }
+
+  /** The load of those of the host's shards whose home it is. */
+  double residentLoad(int host) {
+    return residentLoads[host];
   }
 
   /** What each host of the pool would carry if all were level. */
@@ -148,19 +154,28 @@ final class Scales {
 
   /** Moves a shard, which will go back home when it can. */
   void lend(int shard, int host) {
-    if (owners[shard] != ShardMap.NONE) {
-      loads[owners[shard]] -= weight(shard);
-    }
+    count(shard, -1);
     owners[shard] = host;
-    loads[host] += weight(shard);
+    count(shard, 1);
     layout.setOwner(shard, hosts.get(host));
   }
 
   /** Moves a shard for good, unless its home is away and may yet want it back. */
   void give(int shard, int host) {
+    lend(shard, host);
     if (home(shard) != ShardMap.NONE) {
+      count(shard, -1);
+      homes[shard] = host;
+      count(shard, 1);
       layout.setHome(shard, hosts.get(host));
     }
-    lend(shard, host);
+  }
+
+  private void count(int shard, int sign) {
+    int owner = owners[shard];
+    if (owner != ShardMap.NONE) {
+      loads[owner] += sign * weight(shard);
+      residentLoads[owner] += homes[shard] == owner ? sign * weight(shard) : 0;
+    }
   }
 }

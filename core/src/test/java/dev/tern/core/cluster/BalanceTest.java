@@ -72,6 +72,21 @@ final class BalanceTest {
   }
 
   @Test
+  void aNodeThatStartedAloneDoesNotTakeEverythingBackAfterARestart() {
+    Node first = world.node("a", 0, 1, 1);
+    first.start();
+    world.run(5000);
+    List<Node> others = List.of(world.node("a", 1, 1, 1), world.node("a", 2, 1, 1));
+    others.forEach(Node::start);
+    world.run(500);
+    first.kill();
+    world.run(5000);
+    first.start();
+    world.throughout(30_000, () -> first.shards().size() < 400);
+    assertThat(first.shards()).hasSizeGreaterThan(300);
+  }
+
+  @Test
   void aNewNodeGetsAShareInFewRuns() {
     world.serving("a", 12, 2);
     Node added = world.node("a", 12, 3, 2);

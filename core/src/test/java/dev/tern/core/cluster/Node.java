@@ -44,13 +44,14 @@ final class Node {
 
   /** Drains every loop and then exits, as on SIGTERM. */
   void terminate() {
+    List<FakeHost> run = hosts;
     int[] left = {loops};
     hosts.forEach(
         host ->
             host.membership.drain(
                 () -> {
                   if (--left[0] == 0) {
-                    kill();
+                    run.forEach(it -> it.loop.kill());
                   }
                 }));
   }
