@@ -9,7 +9,7 @@ import java.nio.file.Path;
  * replayed from whatever {@link #appliedIndex} survived.
  *
  * <p>All methods but {@link #save} are called one at a time, off the loop. A method that throws
- * {@link Corrupt} has the replica discarded and copied afresh. After any other exception, such as a
+ * {@link Corrupt} has the machine rebuilt from a sound copy. After any other exception, such as a
  * full disk, the machine is closed and opened again.
  */
 public interface Machine extends AutoCloseable {

@@ -1,5 +1,6 @@
 package dev.tern.store.raft.group;
 
+import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * in a later turn. The methods that only report may be called from any thread.
  */
 public interface Replica {
-  /** The largest entry. */
-  int MAX_ENTRY_BYTES = 64 << 20;
+  /** The largest entry. It must fit in one message, behind a batch of smaller ones. */
+  int MAX_ENTRY_BYTES = Limits.MESSAGE_BYTES - (1 << 20);
 
   /**
    * Appends an entry, and reports the machine's result once it is committed and applied here. Many
@@ -24,8 +25,9 @@ public interface Replica {
   void propose(byte[] entry, Consumer<Outcome> callback);
 
   /**
-   * Reports {@code Done} once this machine contains every entry committed before the call. A
-   * majority confirms the leadership each time, so no clock is trusted. Only the leader serves it.
+   * Reports {@code Done} once this machine contains every entry that any replica had applied before
+   * the call. A majority confirms the leadership each time, so no clock is trusted. Only the leader
+   * serves it.
    */
   void barrier(Consumer<Outcome> callback);
 
@@ -56,8 +58,8 @@ public interface Replica {
 
   /**
    * An operator's word that a member will never return, so that a group with no leader stops
-   * waiting for it. Entries that survive only on that member are lost. One live replica is enough
-   * to tell.
+   * waiting for it. Entries that survive only on that member are lost. Telling one live replica is
+   * enough, and the word holds for a minute.
    */
   void declareGone(Address member);
 

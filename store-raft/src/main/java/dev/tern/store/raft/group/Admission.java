@@ -1,0 +1,148 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.guard.Guard;
+import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.Roster;
+import dev.tern.store.raft.group.guard.Standing;
+import dev.tern.store.raft.group.guard.Verdict;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Puts the {@link Guard}'s questions, and remembers what its verdict allows. */
+final class Admission {
+  private static final int MAX_CONTACTS = 64;
+
+  private final Wire wire;
+  private final Disk disk;
+  private final Guard guard;
+  private final Supplier<Standing> own;
+  private final Consumer<Verdict.Admit> onAdmit;
+  private final Poll poll;
+  private final Set<Address> contacts = new LinkedHashSet<>();
+  private final long votesExpireMs;
+  private long listenUntilMs;
+  private boolean foundLeaderless;
+  private Verdict.@Nullable Admit admitted;
+  private boolean mayElect;
+  private boolean reachedMark;
+  private volatile String waitingFor = "asking the other members for the term";
+
+  Admission(Wire wire, Disk disk, Supplier<Standing> own, Consumer<Verdict.Admit> onAdmit) {
+    this.wire = wire;
+    this.disk = disk;
+    this.own = own;
+    this.onAdmit = onAdmit;
+    GroupSettings settings = wire.settings();
+    guard =
+        new Guard(
+            wire.self(), settings.founding() ? Roster.of(settings.contacts()) : Roster.UNKNOWN);
+    poll = new Poll(wire);
+    contacts.addAll(settings.contacts());
+    contacts.addAll(disk.roster().everyone());
+    votesExpireMs = wire.nowMs() + Calls.VOTE_LIFETIME_MS;
+    listenUntilMs = wire.nowMs() + wire.timeoutMs();
+  }
+
+  /** Lets the replica in on its disk's word alone, as plain Raft would. For tests to compare. */
+  void waive() {
+    Roster roster = disk.roster().isKnown() ? disk.roster() : guard.founders();
+    admit(new Verdict.Admit(disk.term(), Position.NONE, roster, false));
+  }
+
+  /** Asks, for as long as the replica has neither caught up nor a leader to catch up from. */
+  void tick(boolean hasLeader) {
+    if (hasLeader) {
+      mayElect = false;
+      foundLeaderless = false;
+    }
+    if (hasLeader || isVoter()) {
+      poll.close();
+      return;
+    }
+    if (wire.nowMs() >= votesExpireMs && poll.openedMs() < votesExpireMs) {
+      poll.close();
+    }
+    poll.ask(contacts);
+    weigh();
+  }
+
+  /** Anyone who speaks for the group is worth asking: the members may have changed. */
+  void heardFrom(Address other) {
+    if (admitted == null && contacts.size() < MAX_CONTACTS && contacts.add(other)) {
+      listenUntilMs = wire.nowMs() + wire.timeoutMs();
+    }
+  }
+
+  void take(Envelope answer) {
+    if (poll.take(answer)) {
+      for (Standing standing : poll.answers().values()) {
+        if (contacts.size() < MAX_CONTACTS) {
+          contacts.addAll(standing.roster().everyone());
+        }
+      }
+      weigh();
+    }
+  }
+
+  private void weigh() {
+    switch (guard.weigh(own.get(), poll.answers(), poll.openedMs() >= votesExpireMs)) {
+      case Verdict.Wait wait -> waitingFor = wait.reason();
+      case Verdict.Admit verdict -> consider(verdict);
+    }
+  }
+
+  private void consider(Verdict.Admit verdict) {
+    boolean onOwnWord =
+        verdict.mark().equals(Position.NONE) || verdict.roster().isOnly(wire.self());
+    if (verdict.leaderless() && onOwnWord && wire.nowMs() < listenUntilMs) {
+      waitingFor = "listening for members that neither the disk nor the configuration names";
+    } else if (verdict.leaderless() && !foundLeaderless) {
+      // A leader may have committed between two of these answers and then resigned. Answers given
+      // after all of them were in cannot miss that.
+      foundLeaderless = true;
+      poll.close();
+      poll.ask(contacts);
+    } else {
+      foundLeaderless = false;
+      poll.close();
+      admit(verdict);
+    }
+  }
+
+  private void admit(Verdict.Admit verdict) {
+    boolean first = admitted == null;
+    admitted = verdict;
+    mayElect = verdict.leaderless();
+    waitingFor = "catching up to " + verdict.mark();
+    if (first) {
+      onAdmit.accept(verdict);
+    }
+  }
+
+  /** Whether the log again holds all that the replica may once have acknowledged. */
+  boolean isVoter() {
+    reachedMark = reachedMark || (admitted != null && disk.end().reaches(admitted.mark()));
+    return reachedMark;
+  }
+
+  boolean mayVoteFor(Position log) {
+    return admitted != null
+        && (isVoter() || mayElect)
+        && log.reaches(admitted.mark())
+        && log.reaches(disk.end());
+  }
+
+  /** The members by the disk, or by the verdict while the disk names none. */
+  Roster roster() {
+    Roster stored = disk.roster();
+    return stored.isKnown() || admitted == null ? stored : admitted.roster();
+  }
+
+  String waitingFor() {
+    return waitingFor;
+  }
+}

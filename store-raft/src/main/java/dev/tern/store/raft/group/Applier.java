@@ -1,0 +1,164 @@
+package dev.tern.store.raft.group;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import dev.tern.api.spi.Input;
+import dev.tern.store.raft.group.Proposals.Proposal;
+import dev.tern.store.raft.group.log.Folders;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Drives the {@link Machine} on JRaft's apply thread. */
+final class Applier extends StateMachineAdapter {
+  private final Wire wire;
+  private final Disk disk;
+  private final Consumer<Exception> onFailure;
+  private final Runnable onProgress;
+  private long machineIndex;
+  private volatile long appliedIndex;
+  private volatile long leaderTerm;
+  private volatile @Nullable Snapshot written;
+
+  /**
+   * @param onProgress run on the loop after proposals are answered or the leader changes
+   */
+  Applier(Wire wire, Disk disk, Consumer<Exception> onFailure, Runnable onProgress) {
+    this.wire = wire;
+    this.disk = disk;
+    this.onFailure = onFailure;
+    this.onProgress = onProgress;
+    machineIndex = disk.machine.appliedIndex();
+  }
+
+  /** The last entry applied, not counting those that only change the members. */
+  long appliedIndex() {
+    return appliedIndex;
+  }
+
+  /** The last term in which this replica led and applied all that earlier leaders committed. */
+  long leaderTerm() {
+    return leaderTerm;
+  }
+
+  /** The snapshot last written, which JRaft may not have put in place yet. */
+  @Nullable Snapshot written() {
+    return written;
+  }
+
+  @Override
+  public void onApply(Iterator entries) {
+    List<Proposal> answered = new ArrayList<>();
+    long index = 0;
+    try {
+      for (; entries.hasNext(); entries.next()) {
+        index = entries.getIndex();
+        if (index > machineIndex) {
+          ByteBuffer data = entries.getData();
+          Input entry =
+              new Input(data.array(), data.arrayOffset() + data.position(), data.remaining());
+          byte[] result = disk.machine.apply(index, entry);
+          if (entries.done() instanceof Proposal proposal) {
+            answered.add(proposal.applied(result));
+          }
+        }
+      }
+      disk.machine.endBatch();
+    } catch (IOException | RuntimeException e) {
+      onFailure.accept(e);
+      throw new IllegalStateException("the machine failed", e); // JRaft then applies no more.
+    }
+    appliedIndex = index;
+    if (!answered.isEmpty()) {
+      wire.loop()
+          .execute(
+              () -> {
+                answered.forEach(Proposal::report);
+                onProgress.run();
+              });
+    }
+  }
+
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    wire.background()
+        .execute(
+            () -> {
+              Status status = Status.OK();
+              try {
+                written = Snapshot.save(disk.machine, writer, disk.snapshot());
+              } catch (IOException | RuntimeException e) {
+                if (e instanceof Corrupt) {
+                  onFailure.accept(e);
+                }
+                // Not EIO, which would stop the node: the log still holds everything.
+                status = new Status(RaftError.EAGAIN, "%s", e);
+              }
+              done.run(status);
+            });
+  }
+
+  @Override
+  public boolean onSnapshotLoad(SnapshotReader reader) {
+    Path folder = Path.of(reader.getPath());
+    try {
+      Snapshot snapshot = Snapshot.read(folder);
+      Path files = Folders.create(Snapshot.machineFiles(folder));
+      if (snapshot.position().index() > disk.end().index()) {
+        Folders.sync(files); // JRaft synced the files that it fetched, but not their folder.
+      }
+      if (snapshot.position().index() > machineIndex) {
+        snapshot.verify(folder);
+        disk.machine.load(files);
+        machineIndex = disk.machine.appliedIndex();
+      }
+      disk.adopt(snapshot);
+      return true;
+    } catch (IOException | RuntimeException e) {
+      onFailure.accept(e);
+      return false;
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    leaderTerm = term;
+    wire.loop().execute(onProgress);
+  }
+
+  @Override
+  public void onLeaderStop(Status status) {
+    wire.loop().execute(onProgress);
+  }
+
+  @Override
+  public void onStartFollowing(LeaderChangeContext context) {
+    wire.loop().execute(onProgress);
+  }
+
+  @Override
+  public void onStopFollowing(LeaderChangeContext context) {}
+
+  @Override
+  public void onConfigurationCommitted(Configuration members) {}
+
+  @Override
+  public void onShutdown() {}
+
+  @Override
+  public void onError(RaftException e) {
+    onFailure.accept(new IOException(String.valueOf(e.getStatus()), e));
+  }
+}

@@ -1,0 +1,121 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.Envelope.Kind;
+import dev.tern.store.raft.group.guard.Roster;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Raft's ReadIndex, on the loop. A barrier passes once a majority has said, after it began, that it
+ * knows no later term. JRaft's own takes two more threads, and during a change of members counts
+ * only the new ones, who may not know that the old ones have elected another leader.
+ */
+final class Barriers {
+  private static final int MAX_WAITING = 1 << 16;
+
+  private record Waiting(long round, long term, long index, Consumer<Outcome> callback) {}
+
+  private final Wire wire;
+  private final Engine engine;
+  private final Applier applier;
+  private final Supplier<Roster> roster;
+  private final LongSupplier announcedCommit;
+  private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private final Map<Address, Long> confirmedRounds = new HashMap<>();
+  private long sentRound;
+  private boolean roundDue;
+
+  Barriers(
+      Wire wire,
+      Engine engine,
+      Applier applier,
+      Supplier<Roster> roster,
+      LongSupplier announcedCommit) {
+    this.wire = wire;
+    this.engine = engine;
+    this.applier = applier;
+    this.roster = roster;
+    this.announcedCommit = announcedCommit;
+    sentRound = wire.freshId();
+  }
+
+  void add(long term, Consumer<Outcome> callback) {
+    if (waiting.size() == MAX_WAITING) {
+      Outcome refusal =
+          new Outcome.Refused("the group is overloaded; try again later", wire.self());
+      wire.loop().execute(() -> callback.accept(refusal));
+      return;
+    }
+    waiting.add(new Waiting(sentRound + 1, term, announcedCommit.getAsLong(), callback));
+    if (!roundDue) {
+      roundDue = true;
+      wire.loop().execute(this::sendRound);
+    }
+  }
+
+  /** Repeats the question, which may have been lost. */
+  void tick() {
+    if (!waiting.isEmpty() && !roundDue) {
+      sendRound();
+    }
+  }
+
+  private void sendRound() {
+    roundDue = false;
+    sentRound++;
+    if (!waiting.isEmpty()) {
+      for (Address member : roster.get().everyone()) {
+        if (!member.equals(wire.self())) {
+          wire.send(member, Kind.CONFIRM, sentRound, out -> {});
+        }
+      }
+      confirmedRounds.put(wire.self(), sentRound);
+      release();
+    }
+  }
+
+  void take(Envelope confirmed) {
+    if (!waiting.isEmpty()
+        && confirmed.id() <= sentRound
+        && confirmed.body().readVarLong() <= waiting.element().term()) {
+      confirmedRounds.merge(confirmed.sender(), confirmed.id(), Math::max);
+      release();
+    }
+  }
+
+  /** Answers the barriers that have passed, and those that never will. */
+  void release() {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    Roster members = roster.get();
+    for (Waiting first = waiting.peek(); first != null; first = waiting.peek()) {
+      long round = first.round();
+      if (first.term() != engine.servingTerm()) {
+        waiting
+            .remove()
+            .callback()
+            .accept(new Outcome.Refused("this replica no longer leads", null));
+      } else if (members.hasMajority(member -> confirmedRounds.getOrDefault(member, 0L) >= round)
+          && (applier.appliedIndex() >= first.index() || engine.appliedIndex() >= first.index())) {
+        waiting.remove().callback().accept(Leadership.DONE);
+      } else {
+        return;
+      }
+    }
+  }
+
+  void close() {
+    for (Waiting barrier : waiting) {
+      Outcome refusal = new Outcome.Refused("the replica has closed", null);
+      wire.loop().execute(() -> barrier.callback().accept(refusal));
+    }
+    waiting.clear();
+  }
+}

@@ -1,0 +1,176 @@
+package dev.tern.store.raft.group;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.Connection;
+import com.alipay.sofa.jraft.rpc.RpcContext;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.Message;
+import dev.tern.api.spi.Malformed;
+import dev.tern.core.port.Peer;
+import dev.tern.store.raft.group.Envelope.Kind;
+import dev.tern.store.raft.group.guard.Position;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Hands other replicas' requests to JRaft, as far as the guard allows. */
+final class Callee {
+  static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
+
+  /** A follower fetches one chunk at a time, so this holds an install to 125 MiB a second. */
+  private static final int SNAPSHOT_CHUNK_GAP_MS = 8;
+
+  /** Followers apply in batches this far apart, instead of waking up for every entry. */
+  private static final int COMMIT_GAP_MS = 20;
+
+  private final Wire wire;
+  private final Ballot ballot;
+  private final NodeImpl node;
+  private final Admission admission;
+  private final Elections elections;
+  private @Nullable Reply install;
+  private long nextCommitMs = Long.MIN_VALUE;
+
+  Callee(Wire wire, Ballot ballot, NodeImpl node, Admission admission, Elections elections) {
+    this.wire = wire;
+    this.ballot = ballot;
+    this.node = node;
+    this.admission = admission;
+    this.elections = elections;
+  }
+
+  static void refuse(Wire wire, Envelope request, String reason) {
+    new Reply(wire, request).send(error(reason));
+  }
+
+  void append(Envelope envelope) {
+    AppendEntriesRequest request = Calls.parse(AppendEntriesRequest.parser(), envelope.body());
+    long unclaimedBytes = request.getData().size();
+    for (EntryMeta entry : request.getEntriesList()) {
+      if (entry.getDataLen() < 0 || entry.getDataLen() > unclaimedBytes) {
+        throw new Malformed("an entry is longer than the message that holds it");
+      }
+      unclaimedBytes -= entry.getDataLen();
+    }
+    if (request.getEntriesCount() > 0 && wire.nowMs() < nextCommitMs) {
+      request = request.toBuilder().setCommittedIndex(0).build();
+    } else {
+      nextCommitMs = wire.nowMs() + COMMIT_GAP_MS;
+    }
+    Reply reply = new Reply(wire, envelope);
+    Message response = node.handleAppendEntriesRequest(request, new RpcRequestClosure(reply));
+    if (response != null) {
+      reply.send(response);
+    }
+    elections.heardLeader(envelope.sender(), request.getTerm());
+  }
+
+  void vote(Envelope envelope) {
+    RequestVoteRequest request = Calls.parse(RequestVoteRequest.parser(), envelope.body());
+    if (!admission.mayVoteFor(new Position(request.getLastLogTerm(), request.getLastLogIndex()))) {
+      refuse(wire, envelope, "this replica has not caught up, or the candidate has not");
+      return;
+    }
+    Reply reply = new Reply(wire, envelope);
+    elections.step(
+        () -> {
+          Message response = node.handleRequestVoteRequest(request);
+          ballot.saved().join();
+          reply.sendResponse(response);
+        });
+  }
+
+  void timeoutNow(Envelope envelope) {
+    TimeoutNowRequest request = Calls.parse(TimeoutNowRequest.parser(), envelope.body());
+    if (!admission.isVoter()) {
+      refuse(wire, envelope, "this replica has not caught up");
+      return;
+    }
+    elections.step(
+        job(new Reply(wire, envelope), done -> node.handleTimeoutNowRequest(request, done)));
+  }
+
+  void installSnapshot(Envelope envelope) {
+    InstallSnapshotRequest request = Calls.parse(InstallSnapshotRequest.parser(), envelope.body());
+    if (install != null && install.id == envelope.id() && !install.sent) {
+      return; // A repeat, and the install is still under way.
+    }
+    install = new Reply(wire, envelope);
+    wire.background().execute(job(install, done -> node.handleInstallSnapshot(request, done)));
+  }
+
+  void getFile(Envelope envelope) {
+    GetFileRequest asked = Calls.parse(GetFileRequest.parser(), envelope.body());
+    GetFileRequest request =
+        asked.toBuilder().setCount(Math.min(asked.getCount(), SNAPSHOT_CHUNK_BYTES)).build();
+    Runnable read =
+        job(
+            new Reply(wire, envelope),
+            done -> FileService.getInstance().handleGetFile(request, done));
+    wire.loop().scheduleMs(SNAPSHOT_CHUNK_GAP_MS, () -> wire.background().execute(read));
+  }
+
+  /** JRaft's handlers return the response, or null if they will send it themselves. */
+  private static Runnable job(Reply reply, Function<RpcRequestClosure, @Nullable Message> handler) {
+    RpcRequestClosure done = new RpcRequestClosure(reply);
+    return () -> {
+      try {
+        Message response = handler.apply(done);
+        if (response != null) {
+          done.sendResponse(response);
+        }
+      } catch (RuntimeException e) {
+        done.sendResponse(error(e.toString()));
+      }
+    };
+  }
+
+  private static ErrorResponse error(String reason) {
+    return ErrorResponse.newBuilder()
+        .setErrorCode(RaftError.EBUSY.getNumber())
+        .setErrorMsg(reason.replace('%', ' ')) // JRaft may use it as a format.
+        .build();
+  }
+
+  private static final class Reply implements RpcContext {
+    private final Wire wire;
+    private final Peer to;
+    private final long id;
+    private boolean sent;
+
+    Reply(Wire wire, Envelope request) {
+      this.wire = wire;
+      to = request.replyTo();
+      id = request.id();
+    }
+
+    void send(Message response) {
+      sent = true;
+      Kind kind = response instanceof ErrorResponse ? Kind.ERROR : Kind.RESPONSE;
+      wire.send(to, kind, id, out -> out.writeRaw(response.toByteArray()));
+    }
+
+    @Override
+    public void sendResponse(Object response) {
+      wire.loop().execute(() -> send((Message) response));
+    }
+
+    @Override
+    public Connection getConnection() {
+      throw new UnsupportedOperationException("only Bolt's processors ask for the connection");
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return to.toString();
+    }
+  }
+}

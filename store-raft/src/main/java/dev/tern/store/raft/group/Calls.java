@@ -1,0 +1,253 @@
+package dev.tern.store.raft.group;
+
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.Envelope.Kind;
+import dev.tern.store.raft.group.jraft.CourierOptions.Courier;
+import dev.tern.store.raft.group.jraft.Names;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * JRaft's outgoing requests. Responses to appends are handled on the loop, since that never waits
+ * for a disk; the others are handled in the background.
+ */
+final class Calls implements Courier {
+  /** No vote is counted later than this after it was asked for. The guard relies on it. */
+  static final int VOTE_LIFETIME_MS = 15_000;
+
+  /** Room for several very slow fsyncs. A dead peer is noticed sooner, by its heartbeats. */
+  private static final int DISK_TIMEOUT_MS = 15_000;
+
+  private static final int INSTALL_TIMEOUT_MS = 3_600_000;
+  private static final int VERIFY_GAP_MS = 10_000;
+
+  private record Call(
+      long id, Address to, Kind kind, Parser<?> parser, InvokeCallback callback, long deadlineMs) {}
+
+  private final Wire wire;
+  private final Disk disk;
+  private final Consumer<IOException> onFailure;
+  private final Map<Endpoint, Address> addresses = new HashMap<>();
+  private final Map<Long, Call> pending = new LinkedHashMap<>();
+  private final Map<Address, Long> heardMs = new HashMap<>();
+  private long nextId;
+  private long announcedCommit;
+  private long verifiedUntilMs = Long.MIN_VALUE;
+  private boolean closed;
+
+  Calls(Wire wire, Disk disk, Consumer<IOException> onFailure) {
+    this.wire = wire;
+    this.disk = disk;
+    this.onFailure = onFailure;
+    nextId = wire.freshId();
+  }
+
+  @Override
+  public void call(Endpoint to, Message request, InvokeCallback callback) {
+    wire.loop()
+        .execute(() -> dispatch(addresses.computeIfAbsent(to, Names::address), request, callback));
+  }
+
+  private void dispatch(Address to, Message request, InvokeCallback callback) {
+    Call call =
+        switch (request) {
+          case AppendEntriesRequest append -> {
+            announcedCommit = Math.max(announcedCommit, append.getCommittedIndex());
+            int timeoutMs = append.getEntriesCount() == 0 ? wire.timeoutMs() : DISK_TIMEOUT_MS;
+            yield open(to, Kind.APPEND, AppendEntriesResponse.parser(), callback, timeoutMs);
+          }
+          case RequestVoteRequest _ ->
+              open(to, Kind.VOTE, RequestVoteResponse.parser(), callback, VOTE_LIFETIME_MS);
+          case TimeoutNowRequest _ ->
+              open(to, Kind.TIMEOUT_NOW, TimeoutNowResponse.parser(), callback, wire.timeoutMs());
+          case InstallSnapshotRequest _ ->
+              open(
+                  to,
+                  Kind.INSTALL_SNAPSHOT,
+                  InstallSnapshotResponse.parser(),
+                  callback,
+                  INSTALL_TIMEOUT_MS);
+          case GetFileRequest _ ->
+              open(to, Kind.GET_FILE, GetFileResponse.parser(), callback, DISK_TIMEOUT_MS);
+          default -> throw new IllegalArgumentException("no way to send " + request.getClass());
+        };
+    pending.put(call.id(), call);
+    if (request instanceof InstallSnapshotRequest install) {
+      offer(call, install);
+    } else {
+      send(call, request);
+    }
+  }
+
+  private void send(Call call, Message request) {
+    if (closed
+        || !wire.send(
+            call.to(), call.kind(), call.id(), out -> out.writeRaw(request.toByteArray()))) {
+      failAll(it -> it.id() == call.id(), "is unreachable");
+    }
+  }
+
+  /** The receiver would refuse a damaged snapshot too, and then be sent it again for ever. */
+  private void offer(Call call, InstallSnapshotRequest install) {
+    Long heard = heardMs.get(call.to());
+    if (heard == null || wire.nowMs() - heard > wire.timeoutMs()) {
+      failAll(it -> it.id() == call.id(), "does not answer heartbeats");
+      return;
+    }
+    if (wire.nowMs() < verifiedUntilMs) {
+      repeat(call, install);
+      return;
+    }
+    wire.background()
+        .execute(
+            () -> {
+              Path folder =
+                  Snapshot.folder(disk.snapshots, install.getMeta().getLastIncludedIndex());
+              try {
+                Snapshot.read(folder).verify(folder);
+              } catch (IOException e) {
+                // Unless the call has ended, and let go of a snapshot that has since been deleted.
+                wire.loop().execute(() -> ifPending(call, () -> onFailure.accept(e)));
+                return;
+              }
+              wire.loop()
+                  .execute(
+                      () -> {
+                        verifiedUntilMs = wire.nowMs() + VERIFY_GAP_MS;
+                        repeat(call, install);
+                      });
+            });
+  }
+
+  /**
+   * An install takes too long for a timeout to notice a lost message. The receiver bears repeats.
+   */
+  private void repeat(Call call, InstallSnapshotRequest install) {
+    ifPending(
+        call,
+        () -> {
+          wire.loop().scheduleMs(wire.timeoutMs(), () -> repeat(call, install));
+          send(call, install);
+        });
+  }
+
+  private void ifPending(Call call, Runnable action) {
+    if (pending.containsKey(call.id())) {
+      action.run();
+    }
+  }
+
+  private Call open(
+      Address to, Kind kind, Parser<?> parser, InvokeCallback callback, int timeoutMs) {
+    return new Call(nextId++, to, kind, parser, callback, wire.nowMs() + timeoutMs);
+  }
+
+  /** The highest index that any follower has been told is committed. */
+  long announcedCommit() {
+    return announcedCommit;
+  }
+
+  void take(Envelope envelope) {
+    Call call = pending.get(envelope.id());
+    if (call == null || !call.to().equals(envelope.sender())) {
+      return;
+    }
+    Parser<?> parser = envelope.kind() == Kind.ERROR ? ErrorResponse.parser() : call.parser();
+    Object response = parse(parser, envelope.body());
+    pending.remove(call.id());
+    if (envelope.kind() == Kind.RESPONSE) {
+      heardMs.put(call.to(), wire.nowMs());
+    }
+    Runnable complete = () -> call.callback().complete(response, null);
+    if (call.kind() == Kind.APPEND) {
+      if (response instanceof AppendEntriesResponse append && !append.getSuccess()) {
+        // JRaft handles responses in order, and would wait out an earlier request that was lost.
+        failAll(it -> isAppendTo(call.to(), it) && it.id() < call.id(), "missed a request");
+      }
+      complete.run();
+    } else if (call.kind() != Kind.VOTE) {
+      wire.background().execute(complete);
+    } else if (wire.nowMs() < call.deadlineMs()) {
+      // Asking went ahead of the fsync of our own vote; winning may not.
+      var _ = disk.ballot.saved().thenRunAsync(complete, wire.background());
+    }
+  }
+
+  static <T> T parse(Parser<T> parser, Input body) {
+    try {
+      return parser.parseFrom(body.array(), body.position(), body.remaining());
+    } catch (InvalidProtocolBufferException e) {
+      throw new Malformed("a Raft message does not parse: " + e.getMessage());
+    }
+  }
+
+  void tick() {
+    long nowMs = wire.nowMs();
+    for (Call late : matching(call -> nowMs >= call.deadlineMs())) {
+      // A peer that misses a heartbeat has probably missed the appends around it.
+      failAll(
+          it -> it.id() == late.id() || (late.kind() == Kind.APPEND && isAppendTo(late.to(), it)),
+          "did not answer in time");
+    }
+  }
+
+  private static boolean isAppendTo(Address peer, Call call) {
+    return call.kind() == Kind.APPEND && call.to().equals(peer);
+  }
+
+  /** The peer's connection broke: it will answer nothing sent so far. */
+  void lost(Address peer) {
+    failAll(call -> call.to().equals(peer), "was lost");
+  }
+
+  void close() {
+    closed = true;
+    failAll(call -> true, "is no longer called");
+  }
+
+  private List<Call> matching(Predicate<Call> chosen) {
+    return pending.values().stream().filter(chosen).toList();
+  }
+
+  private void failAll(Predicate<Call> chosen, String reason) {
+    for (Call call : matching(chosen)) {
+      pending.remove(call.id());
+      fail(call, reason);
+    }
+  }
+
+  private void fail(Call call, String reason) {
+    Runnable complete =
+        () -> call.callback().complete(null, new RemotingException(call.to() + " " + reason));
+    if (call.kind() == Kind.APPEND) {
+      complete.run();
+    } else {
+      wire.background().execute(complete);
+    }
+  }
+}

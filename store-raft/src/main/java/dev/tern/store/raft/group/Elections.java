@@ -1,0 +1,178 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.Envelope.Kind;
+import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.Roster;
+import dev.tern.store.raft.group.guard.Standing;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when to stand for election; JRaft then holds it. This is Raft's pre-vote: no term is
+ * raised until a majority has lost the leader and would vote for this log. Unlike JRaft's own, it
+ * acts on a broken connection at once, breaks ties, and waits for a vote that waits for a disk.
+ */
+final class Elections {
+  private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
+
+  private final Wire wire;
+  private final Disk disk;
+  private final Engine engine;
+  private final Admission admission;
+  private final Poll poll;
+  private @Nullable Address leader;
+  private long leaderTerm;
+  private long ledMs;
+  private long quietUntilMs;
+  private long lastTickMs;
+  private long nextGreetingMs;
+  private int stepsUnderWay;
+
+  Elections(Wire wire, Disk disk, Engine engine, Admission admission, boolean leaderExpected) {
+    this.wire = wire;
+    this.disk = disk;
+    this.engine = engine;
+    this.admission = admission;
+    poll = new Poll(wire);
+    ledMs = lastTickMs = nextGreetingMs = wire.nowMs();
+    quietUntilMs = ledMs + (leaderExpected ? wire.timeoutMs() : 0);
+  }
+
+  @Nullable Address leader() {
+    if (engine.holdsOffice()) {
+      return wire.self();
+    }
+    return leaderTerm == disk.ballot.getTerm() ? leader : null;
+  }
+
+  void heardLeader(Address sender, long term) {
+    if (term != disk.ballot.getTerm()) {
+      return;
+    }
+    ledMs = wire.nowMs();
+    if (term != leaderTerm || ledMs >= nextGreetingMs) {
+      // Only a connection that this end dialled gives a hint when it breaks, so keep one open.
+      wire.send(sender, Kind.CONFIRMED, 0, out -> out.writeVarLong(term));
+      nextGreetingMs = ledMs + 2L * wire.timeoutMs();
+    }
+    leader = sender;
+    leaderTerm = term;
+    quietUntilMs = ledMs + wire.timeoutMs();
+    poll.close();
+  }
+
+  void disconnected(Address peer) {
+    if (peer.equals(leader)) {
+      quietUntilMs = wire.nowMs();
+      canvassIfDue();
+    }
+  }
+
+  void tick() {
+    // The time for which this process stood still says nothing about the leader.
+    long stalledMs = wire.nowMs() - lastTickMs - wire.tickMs();
+    lastTickMs = wire.nowMs();
+    if (stalledMs > wire.tickMs()) {
+      quietUntilMs = Math.min(quietUntilMs + stalledMs, lastTickMs + wire.timeoutMs());
+    }
+    canvassIfDue();
+  }
+
+  private void canvassIfDue() {
+    if (engine.holdsOffice()) {
+      ledMs = wire.nowMs();
+      poll.close();
+      return;
+    }
+    if (wire.nowMs() < quietUntilMs) {
+      return;
+    }
+    leader = null;
+    Roster roster = admission.roster();
+    if (isBusy() || !admission.isVoter() || !roster.everyone().contains(wire.self())) {
+      poll.close();
+      return;
+    }
+    if (wire.nowMs() - poll.openedMs() > wire.timeoutMs()) {
+      poll.close();
+    }
+    poll.canvass(roster.everyone(), disk.end());
+    standIfSupported();
+  }
+
+  void take(Envelope answer) {
+    if (poll.take(answer)) {
+      standIfSupported();
+    }
+  }
+
+  private void standIfSupported() {
+    Map<Address, Standing> answers = poll.answers();
+    boolean supported =
+        admission
+            .roster()
+            .hasMajority(
+                one ->
+                    one.equals(wire.self())
+                        || (answers.containsKey(one) && answers.get(one).supports()));
+    if (supported && !engine.holdsOffice()) {
+      long ownTerm = disk.ballot.getTerm();
+      long highestTerm = answers.values().stream().mapToLong(Standing::term).max().orElse(0);
+      step(() -> engine.stand(ownTerm, highestTerm));
+    }
+  }
+
+  /** Whether this replica would vote for a log. If so, it leaves the field to the asker a while. */
+  boolean supports(Address asker, Position log) {
+    if (leader() != null || isBusy() || !admission.mayVoteFor(log)) {
+      return false;
+    }
+    // Equals who ask at the same moment would split the vote, so the first in order holds out. Not
+    // for long: it may be unable to reach a majority.
+    if (poll.isOpen()
+        && log.equals(disk.end())
+        && wire.self().toString().compareTo(asker.toString()) < 0
+        && wire.nowMs() - ledMs < 3L * wire.timeoutMs()) {
+      return false;
+    }
+    keepQuiet();
+    return true;
+  }
+
+  /** Runs a part of an election that may wait for the disk. No other is begun meanwhile. */
+  void step(Runnable blocking) {
+    stepsUnderWay++;
+    keepQuiet();
+    wire.background()
+        .execute(
+            () -> {
+              try {
+                blocking.run();
+                disk.ballot.saved().join();
+              } catch (RuntimeException e) {
+                LOG.warn(
+                    "An election in group {} was cut short: {}", wire.settings().name(), e + "");
+              } finally {
+                wire.loop().execute(this::endStep);
+              }
+            });
+  }
+
+  private void endStep() {
+    stepsUnderWay--;
+    keepQuiet();
+  }
+
+  private boolean isBusy() {
+    return stepsUnderWay > 0;
+  }
+
+  private void keepQuiet() {
+    long spellMs = wire.loop().random().nextInt(wire.timeoutMs() / 2, wire.timeoutMs());
+    quietUntilMs = Math.max(quietUntilMs, wire.nowMs() + spellMs);
+    poll.close();
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Peer;
+
+/**
+ * A message from another replica, valid only while it is being received.
+ *
+ * @param id pairs a reply with its request
+ */
+record Envelope(String group, Address sender, Kind kind, long id, Input body, Peer replyTo) {
+  /** Ordinals are on the wire: add only at the end. */
+  enum Kind {
+    /** Asks for the replica's standing. */
+    QUESTION,
+    ANSWER,
+    /** Asks for the replica's term, for a barrier. */
+    CONFIRM,
+    CONFIRMED,
+    APPEND,
+    VOTE,
+    TIMEOUT_NOW,
+    INSTALL_SNAPSHOT,
+    GET_FILE,
+    /** JRaft's response to one of the five above. */
+    RESPONSE,
+    ERROR
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  static Envelope read(Peer from, Input message) {
+    Input in = Sealed.open(message);
+    return new Envelope(
+        in.readString(), Address.read(in), in.readEnum(KINDS), in.readVarLong(), in, from);
+  }
+}

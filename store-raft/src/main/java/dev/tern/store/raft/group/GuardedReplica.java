@@ -1,0 +1,256 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.Health.Phase;
+import dev.tern.store.raft.group.jraft.GroupPool;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica that answers any failure of its disk by starting a new {@link Run}. */
+final class GuardedReplica implements Replica, Run.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedReplica.class);
+  private static final int REOPEN_GAP_MS = 1_000;
+
+  /** An operator's word lapses, so that it cannot weaken the guard for good. */
+  private static final int GONE_LIFETIME_MS = 60_000;
+
+  private record View(
+      @Nullable Address leader, boolean leads, boolean caughtUp, List<Address> members) {
+    static final View CLOSED = new View(null, false, false, List.of());
+  }
+
+  private final Wire wire;
+  private final Machine.Opener opener;
+  private final boolean guarded;
+  private final String jraftId;
+  private final List<Runnable> listeners = new ArrayList<>();
+  private final Map<Address, Long> goneUntilMs = new HashMap<>();
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private CompletableFuture<Void> lastRunClosed = CompletableFuture.completedFuture(null);
+  private @Nullable Run run;
+  private Disk.Doubt doubt = Disk.Doubt.NONE;
+  private long reopenMs;
+  private boolean stopping;
+  private long stopByMs;
+  private volatile View view = View.CLOSED;
+  private volatile Health health = new Health(Phase.OPENING, 0, 0, 0, 0, "starting");
+
+  GuardedReplica(Wire wire, Machine.Opener opener, boolean guarded) {
+    this.wire = wire;
+    this.opener = opener;
+    this.guarded = guarded;
+    jraftId = GroupPool.register(wire.settings().name(), wire.loop(), wire.background());
+    reopenMs = wire.nowMs();
+  }
+
+  /** Runs now, and again every tick until the replica has stopped. */
+  void tick() {
+    if (stopping && (wire.nowMs() >= stopByMs || !awaitsSuccessor())) {
+      closeRun();
+      health = new Health(Phase.STOPPED, 0, 0, 0, 0, "stopped");
+      var _ =
+          lastRunClosed.whenComplete((_, _) -> wire.loop().execute(() -> stopped.complete(null)));
+      return;
+    }
+    wire.loop().scheduleMs(wire.tickMs(), this::tick);
+    if (run == null && lastRunClosed.isDone() && wire.nowMs() >= reopenMs) {
+      reopenMs = wire.nowMs() + REOPEN_GAP_MS;
+      run = new Run(jraftId, wire, this, guarded);
+      run.open(opener, doubt);
+    }
+    if (run != null) {
+      run.tick();
+    }
+    changed();
+    if (run != null) {
+      health = run.health();
+    }
+  }
+
+  void receive(Envelope envelope) {
+    if (run != null) {
+      run.receive(envelope);
+    }
+  }
+
+  void disconnected(Address peer) {
+    if (run != null) {
+      run.disconnected(peer);
+    }
+  }
+
+  @Override
+  public void changed() {
+    View now = View.CLOSED;
+    if (run != null) {
+      Member member = run.member();
+      List<Address> members = run.roster().members();
+      now =
+          member == null
+              ? new View(null, false, false, members)
+              : new View(
+                  member.elections.leader(),
+                  member.engine.servingTerm() != 0,
+                  member.caughtUp(),
+                  members);
+    }
+    if (!now.equals(view)) {
+      view = now;
+      listeners.forEach(wire.loop()::execute);
+    }
+  }
+
+  @Override
+  public void failed(Run failed, Exception cause, Disk.Doubt newDoubt) {
+    LOG.error("Group {} failed on this node, and will reopen", wire.settings().name(), cause);
+    doubt = failed.hasOpened() || newDoubt.compareTo(doubt) > 0 ? newDoubt : doubt;
+    health = new Health(Phase.OPENING, 0, 0, 0, 0, "reopening after " + cause + "; check the disk");
+    closeRun();
+  }
+
+  private void closeRun() {
+    if (run != null) {
+      lastRunClosed = run.close();
+      run = null;
+      changed();
+    }
+  }
+
+  @Override
+  public void propose(byte[] entry, Consumer<Outcome> callback) {
+    if (entry.length > MAX_ENTRY_BYTES) {
+      refuse("an entry of " + entry.length + " bytes is too large; split it", callback);
+    } else {
+      asLeader(callback, (member, term) -> member.proposals.add(entry, term, callback));
+    }
+  }
+
+  @Override
+  public void barrier(Consumer<Outcome> callback) {
+    asLeader(callback, (member, term) -> member.barriers.add(term, callback));
+  }
+
+  @Override
+  public void changeMembers(List<Address> members, Consumer<Outcome> callback) {
+    asLeader(callback, (member, _) -> member.leadership.changeMembers(members, callback));
+  }
+
+  private void asLeader(Consumer<Outcome> callback, ObjLongConsumer<Member> action) {
+    Member member = member();
+    long term = member == null ? 0 : member.engine.servingTerm();
+    if (member == null || term == 0) {
+      refuse("this replica does not lead", callback);
+    } else {
+      action.accept(member, term);
+    }
+  }
+
+  private void refuse(String reason, Consumer<Outcome> callback) {
+    Member member = member();
+    Outcome refusal =
+        new Outcome.Refused(reason, member == null ? null : member.elections.leader());
+    wire.loop().execute(() -> callback.accept(refusal));
+  }
+
+  private @Nullable Member member() {
+    return run == null ? null : run.member();
+  }
+
+  @Override
+  public void transferLeadership(@Nullable Address successor) {
+    Member member = member();
+    if (member != null && member.engine.holdsOffice()) {
+      if (successor == null) {
+        member.leadership.handOver();
+      } else {
+        member.leadership.handOverTo(successor);
+      }
+    }
+  }
+
+  @Override
+  public void declareGone(Address member) {
+    LOG.warn(
+        "By an operator's word, group {} does not wait for {}", wire.settings().name(), member);
+    goneUntilMs.put(member, wire.nowMs() + GONE_LIFETIME_MS);
+  }
+
+  @Override
+  public List<Address> declaredGone() {
+    goneUntilMs.values().removeIf(untilMs -> wire.nowMs() >= untilMs);
+    return List.copyOf(goneUntilMs.keySet());
+  }
+
+  @Override
+  public void reportCorrupt(String problem) {
+    Run suspect = run;
+    // In a later turn: the caller may be inside one of this run's callbacks.
+    wire.loop()
+        .execute(
+            () -> {
+              if (suspect != null && suspect.equals(run)) {
+                failed(suspect, new Corrupt(problem), Disk.Doubt.MACHINE);
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> stop() {
+    if (!stopping) {
+      stopping = true;
+      Member member = member();
+      boolean leads = member != null && member.engine.holdsOffice() && view.members().size() > 1;
+      stopByMs = wire.nowMs() + (leads ? 2L * wire.timeoutMs() : 0);
+      transferLeadership(null);
+    }
+    return stopped;
+  }
+
+  /** The successor may need this replica's vote. */
+  private boolean awaitsSuccessor() {
+    Member member = member();
+    return member != null && (member.engine.holdsOffice() || member.elections.leader() == null);
+  }
+
+  CompletableFuture<Void> stopped() {
+    return stopped;
+  }
+
+  @Override
+  public @Nullable Address leader() {
+    return view.leader();
+  }
+
+  @Override
+  public boolean leads() {
+    return view.leads();
+  }
+
+  @Override
+  public boolean caughtUp() {
+    return view.caughtUp();
+  }
+
+  @Override
+  public List<Address> members() {
+    return view.members();
+  }
+
+  @Override
+  public Health health() {
+    return health;
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tern.store.raft.group;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.error.RaftError;
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.guard.Roster;
+import dev.tern.store.raft.group.guard.Standing;
+import dev.tern.store.raft.group.jraft.Names;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What only a leader does: change the members, and hand over. */
+final class Leadership {
+  static final byte[] NOTHING = new byte[0];
+  static final Outcome DONE = new Outcome.Done(NOTHING);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+  private static final int SLOW_SYNC_MS = 100;
+  private static final int SLOW_TICKS_BEFORE_HANDOVER = 20;
+
+  private final Wire wire;
+  private final Disk disk;
+  private final Engine engine;
+  private final Poll successors;
+  private List<Address> formerMembers = List.of();
+  private Roster roster = Roster.UNKNOWN;
+  private long rosterTerm;
+  private @Nullable Consumer<Outcome> changeCallback;
+  private long syncLimitMs;
+  private int slowTicks;
+
+  Leadership(Wire wire, Disk disk, Engine engine) {
+    this.wire = wire;
+    this.disk = disk;
+    this.engine = engine;
+    successors = new Poll(wire);
+  }
+
+  /** The members of a leader that serves: only its own change can alter them within its term. */
+  Roster roster() {
+    long term = engine.servingTerm();
+    if (term == 0 || term != rosterTerm || changeCallback != null) {
+      roster = new Roster(engine.members(), formerMembers);
+      rosterTerm = changeCallback == null ? term : 0;
+    }
+    return roster;
+  }
+
+  void changeMembers(List<Address> members, Consumer<Outcome> callback) {
+    if (changeCallback != null || members.isEmpty()) {
+      String reason =
+          members.isEmpty() ? "a group needs a member" : "another change of members is under way";
+      wire.loop().execute(() -> callback.accept(new Outcome.Refused(reason, wire.self())));
+      return;
+    }
+    changeCallback = callback;
+    formerMembers = engine.members();
+    engine.node.changePeers(
+        Names.configuration(members.stream().distinct().toList()),
+        status -> wire.loop().execute(() -> endChange(outcome(status))));
+  }
+
+  private Outcome outcome(Status status) {
+    if (status.isOk()) {
+      return DONE;
+    }
+    RaftError error = status.getRaftError();
+    return error == RaftError.ECATCHUP || error == RaftError.EBUSY
+        ? new Outcome.Refused(status.toString(), wire.self())
+        : new Outcome.InDoubt(status.toString(), null);
+  }
+
+  private void endChange(Outcome outcome) {
+    Consumer<Outcome> callback = changeCallback;
+    changeCallback = null;
+    formerMembers = List.of();
+    if (callback != null) {
+      callback.accept(outcome);
+    }
+  }
+
+  void handOverTo(Address successor) {
+    Status status = engine.node.transferLeadershipTo(Names.peer(successor));
+    LOG.info("Handing group {} over to {}: {}", wire.settings().name(), successor, status);
+  }
+
+  /**
+   * Asks around for a successor. JRaft would choose by what each member once acknowledged, though
+   * it may since have died or lost its disk.
+   */
+  void handOver() {
+    seekSuccessor(Long.MAX_VALUE);
+  }
+
+  private void seekSuccessor(long maxSyncMs) {
+    syncLimitMs = maxSyncMs;
+    successors.ask(engine.members());
+  }
+
+  void take(Envelope answer) {
+    if (successors.take(answer) && successors.answers().size() >= engine.members().size() - 1) {
+      choose();
+    }
+  }
+
+  void tick() {
+    if (!engine.node.isLeader(false)) {
+      successors.close();
+      slowTicks = 0;
+      return;
+    }
+    if (successors.isOpen() && wire.nowMs() - successors.openedMs() >= 2L * wire.tickMs()) {
+      choose();
+    }
+    // Followers commit without the leader's disk, but what it has not written piles up in memory.
+    long syncMs = disk.log.syncMs();
+    slowTicks = syncMs >= SLOW_SYNC_MS ? slowTicks + 1 : 0;
+    if (slowTicks >= SLOW_TICKS_BEFORE_HANDOVER && !successors.isOpen()) {
+      slowTicks = 0;
+      seekSuccessor(SLOW_SYNC_MS / 4);
+    }
+  }
+
+  private void choose() {
+    successors.answers().entrySet().stream()
+        .filter(it -> it.getValue().role() == Standing.Role.VOTING)
+        .filter(it -> it.getValue().syncMs() <= syncLimitMs)
+        .max(Comparator.comparing(it -> it.getValue().log()))
+        .map(Map.Entry::getKey)
+        .ifPresent(this::handOverTo);
+    successors.close();
+  }
+
+  void close() {
+    wire.loop().execute(() -> endChange(new Outcome.InDoubt("the replica has closed", null)));
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.Envelope.Kind;
+import dev.tern.store.raft.group.guard.Verdict;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The parts of a replica that exist only once the guard has admitted it and JRaft runs. */
+final class Member {
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+  private static final int SNAPSHOT_RETRY_MS = 5_000;
+
+  final Engine engine;
+  final Elections elections;
+  final Leadership leadership;
+  final Proposals proposals;
+  final Barriers barriers;
+  final Calls calls;
+  private final Wire wire;
+  private final Disk disk;
+  private final Admission admission;
+  private final Verdict.Admit verdict;
+  private final Applier applier;
+  private final Callee callee;
+  private long catchUpIndex = Long.MAX_VALUE;
+  private boolean caughtUp;
+  private long snapshotAtBytes;
+  private long snapshotNotBeforeMs = Long.MIN_VALUE;
+
+  Member(
+      String jraftId,
+      Wire wire,
+      Disk disk,
+      Admission admission,
+      Verdict.Admit verdict,
+      Consumer<Exception> onFailure,
+      Runnable onProgress) {
+    this.wire = wire;
+    this.disk = disk;
+    this.admission = admission;
+    this.verdict = verdict;
+    applier = new Applier(wire, disk, onFailure, onProgress);
+    engine = new Engine(jraftId, wire, disk, applier);
+    calls = new Calls(wire, disk, onFailure::accept);
+    elections = new Elections(wire, disk, engine, admission, !verdict.leaderless());
+    callee = new Callee(wire, disk.ballot, engine.node, admission, elections);
+    leadership = new Leadership(wire, disk, engine);
+    proposals = new Proposals(wire.loop(), engine.node, elections::leader);
+    barriers = new Barriers(wire, engine, applier, leadership::roster, calls::announcedCommit);
+    snapshotAtBytes = wire.settings().snapshotLogBytes();
+  }
+
+  /** Blocks. Nothing else may be called before it returns. */
+  void start() throws IOException {
+    engine.start(verdict, calls);
+  }
+
+  void receive(Envelope envelope) {
+    switch (envelope.kind()) {
+      case APPEND -> callee.append(envelope);
+      case VOTE -> callee.vote(envelope);
+      case TIMEOUT_NOW -> callee.timeoutNow(envelope);
+      case INSTALL_SNAPSHOT -> callee.installSnapshot(envelope);
+      case GET_FILE -> callee.getFile(envelope);
+      case RESPONSE, ERROR -> calls.take(envelope);
+      case CONFIRM ->
+          wire.send(
+              envelope.replyTo(),
+              Kind.CONFIRMED,
+              envelope.id(),
+              out -> out.writeVarLong(disk.ballot.getTerm()));
+      case CONFIRMED -> barriers.take(envelope);
+      case ANSWER -> {
+        elections.take(envelope);
+        leadership.take(envelope);
+      }
+      case QUESTION -> throw new IllegalArgumentException("the run answers questions itself");
+    }
+  }
+
+  void disconnected(Address peer) {
+    calls.lost(peer);
+    elections.disconnected(peer);
+  }
+
+  void tick() {
+    calls.tick();
+    elections.tick();
+    leadership.tick();
+    barriers.tick();
+    if (disk.log.writtenBytes() >= snapshotAtBytes && wire.nowMs() >= snapshotNotBeforeMs) {
+      snapshot();
+    }
+  }
+
+  /** Whether a leader has had this replica apply all that its log held when it became a voter. */
+  boolean caughtUp() {
+    if (!caughtUp && admission.isVoter() && elections.leader() != null && disk.end().index() > 0) {
+      catchUpIndex = Math.min(catchUpIndex, disk.end().index());
+      caughtUp = engine.servingTerm() != 0 || engine.appliedIndex() >= catchUpIndex;
+    }
+    return caughtUp;
+  }
+
+  /**
+   * JRaft then drops the log up to the snapshot before this one, so a follower may lag by a whole
+   * interval and still catch up from the log.
+   */
+  private void snapshot() {
+    snapshotNotBeforeMs = Long.MAX_VALUE;
+    long dueAgainBytes = disk.log.writtenBytes() + wire.settings().snapshotLogBytes();
+    wire.background()
+        .execute(
+            () ->
+                engine.node.snapshot(
+                    status -> {
+                      Snapshot written = applier.written();
+                      if (!status.isOk()) {
+                        LOG.warn("No snapshot of group {} yet: {}", wire.settings().name(), status);
+                      } else if (written != null) {
+                        disk.adopt(written);
+                      }
+                      wire.loop().execute(() -> endSnapshot(status.isOk(), dueAgainBytes));
+                    }));
+  }
+
+  private void endSnapshot(boolean saved, long dueAgainBytes) {
+    snapshotAtBytes = saved ? dueAgainBytes : snapshotAtBytes;
+    snapshotNotBeforeMs = wire.nowMs() + (saved ? 0 : SNAPSHOT_RETRY_MS);
+  }
+
+  /** Answers all who wait. The engine is stopped separately, as that blocks. */
+  void close() {
+    proposals.close();
+    barriers.close();
+    leadership.close();
+    calls.close();
+  }
+}

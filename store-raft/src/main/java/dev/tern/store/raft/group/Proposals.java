@@ -1,0 +1,92 @@
+package dev.tern.store.raft.group;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The entries that a leader has taken on. Each is answered once, whatever becomes of JRaft. */
+final class Proposals {
+  static final long MAX_PENDING_BYTES = 2L * Replica.MAX_ENTRY_BYTES;
+  private static final int MAX_PENDING = Engine.QUEUE_SLOTS / 2;
+
+  private final Loop loop;
+  private final Node node;
+  private final Supplier<@Nullable Address> leader;
+  private final Set<Proposal> pending = new LinkedHashSet<>();
+  private long pendingBytes;
+
+  Proposals(Loop loop, Node node, Supplier<@Nullable Address> leader) {
+    this.loop = loop;
+    this.node = node;
+    this.leader = leader;
+  }
+
+  void add(byte[] entry, long term, Consumer<Outcome> callback) {
+    if (pending.size() == MAX_PENDING || pendingBytes + entry.length > MAX_PENDING_BYTES) {
+      Outcome refusal =
+          new Outcome.Refused("the group is overloaded; try again later", leader.get());
+      loop.execute(() -> callback.accept(refusal));
+      return;
+    }
+    Proposal proposal = new Proposal(entry.length, callback);
+    pending.add(proposal);
+    pendingBytes += entry.length;
+    node.apply(new Task(ByteBuffer.wrap(entry), proposal, term));
+  }
+
+  void close() {
+    for (Proposal proposal : List.copyOf(pending)) {
+      loop.execute(() -> proposal.finish(new Outcome.InDoubt("the replica has closed", null)));
+    }
+  }
+
+  final class Proposal implements Closure {
+    private final int bytes;
+    private final Consumer<Outcome> callback;
+    private byte[] result = Leadership.NOTHING;
+
+    private Proposal(int bytes, Consumer<Outcome> callback) {
+      this.bytes = bytes;
+      this.callback = callback;
+    }
+
+    /** On the apply thread, which then has the loop {@link #report} a whole batch. */
+    Proposal applied(byte[] machineResult) {
+      result = machineResult;
+      return this;
+    }
+
+    void report() {
+      finish(new Outcome.Done(result));
+    }
+
+    /** JRaft calls this only with a failure. It is busy only before it has appended the entry. */
+    @Override
+    public void run(Status status) {
+      loop.execute(
+          () ->
+              finish(
+                  status.getRaftError() == RaftError.EBUSY
+                      ? new Outcome.Refused(status.toString(), leader.get())
+                      : new Outcome.InDoubt(status.toString(), leader.get())));
+    }
+
+    private void finish(Outcome outcome) {
+      if (pending.remove(this)) {
+        pendingBytes -= bytes;
+        callback.accept(outcome);
+      }
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** All of a node's replicas, sharing one loop and its connections. Call it on that loop. */
+public final class Replicas {
+  private static final int MAX_BACKGROUND_THREADS = 1024;
+
+  private final Loop loop;
+  private final Network network;
+  private final Address self;
+  private final boolean guarded;
+  private final Map<String, GuardedReplica> groups = new HashMap<>();
+
+  /** Its jobs wait on disks and on each other, so none may queue. Idle, it holds no thread. */
+  private final Executor background =
+      new ThreadPoolExecutor(
+          0,
+          MAX_BACKGROUND_THREADS,
+          10,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().name("raft-background-", 0).daemon().factory());
+
+  /**
+   * @param self the address at which the other members reach this loop
+   */
+  public Replicas(Loop loop, Network network, Address self) {
+    this(loop, network, self, true);
+  }
+
+  Replicas(Loop loop, Network network, Address self, boolean guarded) {
+    this.loop = loop;
+    this.network = network;
+    this.self = self;
+    this.guarded = guarded;
+    network.listen(Protocol.RAFT, this::receive);
+    network.onDisconnect(peer -> groups.values().forEach(group -> group.disconnected(peer)));
+  }
+
+  /**
+   * Starts this node's replica of a group, and returns at once.
+   *
+   * @param opener called in the background, and again whenever the replica reopens
+   */
+  public Replica open(GroupSettings settings, Machine.Opener opener) {
+    GuardedReplica former = groups.get(settings.name());
+    if (former != null && !former.stopped().isDone()) {
+      throw new IllegalStateException("the group " + settings.name() + " is open; stop it first");
+    }
+    GuardedReplica replica =
+        new GuardedReplica(new Wire(settings, self, loop, network, background), opener, guarded);
+    groups.put(settings.name(), replica);
+    replica.tick();
+    return replica;
+  }
+
+  /** Stops every replica. The loop must run until the result completes. */
+  public CompletableFuture<Void> stop() {
+    List<CompletableFuture<Void>> stops = groups.values().stream().map(Replica::stop).toList();
+    return CompletableFuture.allOf(stops.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void receive(Peer from, Input message) {
+    Envelope envelope = Envelope.read(from, message);
+    GuardedReplica group = groups.get(envelope.group());
+    if (group != null) {
+      group.receive(envelope);
+    }
+  }
+}

@@ -1,0 +1,280 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.Envelope.Kind;
+import dev.tern.store.raft.group.Health.Phase;
+import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.Roster;
+import dev.tern.store.raft.group.guard.Standing;
+import dev.tern.store.raft.group.guard.Standing.Role;
+import dev.tern.store.raft.group.guard.Verdict;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One life of a replica: it opens the disk, passes the guard and runs JRaft, until it is stopped or
+ * the disk fails. A new run trusts nothing that an earlier one knew.
+ */
+final class Run {
+  /** The replica that outlives its runs. All is called on the loop. */
+  interface Owner {
+    void changed();
+
+    /** The run must be closed, and another begun. */
+    void failed(Run run, Exception cause, Disk.Doubt doubt);
+
+    List<Address> declaredGone();
+  }
+
+  private interface Blocking {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private record Opened(Disk disk, Admission admission) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Run.class);
+
+  private final String jraftId;
+  private final Wire wire;
+  private final Owner owner;
+  private final boolean guarded;
+
+  /** Whatever opens or closes, one step after another, in the background. */
+  private CompletableFuture<Void> steps = CompletableFuture.completedFuture(null);
+
+  private @Nullable Disk diskToClose;
+  private @Nullable Member starting;
+  private @Nullable Opened opened;
+  private @Nullable Member member;
+  private boolean forgettingDamage;
+  private boolean closed;
+
+  Run(String jraftId, Wire wire, Owner owner, boolean guarded) {
+    this.jraftId = jraftId;
+    this.wire = wire;
+    this.owner = owner;
+    this.guarded = guarded;
+  }
+
+  void open(Machine.Opener opener, Disk.Doubt doubt) {
+    then(
+        () -> {
+          Disk disk = new Disk(wire.settings(), opener, doubt, wire.background(), this::fail);
+          diskToClose = disk;
+          onLoop(() -> ask(disk));
+        });
+  }
+
+  private void ask(Disk disk) {
+    Supplier<Standing> own = () -> standing(disk, false);
+    Admission admission = new Admission(wire, disk, own, this::admit);
+    opened = new Opened(disk, admission);
+    if (guarded) {
+      admission.tick(false);
+    } else {
+      admission.waive();
+    }
+  }
+
+  private void admit(Verdict.Admit verdict) {
+    if (!(opened instanceof Opened(Disk disk, Admission admission))) {
+      return;
+    }
+    if (disk.roster().isOnly(wire.self()) && !verdict.roster().isOnly(wire.self())) {
+      // JRaft would believe the disk, and elect itself.
+      owner.failed(
+          this,
+          new Corrupt("the disk is from when the group had one member"),
+          Disk.Doubt.EVERYTHING);
+      return;
+    }
+    LOG.info("Group {} resumes in term {}, at {} or later", name(), verdict.term(), verdict.mark());
+    Member admitted =
+        new Member(jraftId, wire, disk, admission, verdict, this::fail, this::progress);
+    starting = admitted;
+    then(
+        () -> {
+          admitted.start();
+          onLoop(
+              () -> {
+                member = admitted;
+                admitted.tick();
+              });
+        });
+  }
+
+  /** The running member, once there is one. */
+  @Nullable Member member() {
+    return member;
+  }
+
+  boolean hasOpened() {
+    return opened != null;
+  }
+
+  void receive(Envelope envelope) {
+    if (!(opened instanceof Opened(Disk disk, Admission admission))) {
+      turnAway(envelope);
+      return;
+    }
+    admission.heardFrom(envelope.sender());
+    if (envelope.kind() == Kind.QUESTION) {
+      boolean canvassing = envelope.body().readBoolean();
+      Position log = Position.read(envelope.body());
+      boolean supports =
+          canvassing && member != null && member.elections.supports(envelope.sender(), log);
+      wire.send(envelope.replyTo(), Kind.ANSWER, envelope.id(), standing(disk, supports)::write);
+      return;
+    }
+    if (envelope.kind() == Kind.ANSWER) {
+      admission.take(envelope);
+    }
+    if (member == null) {
+      turnAway(envelope);
+    } else {
+      member.receive(envelope);
+    }
+  }
+
+  private void turnAway(Envelope envelope) {
+    if (envelope.kind() == Kind.APPEND || envelope.kind() == Kind.INSTALL_SNAPSHOT) {
+      Callee.refuse(wire, envelope, "this replica has not learned the term yet");
+    }
+  }
+
+  private Standing standing(Disk disk, boolean supports) {
+    Role role = Role.RETURNING;
+    long term = disk.term();
+    Position log = disk.end();
+    if (member != null && member.engine.holdsOffice()) {
+      // Followers may have acknowledged entries that this disk has not caught up with.
+      long lastIndex = member.engine.lastIndex();
+      if (lastIndex > 0 && member.engine.holdsOffice() && term == disk.term()) {
+        role = Role.LEADING;
+        log = new Position(term, lastIndex);
+      }
+    } else if (member != null && opened != null && opened.admission().isVoter()) {
+      role = Role.VOTING;
+    }
+    return new Standing(
+        role,
+        term,
+        log,
+        disk.damage.lost(),
+        roster(),
+        owner.declaredGone(),
+        disk.log.syncMs(),
+        supports);
+  }
+
+  Roster roster() {
+    if (member != null && member.engine.holdsOffice()) {
+      return member.leadership.roster();
+    }
+    return opened == null ? Roster.UNKNOWN : opened.admission().roster();
+  }
+
+  void disconnected(Address peer) {
+    if (member != null) {
+      member.disconnected(peer);
+    }
+  }
+
+  void tick() {
+    if (!(opened instanceof Opened(Disk disk, Admission admission))) {
+      return;
+    }
+    admission.tick(member != null && member.elections.leader() != null);
+    if (member != null) {
+      member.tick();
+      if (!forgettingDamage && !disk.damage.lost().equals(Position.NONE) && member.caughtUp()) {
+        forgettingDamage = true;
+        then(disk.damage::forget);
+      }
+    }
+  }
+
+  private void progress() {
+    if (member != null) {
+      member.barriers.release();
+      owner.changed();
+    }
+  }
+
+  Health health() {
+    if (!(opened instanceof Opened(Disk disk, Admission admission))) {
+      return new Health(Phase.OPENING, 0, 0, 0, 0, "reading " + wire.settings().folder());
+    }
+    Phase phase = Phase.ASKING;
+    String detail = admission.waitingFor();
+    long appliedIndex = 0;
+    if (member != null) {
+      appliedIndex = member.engine.appliedIndex();
+      phase = Phase.CATCHING_UP;
+      if (member.caughtUp()) {
+        phase = member.engine.servingTerm() != 0 ? Phase.LEADING : Phase.FOLLOWING;
+        Address leader = member.elections.leader();
+        detail = leader == null ? "waiting for a majority to elect a leader" : "led by " + leader;
+      }
+    }
+    return new Health(
+        phase, disk.term(), disk.end().index(), appliedIndex, disk.log.sizeBytes(), detail);
+  }
+
+  /** Completes once every file is closed. */
+  CompletableFuture<Void> close() {
+    closed = true;
+    Member last = starting;
+    opened = null;
+    member = null;
+    if (last != null) {
+      last.close();
+      then(last.engine::stop);
+    }
+    then(
+        () -> {
+          if (diskToClose != null) {
+            diskToClose.close();
+          }
+        });
+    return steps;
+  }
+
+  /** From any thread. */
+  private void fail(Exception cause) {
+    Disk.Doubt doubt = cause instanceof Corrupt ? Disk.Doubt.MACHINE : Disk.Doubt.NONE;
+    onLoop(() -> owner.failed(this, cause, doubt));
+  }
+
+  private void then(Blocking step) {
+    Runnable caught =
+        () -> {
+          try {
+            step.run();
+          } catch (IOException | InterruptedException | RuntimeException e) {
+            LOG.debug("A step of group {} failed", name(), e);
+            fail(e);
+          }
+        };
+    steps = steps.thenRunAsync(caught, wire.background());
+  }
+
+  private void onLoop(Runnable task) {
+    wire.loop()
+        .execute(
+            () -> {
+              if (!closed) {
+                task.run();
+              }
+            });
+  }
+
+  private String name() {
+    return wire.settings().name();
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import dev.tern.store.raft.group.Envelope.Kind;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * One replica's surroundings.
+ *
+ * @param background for whatever may wait on a disk
+ */
+record Wire(GroupSettings settings, Address self, Loop loop, Network network, Executor background) {
+  private record Letter(Wire wire, Kind kind, long id, Consumer<Output> body) implements Message {
+    @Override
+    public Protocol protocol() {
+      return Protocol.RAFT;
+    }
+
+    @Override
+    public void write(Output message) {
+      Sealed.write(
+          message,
+          out -> {
+            wire.self.write(out.writeString(wire.settings.name()));
+            body.accept(out.writeByte(kind.ordinal()).writeVarLong(id));
+          });
+    }
+  }
+
+  boolean send(Address to, Kind kind, long id, Consumer<Output> body) {
+    return send(network.peer(to), kind, id, body);
+  }
+
+  boolean send(Peer to, Kind kind, long id, Consumer<Output> body) {
+    return to.send(new Letter(this, kind, id, body));
+  }
+
+  /** A start for a series of ids, such that no reply meant for an earlier run can match. */
+  long freshId() {
+    return loop.random().nextLong(1, 1L << 55);
+  }
+
+  long nowMs() {
+    return loop.millis();
+  }
+
+  int timeoutMs() {
+    return settings.electionTimeoutMs();
+  }
+
+  /** The time between heartbeats, and between all other repeated messages. */
+  int tickMs() {
+    return timeoutMs() / 8;
+  }
+}

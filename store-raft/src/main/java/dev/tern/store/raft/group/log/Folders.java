@@ -1,0 +1,52 @@
+package dev.tern.store.raft.group.log;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Changes to folders that must survive a power cut. */
+public final class Folders {
+  private Folders() {}
+
+  /** Fsyncs a file, or the names in a folder. */
+  public static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  public static Path create(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = create(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
+      Files.createDirectories(folder);
+      sync(parent);
+    }
+    return folder;
+  }
+
+  /** What a folder holds, by name; nothing if it does not exist. */
+  public static List<Path> list(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> paths = Files.list(folder)) {
+      return paths.sorted().toList();
+    }
+  }
+
+  public static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      try (Stream<Path> paths = Files.walk(folder)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+}

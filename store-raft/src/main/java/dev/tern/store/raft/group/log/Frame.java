@@ -1,0 +1,103 @@
+package dev.tern.store.raft.group.log;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.Roster;
+import dev.tern.store.raft.group.jraft.Names;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry on disk: checksum (4 bytes), body length (4), index (8), term (8), flags (1), body. The
+ * checksum is a CRC32C of all that follows it, mixed with the segment's salt, so what a recycled
+ * file held in its former life never passes.
+ *
+ * @param opensBatch whether everything before this frame was fsynced before it was written
+ */
+record Frame(Position position, boolean holdsRoster, boolean opensBatch, ByteBuffer body) {
+  static final int HEADER_BYTES = 25;
+  private static final int HOLDS_ROSTER = 1;
+  private static final int OPENS_BATCH = 2;
+
+  static Frame of(LogEntry entry, boolean opensBatch) {
+    Position position = new Position(entry.getId().getTerm(), entry.getId().getIndex());
+    if (entry.getType() != EntryType.ENTRY_TYPE_CONFIGURATION) {
+      return new Frame(position, false, opensBatch, entry.getData());
+    }
+    Output out = new Output();
+    new Roster(
+            Names.addresses(entry.getPeers()),
+            Names.addresses(Objects.requireNonNullElse(entry.getOldPeers(), List.of())))
+        .write(out);
+    return new Frame(position, true, opensBatch, ByteBuffer.wrap(out.toBytes()));
+  }
+
+  /** The sound frame at an offset whose index is within the bounds, if there is one. */
+  static @Nullable Frame read(ByteBuffer bytes, int at, int salt, long minIndex, long maxIndex) {
+    if (bytes.limit() - at < HEADER_BYTES) {
+      return null;
+    }
+    int length = bytes.getInt(at + 4);
+    long index = bytes.getLong(at + 8);
+    if (index < minIndex || index > maxIndex) {
+      return null;
+    }
+    if (length < 0 || length > bytes.limit() - at - HEADER_BYTES) {
+      return null;
+    }
+    CRC32C crc = new CRC32C();
+    crc.update(bytes.slice(at + 4, HEADER_BYTES - 4 + length));
+    if (((int) crc.getValue() ^ salt) != bytes.getInt(at)) {
+      return null;
+    }
+    int flags = bytes.get(at + 24);
+    return new Frame(
+        new Position(bytes.getLong(at + 16), index),
+        (flags & HOLDS_ROSTER) != 0,
+        (flags & OPENS_BATCH) != 0,
+        bytes.slice(at + HEADER_BYTES, length));
+  }
+
+  ByteBuffer header(int salt) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    header.putInt(0).putInt(body.remaining()).putLong(position.index()).putLong(position.term());
+    header.put((byte) ((holdsRoster ? HOLDS_ROSTER : 0) | (opensBatch ? OPENS_BATCH : 0)));
+    CRC32C crc = new CRC32C();
+    crc.update(header.slice(4, HEADER_BYTES - 4));
+    crc.update(body.duplicate());
+    return header.putInt(0, (int) crc.getValue() ^ salt).flip();
+  }
+
+  int size() {
+    return HEADER_BYTES + body.remaining();
+  }
+
+  Roster roster() {
+    byte[] bytes = new byte[body.remaining()];
+    body.duplicate().get(bytes);
+    return Roster.read(new Input(bytes));
+  }
+
+  LogEntry toEntry() {
+    LogEntry entry =
+        new LogEntry(holdsRoster ? EntryType.ENTRY_TYPE_CONFIGURATION : EntryType.ENTRY_TYPE_DATA);
+    entry.setId(new LogId(position.index(), position.term()));
+    if (holdsRoster) {
+      Roster roster = roster();
+      entry.setPeers(Names.peers(roster.members()));
+      if (!roster.former().isEmpty()) {
+        entry.setOldPeers(Names.peers(roster.former()));
+      }
+    } else {
+      entry.setData(body);
+    }
+    return entry;
+  }
+}

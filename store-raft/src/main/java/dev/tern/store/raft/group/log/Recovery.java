@@ -1,0 +1,107 @@
+package dev.tern.store.raft.group.log;
+
+import dev.tern.store.raft.group.guard.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Reads a log folder after a restart, and cuts it down to the longest sound run of entries that
+ * carries on from the snapshot. To the guard, a log cut short is just an old disk.
+ */
+final class Recovery {
+  private Recovery() {}
+
+  /** Returns the segments kept, oldest first; the visitor may also see frames that are not. */
+  static List<Segment> run(
+      Path folder, Position snapshot, SegmentLog.Quarantine quarantine, Consumer<Frame> visitor)
+      throws IOException {
+    List<Segment> all = new ArrayList<>();
+    List<Position> beyondDamage = new ArrayList<>();
+    try {
+      for (Path path : Folders.list(folder)) {
+        if (Segment.isSegment(path)) {
+          all.add(Segment.open(path));
+          beyondDamage.add(all.getLast().scan(visitor));
+        }
+      }
+      return keepSoundRun(folder, all, beyondDamage, snapshot, quarantine);
+    } catch (IOException | RuntimeException e) {
+      for (Segment segment : all) {
+        segment.close();
+      }
+      throw e;
+    }
+  }
+
+  private static List<Segment> keepSoundRun(
+      Path folder,
+      List<Segment> all,
+      List<Position> beyondDamage,
+      Position snapshot,
+      SegmentLog.Quarantine quarantine)
+      throws IOException {
+    int from = 0;
+    int to = 0;
+    for (; to < all.size(); to++) {
+      long first = all.get(to).firstIndex;
+      if (to == 0 || first != all.get(to - 1).nextIndex()) {
+        if (first > snapshot.index() + 1) {
+          break;
+        }
+        from = to; // The snapshot covers the gap.
+      }
+    }
+    List<Segment> kept = new ArrayList<>(all.subList(from, to));
+    kept.removeIf(segment -> segment.usedBytes() == 0);
+    if (!carriesOn(kept, snapshot)) {
+      kept.clear();
+    }
+
+    Position end = kept.isEmpty() ? snapshot : kept.getLast().last();
+    Position seen = Position.NONE;
+    int firstSuspect = Math.max(to - 1, 0);
+    for (int i = firstSuspect; i < all.size(); i++) {
+      Segment suspect = all.get(i);
+      // Even an empty segment shows that the one before it was complete.
+      Position before = new Position(i < to ? 0 : end.term(), suspect.firstIndex - 1);
+      seen = seen.max(before).max(suspect.last()).max(beyondDamage.get(i));
+    }
+    if (!end.reaches(seen)) {
+      Path aside = quarantine.admit(seen);
+      for (Segment suspect : all.subList(firstSuspect, all.size())) {
+        Folders.sync(Files.copy(suspect.path, aside.resolve(suspect.path.getFileName())));
+      }
+      Folders.sync(aside);
+    }
+
+    for (Segment segment : all.reversed()) {
+      if (!kept.contains(segment)) {
+        segment.close();
+        Files.delete(segment.path);
+      }
+    }
+    if (kept.size() < all.size()) {
+      Folders.sync(folder);
+    }
+    if (!kept.isEmpty()) {
+      // This also syncs what a killed process had written and not yet synced.
+      kept.getLast().cutAt(kept.getLast().nextIndex());
+    }
+    return kept;
+  }
+
+  /** A crash while a snapshot was being installed leaves a log that it has superseded. */
+  private static boolean carriesOn(List<Segment> run, Position snapshot) {
+    for (Segment segment : run) {
+      if (snapshot.index() < segment.nextIndex()) {
+        return snapshot.index() < segment.firstIndex
+            || segment.position(snapshot.index()).equals(snapshot);
+      }
+    }
+    return false;
+  }
+}

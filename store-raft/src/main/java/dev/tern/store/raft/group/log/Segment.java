@@ -1,0 +1,185 @@
+package dev.tern.store.raft.group.log;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.tern.store.raft.group.guard.Position;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of consecutive frames, named after its first index and its salt. One thread writes it
+ * and any may read; no lock is held while the disk is touched.
+ */
+final class Segment implements Closeable {
+  private static final Pattern NAME = Pattern.compile("([0-9]{19})-([0-9a-f]{8})\\.log");
+
+  /** The JDK keeps a native buffer as large as each thread's largest read. */
+  private static final int MAX_READ_BYTES = 1 << 20;
+
+  final Path path;
+  final long firstIndex;
+  private final int salt;
+  private final FileChannel file;
+
+  /** Where each frame starts, and then where the last one ends. */
+  private int[] offsets = new int[256];
+
+  private long[] terms = new long[256];
+  private int count;
+
+  private Segment(Path path, long firstIndex, int salt) throws IOException {
+    this.path = path;
+    this.firstIndex = firstIndex;
+    this.salt = salt;
+    this.file = FileChannel.open(path, CREATE, READ, WRITE);
+  }
+
+  static String name(long firstIndex, int salt) {
+    return "%019d-%08x.log".formatted(firstIndex, salt);
+  }
+
+  static boolean isSegment(Path path) {
+    return NAME.matcher(path.getFileName().toString()).matches();
+  }
+
+  static Segment open(Path path) throws IOException {
+    Matcher name = NAME.matcher(path.getFileName().toString());
+    if (!name.matches()) {
+      throw new IOException(path + " is not a log segment");
+    }
+    return new Segment(
+        path, Long.parseLong(name.group(1)), Integer.parseUnsignedInt(name.group(2), 16));
+  }
+
+  /**
+   * Takes in the frames up to the first that is not sound.
+   *
+   * @return the last sound frame beyond that one, if it had been fsynced, so that this is damage
+   *     and not a write torn by a crash; else {@code NONE}
+   */
+  Position scan(Consumer<Frame> visitor) throws IOException {
+    ByteBuffer bytes = read(0, (int) Math.min(file.size(), Integer.MAX_VALUE - 8));
+    Frame frame;
+    while ((frame = Frame.read(bytes, usedBytes(), salt, nextIndex(), nextIndex())) != null) {
+      add(frame);
+      visitor.accept(frame);
+    }
+    Position last = Position.NONE;
+    boolean damaged = false;
+    long maxIndex = nextIndex() + bytes.limit() / Frame.HEADER_BYTES;
+    for (int at = usedBytes(); at < bytes.limit(); at += frame == null ? 1 : frame.size()) {
+      frame = Frame.read(bytes, at, salt, nextIndex() + 1, maxIndex);
+      if (frame != null) {
+        damaged |= frame.opensBatch();
+        last = frame.position();
+      }
+    }
+    return damaged ? last : Position.NONE;
+  }
+
+  /** Writes frames through the staging buffer, and fdatasyncs once. */
+  void append(List<Frame> frames, ByteBuffer staging) throws IOException {
+    file.position(usedBytes());
+    staging.clear();
+    for (Frame frame : frames) {
+      stage(frame.header(salt), staging);
+      stage(frame.body().duplicate(), staging);
+    }
+    drain(staging);
+    file.force(false);
+    frames.forEach(this::add);
+  }
+
+  private void stage(ByteBuffer source, ByteBuffer staging) throws IOException {
+    while (source.remaining() > staging.remaining()) {
+      int part = staging.remaining();
+      staging.put(source.slice(source.position(), part));
+      source.position(source.position() + part);
+      drain(staging);
+    }
+    staging.put(source);
+  }
+
+  private void drain(ByteBuffer staging) throws IOException {
+    staging.flip();
+    while (staging.hasRemaining()) {
+      file.write(staging);
+    }
+    staging.clear();
+  }
+
+  /** The frame at an index, or null if it is damaged or no longer here. */
+  @Nullable Frame frame(long index) throws IOException {
+    int start;
+    int end;
+    synchronized (this) {
+      if (index >= nextIndex()) {
+        return null;
+      }
+      start = offsets[(int) (index - firstIndex)];
+      end = offsets[(int) (index - firstIndex) + 1];
+    }
+    return Frame.read(read(start, end - start), 0, salt, index, index);
+  }
+
+  private ByteBuffer read(int start, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    int got = 0;
+    while (got >= 0 && bytes.position() < length) {
+      bytes.limit(bytes.position() + Math.min(length - bytes.position(), MAX_READ_BYTES));
+      got = file.read(bytes, (long) start + bytes.position());
+    }
+    return bytes.flip();
+  }
+
+  /** Durably ends the file just before an index, so that nothing beyond can ever reappear. */
+  void cutAt(long index) throws IOException {
+    synchronized (this) {
+      count = (int) (index - firstIndex);
+    }
+    file.truncate(usedBytes());
+    file.force(true);
+  }
+
+  private synchronized void add(Frame frame) {
+    if (count + 1 == offsets.length) {
+      offsets = Arrays.copyOf(offsets, offsets.length * 2);
+      terms = Arrays.copyOf(terms, terms.length * 2);
+    }
+    terms[count] = frame.position().term();
+    offsets[count + 1] = Math.addExact(offsets[count], frame.size());
+    count++;
+  }
+
+  synchronized Position position(long index) {
+    return new Position(terms[(int) (index - firstIndex)], index);
+  }
+
+  synchronized Position last() {
+    return count == 0 ? Position.NONE : position(nextIndex() - 1);
+  }
+
+  synchronized long nextIndex() {
+    return firstIndex + count;
+  }
+
+  synchronized int usedBytes() {
+    return offsets[count];
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,301 @@
+package dev.tern.store.raft.group.log;
+
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.Roster;
+import dev.tern.store.raft.group.jraft.Names;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * JRaft's log, with one write and one fdatasync a batch. JRaft's disk thread is the only writer,
+ * and readers never wait for it.
+ */
+public final class SegmentLog implements LogStorage, Closeable {
+  /** Keeps what is left of a damaged log. */
+  public interface Quarantine {
+    /** Durably notes that the log once reached a position, and returns an empty folder. */
+    Path admit(Position lost) throws IOException;
+  }
+
+  private interface Change {
+    void make() throws IOException;
+  }
+
+  private record Listed(long term, Roster roster) {}
+
+  private final Path folder;
+  private final int segmentBytes;
+  private final Consumer<IOException> onFailure;
+  private final Spares spares;
+  private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, Listed> rosters = new ConcurrentSkipListMap<>();
+  private final RecentEntries recent = new RecentEntries();
+  private final ByteBuffer staging = ByteBuffer.allocateDirect(512 << 10);
+
+  /** Null when the next append must start a segment. */
+  private @Nullable Segment tail;
+
+  private long keepFromIndex;
+  private volatile long nextIndex;
+  private volatile Position last = Position.NONE;
+  private volatile long writtenBytes;
+  private volatile long lastSyncNanos;
+  private volatile long syncStartNanos;
+  private volatile boolean syncing;
+
+  /** Opens a log that carries on from a snapshot, or from {@code NONE}. */
+  public SegmentLog(
+      Path folder,
+      Position snapshot,
+      int segmentBytes,
+      Executor background,
+      Quarantine quarantine,
+      Consumer<IOException> onFailure)
+      throws IOException {
+    this.folder = Folders.create(folder);
+    this.segmentBytes = segmentBytes;
+    this.onFailure = onFailure;
+    long next = snapshot.index() + 1;
+    long sinceSnapshotBytes = 0;
+    for (Segment segment : Recovery.run(folder, snapshot, quarantine, this::noteRoster)) {
+      segments.put(segment.firstIndex, segment);
+      next = segment.nextIndex();
+      last = segment.last();
+      sinceSnapshotBytes += segment.firstIndex > snapshot.index() ? segment.usedBytes() : 0;
+    }
+    nextIndex = next;
+    writtenBytes = sinceSnapshotBytes;
+    rosters.headMap(getFirstLogIndex()).clear();
+    rosters.tailMap(next).clear();
+    spares = new Spares(folder, segmentBytes, background);
+  }
+
+  /** The furthest sound entry anywhere in a log's folder, which is left as it is. */
+  public static Position furthest(Path folder) throws IOException {
+    Position furthest = Position.NONE;
+    for (Path path : Folders.list(folder)) {
+      if (Segment.isSegment(path)) {
+        try (Segment segment = Segment.open(path)) {
+          furthest = furthest.max(segment.scan(frame -> {})).max(segment.last());
+        }
+      }
+    }
+    return furthest;
+  }
+
+  /** The last fsynced entry, or {@code NONE}. */
+  public Position last() {
+    return last;
+  }
+
+  /** The newest members named after an index. */
+  public Roster rosterAfter(long index) {
+    Map.Entry<Long, Listed> newest = rosters.lastEntry();
+    return newest == null || newest.getKey() <= index ? Roster.UNKNOWN : newest.getValue().roster();
+  }
+
+  /** Bytes appended since the snapshot that the log was opened with. */
+  public long writtenBytes() {
+    return writtenBytes;
+  }
+
+  public long sizeBytes() {
+    return segments.values().stream().mapToLong(Segment::usedBytes).sum();
+  }
+
+  /** How long the last append took, or the one under way has taken if that is longer. */
+  public long syncMs() {
+    return Math.max(lastSyncNanos, syncing ? System.nanoTime() - syncStartNanos : 0) / 1_000_000;
+  }
+
+  @Override
+  public boolean init(LogStorageOptions options) {
+    rosters.forEach(
+        (index, listed) ->
+            options
+                .getConfigurationManager()
+                .add(
+                    new ConfigurationEntry(
+                        new LogId(index, listed.term()),
+                        Names.configuration(listed.roster().members()),
+                        Names.configuration(listed.roster().former()))));
+    return true;
+  }
+
+  @Override
+  public long getFirstLogIndex() {
+    Map.Entry<Long, Segment> first = segments.firstEntry();
+    return first == null ? nextIndex : first.getKey();
+  }
+
+  @Override
+  public long getLastLogIndex() {
+    return nextIndex - 1;
+  }
+
+  @Override
+  public @Nullable LogEntry getEntry(long index) {
+    LogEntry cached = recent.get(index);
+    if (cached != null) {
+      return cached;
+    }
+    Map.Entry<Long, Segment> holder = segments.floorEntry(index);
+    if (holder == null || index >= nextIndex) {
+      return null;
+    }
+    try {
+      Frame frame = holder.getValue().frame(index);
+      if (frame == null) {
+        throw new IOException("entry " + index + " in " + holder.getValue().path + " is damaged");
+      }
+      return frame.toEntry();
+    } catch (IOException e) {
+      onFailure.accept(e);
+      return null;
+    }
+  }
+
+  @Override
+  @Deprecated
+  public long getTerm(long index) {
+    LogEntry entry = getEntry(index);
+    return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  @Override
+  public boolean appendEntry(LogEntry entry) {
+    return appendEntries(List.of(entry)) == 1;
+  }
+
+  @Override
+  public int appendEntries(List<LogEntry> entries) {
+    return entries.isEmpty() || attempt(() -> append(entries)) ? entries.size() : 0;
+  }
+
+  private void append(List<LogEntry> entries) throws IOException {
+    List<Frame> frames = new ArrayList<>(entries.size());
+    for (LogEntry entry : entries) {
+      if (entry.getId().getIndex() != nextIndex + frames.size()) {
+        throw new IOException(entry.getId() + " does not follow entry " + (nextIndex - 1));
+      }
+      frames.add(Frame.of(entry, frames.isEmpty()));
+    }
+    syncStartNanos = System.nanoTime();
+    syncing = true;
+    if (tail == null || tail.usedBytes() >= segmentBytes) {
+      tail = startSegment();
+    }
+    int usedBefore = tail.usedBytes();
+    tail.append(frames, staging);
+    lastSyncNanos = System.nanoTime() - syncStartNanos;
+    syncing = false;
+    frames.forEach(this::noteRoster);
+    recent.addAll(entries);
+    writtenBytes = writtenBytes() + tail.usedBytes() - usedBefore;
+    nextIndex = tail.nextIndex();
+    last = tail.last();
+  }
+
+  private Segment startSegment() throws IOException {
+    while (!segments.isEmpty() && segments.firstEntry().getValue().nextIndex() <= keepFromIndex) {
+      Segment old = segments.pollFirstEntry().getValue();
+      rosters.headMap(old.nextIndex()).clear();
+      old.close();
+      spares.recycle(old.path);
+    }
+    Path path = folder.resolve(Segment.name(nextIndex, ThreadLocalRandom.current().nextInt()));
+    spares.moveTo(path);
+    Segment segment = Segment.open(path);
+    segments.put(segment.firstIndex, segment);
+    Folders.sync(folder);
+    return segment;
+  }
+
+  /**
+   * The files go when the next segment starts. JRaft fails the whole node if an entry vanishes
+   * between its check of the bounds and its read.
+   */
+  @Override
+  public boolean truncatePrefix(long firstIndexKept) {
+    keepFromIndex = firstIndexKept;
+    return firstIndexKept <= nextIndex || reset(firstIndexKept);
+  }
+
+  @Override
+  public boolean truncateSuffix(long lastIndexKept) {
+    return lastIndexKept >= getLastLogIndex() || attempt(() -> cut(lastIndexKept + 1));
+  }
+
+  @Override
+  public boolean reset(long nextLogIndex) {
+    return attempt(
+        () -> {
+          cut(getFirstLogIndex());
+          nextIndex = nextLogIndex;
+        });
+  }
+
+  private void cut(long index) throws IOException {
+    nextIndex = index;
+    tail = null;
+    recent.clear();
+    rosters.tailMap(index).clear();
+    for (Segment doomed : segments.tailMap(index, true).descendingMap().values()) {
+      segments.remove(doomed.firstIndex);
+      doomed.close();
+      Files.delete(doomed.path);
+    }
+    Folders.sync(folder);
+    Map.Entry<Long, Segment> newest = segments.lastEntry();
+    if (newest != null) {
+      newest.getValue().cutAt(index);
+    }
+    last = newest == null ? Position.NONE : newest.getValue().last();
+  }
+
+  private void noteRoster(Frame frame) {
+    if (frame.holdsRoster()) {
+      rosters.put(frame.position().index(), new Listed(frame.position().term(), frame.roster()));
+    }
+  }
+
+  private boolean attempt(Change change) {
+    try {
+      change.make();
+      return true;
+    } catch (IOException e) {
+      onFailure.accept(e);
+      return false;
+    }
+  }
+
+  @Override
+  public void shutdown() {
+    // The log outlives the JRaft node; whoever opened it closes it.
+  }
+
+  @Override
+  public void close() throws IOException {
+    spares.awaitIdle();
+    for (Segment segment : segments.values()) {
+      segment.close();
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.tern.store.raft.group.log;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Files whose blocks are already written, ready to become segments. Syncing an overwrite skips the
+ * file system's journal, which syncing an append cannot.
+ */
+final class Spares {
+  private static final Logger LOG = LoggerFactory.getLogger(Spares.class);
+  private static final String SUFFIX = ".spare";
+  private static final int MAX_SPARES = 20;
+
+  private final Path folder;
+  private final int segmentBytes;
+  private final Executor background;
+  private final Queue<Path> ready = new ConcurrentLinkedQueue<>();
+  private CompletableFuture<Void> filling = CompletableFuture.completedFuture(null);
+
+  Spares(Path folder, int segmentBytes, Executor background) throws IOException {
+    this.folder = folder;
+    this.segmentBytes = segmentBytes;
+    this.background = background;
+    for (Path path : Folders.list(folder)) {
+      if (path.toString().endsWith(SUFFIX)) {
+        recycle(path);
+      }
+    }
+    replenish();
+  }
+
+  /** Renames a spare to the path, if one is ready. The log never waits for one. */
+  void moveTo(Path path) throws IOException {
+    Path spare = ready.poll();
+    if (spare != null) {
+      Files.move(spare, path);
+    }
+    replenish();
+  }
+
+  void recycle(Path path) throws IOException {
+    long size = Files.size(path);
+    if (ready.size() < MAX_SPARES && size >= segmentBytes && size <= 2L * segmentBytes) {
+      ready.add(Files.move(path, freshName()));
+    } else {
+      Files.delete(path);
+    }
+  }
+
+  void awaitIdle() {
+    filling.join();
+  }
+
+  private void replenish() {
+    if (ready.isEmpty() && filling.isDone()) {
+      filling = CompletableFuture.runAsync(this::fill, background);
+    }
+  }
+
+  private void fill() {
+    Path path = freshName();
+    try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
+      ByteBuffer zeros = ByteBuffer.allocate(Math.min(segmentBytes, 256 << 10));
+      while (file.position() < segmentBytes) {
+        file.write(zeros.clear());
+      }
+      file.force(false);
+      ready.add(path);
+    } catch (IOException e) {
+      boolean removed = path.toFile().delete();
+      LOG.warn("Could not prepare {} (removed: {}); the log carries on: {}", path, removed, e + "");
+    }
+  }
+
+  private Path freshName() {
+    return folder.resolve(UUID.randomUUID() + SUFFIX);
+  }
+}

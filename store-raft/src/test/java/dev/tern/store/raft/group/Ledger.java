@@ -1,0 +1,92 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** A machine that lists the number at the start of each entry. It reaches its disk when closed. */
+final class Ledger implements Machine {
+  private static final String FILE = "ledger";
+
+  private final Path folder;
+  private final BooleanSupplier diskFull;
+  private List<Long> numbers = new ArrayList<>();
+  private long appliedIndex;
+  private int loads;
+
+  Ledger(Path folder, BooleanSupplier diskFull) throws IOException {
+    this.folder = folder;
+    this.diskFull = diskFull;
+    if (Files.exists(folder.resolve(FILE))) {
+      read(folder);
+    }
+  }
+
+  static byte[] entry(long number, int bytes) {
+    return new Output().writeLong(number).writeRaw(new byte[bytes - 8]).toBytes();
+  }
+
+  synchronized List<Long> numbers() {
+    return List.copyOf(numbers);
+  }
+
+  synchronized int loads() {
+    return loads;
+  }
+
+  @Override
+  public synchronized long appliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public synchronized byte[] apply(long index, Input entry) throws IOException {
+    if (diskFull.getAsBoolean()) {
+      throw new IOException("No space left on device");
+    }
+    numbers.add(entry.readLong());
+    appliedIndex = index;
+    return new Output().writeLong(numbers.size()).toBytes();
+  }
+
+  @Override
+  public synchronized void save(Path target) throws IOException {
+    Output out =
+        Sealed.write(
+            new Output(),
+            body -> body.writeVarLong(appliedIndex).writeList(numbers, (n, to) -> to.writeLong(n)));
+    Files.write(Files.createDirectories(target).resolve(FILE), out.toBytes());
+  }
+
+  @Override
+  public synchronized void load(Path source) throws IOException {
+    loads++;
+    read(source);
+  }
+
+  private void read(Path source) throws IOException {
+    try {
+      Input in = Sealed.open(new Input(Files.readAllBytes(source.resolve(FILE))));
+      appliedIndex = in.readVarLong();
+      numbers = in.readList(Input::readLong);
+    } catch (Malformed e) {
+      throw new Corrupt("the ledger is damaged", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      save(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package dev.tern.store.raft.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import dev.tern.transport.Endpoint;
+import dev.tern.transport.Transport;
+import dev.tern.transport.TransportSettings;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/** A group in this JVM, over real sockets, whose links and disks a test controls. */
+final class LocalGroup implements AutoCloseable {
+  private record Link(Address from, Address to) {}
+
+  final List<Node> nodes = new ArrayList<>();
+
+  /** Every number that the group has confirmed. */
+  final List<Long> confirmed = new ArrayList<>();
+
+  boolean guarded = true;
+  UnaryOperator<GroupSettings> tuning = settings -> settings;
+  private final Path root;
+  private final String cluster = UUID.randomUUID().toString();
+  private final Set<Link> cuts = ConcurrentHashMap.newKeySet();
+  private final List<Address> founders;
+  private long nextNumber;
+
+  LocalGroup(Path root, int size) {
+    this.root = root;
+    while (nodes.size() < size) {
+      addNode();
+    }
+    founders = addresses(nodes);
+  }
+
+  static List<Address> addresses(List<Node> nodes) {
+    return nodes.stream().map(node -> node.address).toList();
+  }
+
+  Node addNode() {
+    Address address;
+    do {
+      address = new Address("here", "127.0.0.1", Await.freePort(), 1000);
+    } while (addresses(nodes).contains(address));
+    nodes.add(new Node(address, new Folder(root.resolve("node" + nodes.size()))));
+    return nodes.getLast();
+  }
+
+  /** Starts every node, and returns the leader once all have caught up. */
+  Node start() {
+    nodes.forEach(Node::start);
+    nodes.forEach(Node::awaitCaughtUp);
+    return awaitLeader(nodes);
+  }
+
+  Node awaitLeader(List<Node> among) {
+    List<Node> leaders = new ArrayList<>();
+    await(() -> leaders.addAll(among.stream().filter(Node::leads).toList()));
+    return leaders.getFirst();
+  }
+
+  List<Node> others(Node node) {
+    return nodes.stream().filter(other -> other != node).toList();
+  }
+
+  /** Has this many more numbers confirmed, by whoever leads. */
+  void write(int count, List<Node> among) {
+    int goal = confirmed.size() + count;
+    await(
+        () -> {
+          Node leader = awaitLeader(among);
+          List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+          long first = nextNumber;
+          while (outcomes.size() < Math.min(200, goal - confirmed.size())) {
+            outcomes.add(leader.propose(nextNumber++, 100));
+          }
+          for (int i = 0; i < outcomes.size(); i++) {
+            if (outcomes.get(i).join() instanceof Outcome.Done) {
+              confirmed.add(first + i);
+            }
+          }
+          return confirmed.size() == goal;
+        });
+  }
+
+  void write(int count) {
+    write(count, nodes);
+  }
+
+  /**
+   * Checks that these nodes come to agree on a history that has all that was confirmed, in order.
+   */
+  void assertNothingLost(List<Node> among) {
+    write(1, among);
+    List<Long> history = awaitLeader(among).ledger.numbers();
+    assertThat(history).doesNotHaveDuplicates().isSorted();
+    assertThat(Set.copyOf(history).containsAll(confirmed)).as("all confirmed is kept").isTrue();
+    for (Node node : among) {
+      await(() -> node.replica.caughtUp() && node.ledger.numbers().equals(history));
+    }
+  }
+
+  void await(BooleanSupplier condition) {
+    Await.until(
+        condition, () -> nodes.stream().map(Node::toString).collect(Collectors.joining("\n")));
+  }
+
+  /** Silently drops all that one node sends to another. */
+  void cut(Node from, Node to) {
+    cuts.add(new Link(from.address, to.address));
+  }
+
+  void isolate(Node node) {
+    for (Node other : others(node)) {
+      cut(node, other);
+      cut(other, node);
+    }
+  }
+
+  void heal() {
+    cuts.clear();
+  }
+
+  @Override
+  public void close() {
+    nodes.forEach(this::isolate);
+    nodes.forEach(Node::stop);
+  }
+
+  final class Node {
+    final Address address;
+    final Folder folder;
+    volatile boolean diskFull;
+    volatile Ledger ledger;
+    Replica replica;
+    private Transport transport;
+    private Endpoint endpoint;
+
+    private Node(Address address, Folder folder) {
+      this.address = address;
+      this.folder = folder;
+    }
+
+    /** Always with the configuration of its first start. */
+    void start() {
+      transport =
+          Transport.listening(
+              TransportSettings.of(cluster, "here"), address.host(), address.port());
+      endpoint = transport.endpoint(address.endpoint());
+      GroupSettings settings =
+          tuning.apply(
+              founders.contains(address)
+                  ? GroupSettings.founding("test", folder.path(), founders)
+                  : GroupSettings.joining("test", folder.path(), founders));
+      Machine.Opener opener = path -> ledger = new Ledger(path, () -> diskFull);
+      replica =
+          endpoint
+              .submit(
+                  () ->
+                      new Replicas(endpoint, new Links(), address, guarded).open(settings, opener))
+              .join();
+    }
+
+    void stop() {
+      if (transport != null) {
+        endpoint.submit(replica::stop).join().orTimeout(60, TimeUnit.SECONDS).join();
+        transport.close();
+        transport = null;
+      }
+    }
+
+    /** Stops with no word to the others. */
+    void vanish() {
+      Set<Link> before = Set.copyOf(cuts);
+      isolate(this);
+      stop();
+      cuts.retainAll(before);
+    }
+
+    boolean leads() {
+      return transport != null && replica.leads();
+    }
+
+    void awaitCaughtUp() {
+      await(replica::caughtUp);
+    }
+
+    CompletableFuture<Outcome> propose(long number, int bytes) {
+      return ask((it, callback) -> it.propose(Ledger.entry(number, bytes), callback));
+    }
+
+    CompletableFuture<Outcome> ask(BiConsumer<Replica, Consumer<Outcome>> request) {
+      CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+      tell(it -> request.accept(it, outcome::complete));
+      return outcome.orTimeout(60, TimeUnit.SECONDS);
+    }
+
+    void tell(Consumer<Replica> action) {
+      endpoint.execute(() -> action.accept(replica));
+    }
+
+    @Override
+    public String toString() {
+      return address + " " + (transport == null ? "is down" : replica.health());
+    }
+
+    private final class Links implements Network {
+      @Override
+      public Peer peer(Address other) {
+        return endpoint.peer(other);
+      }
+
+      @Override
+      public void listen(Protocol protocol, Receiver receiver) {
+        endpoint.listen(
+            protocol,
+            (from, message) -> {
+              Input copy = new Input(message.array(), message.position(), message.remaining());
+              if (!cuts.contains(new Link(Envelope.read(from, copy).sender(), address))) {
+                receiver.receive(from, message);
+              }
+            });
+      }
+
+      @Override
+      public void onDisconnect(Consumer<Address> listener) {
+        endpoint.onDisconnect(listener);
+      }
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package dev.tern.store.raft.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.api.spi.Input;
+import dev.tern.store.raft.group.LocalGroup.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaTest {
+  @TempDir Path root;
+
+  @Test
+  void onlyTheLeaderServesAndTheOthersPointAtIt() {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node leader = group.start();
+      Node follower = group.others(leader).getFirst();
+      assertThat(leader.propose(-1, 8).join())
+          .isInstanceOfSatisfying(
+              Outcome.Done.class, done -> assertThat(new Input(done.result()).readLong()).isOne());
+      assertThat(leader.ask(Replica::barrier).join()).isInstanceOf(Outcome.Done.class);
+      Outcome refusal = new Outcome.Refused("this replica does not lead", leader.address);
+      assertThat(follower.propose(-2, 8).join()).isEqualTo(refusal);
+      assertThat(follower.ask(Replica::barrier).join()).isEqualTo(refusal);
+      group.write(2000);
+      group.assertNothingLost(group.nodes);
+    }
+  }
+
+  @Test
+  void carriesTheLargestEntryAndRefusesALargerOne() {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      group.tuning = GroupSettings::wideArea;
+      Node leader = group.start();
+      assertThat(leader.propose(-1, Replica.MAX_ENTRY_BYTES).join())
+          .isInstanceOf(Outcome.Done.class);
+      assertThat(leader.propose(-2, Replica.MAX_ENTRY_BYTES + 1).join())
+          .isInstanceOf(Outcome.Refused.class);
+      group.assertNothingLost(group.nodes);
+    }
+  }
+
+  @Test
+  void aLeaderThatIsCutOffPassesNoBarrierAndConfirmsNothing() {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node old = group.start();
+      group.write(10);
+      group.isolate(old);
+      CompletableFuture<Outcome> barrier = old.ask(Replica::barrier);
+      CompletableFuture<Outcome> proposal = old.propose(-1, 8);
+      group.write(10, group.others(old));
+      assertThat(barrier.join()).isInstanceOf(Outcome.Refused.class);
+      assertThat(proposal.join()).isNotInstanceOf(Outcome.Done.class);
+      group.heal();
+      group.assertNothingLost(group.nodes);
+    }
+  }
+
+  @Test
+  void aFollowerThatLosesTheLeaderOrRestartsDoesNotDisturbIt() {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node leader = group.start();
+      group.assertNothingLost(group.nodes);
+      long term = leader.replica.health().term();
+      Node follower = group.others(leader).getFirst();
+      group.cut(leader, follower);
+      Await.ms(2000);
+      group.heal();
+      follower.stop();
+      follower.start();
+      group.assertNothingLost(group.nodes);
+      assertThat(follower.replica.health().term()).isEqualTo(term);
+    }
+  }
+
+  @Test
+  void aStoppingLeaderHandsOverFirst() {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      group.start();
+      for (int round = 0; round < 4; round++) {
+        group.write(50);
+        Node leader = group.awaitLeader(group.nodes);
+        CompletableFuture<Boolean> sawSuccessor = new CompletableFuture<>();
+        leader.tell(
+            replica ->
+                replica.onChange(
+                    () -> {
+                      if (replica.leader() != null && !leader.address.equals(replica.leader())) {
+                        sawSuccessor.complete(true);
+                      }
+                    }));
+        leader.stop();
+        assertThat(sawSuccessor).isCompleted();
+        leader.start();
+        leader.awaitCaughtUp();
+      }
+      group.assertNothingLost(group.nodes);
+    }
+  }
+
+  @Test
+  void aFollowerIsSentASnapshotOnlyOnceTheLogNoLongerReachesIt() {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      group.tuning = settings -> settings.withSnapshotLogBytes(64 << 10);
+      Node leader = group.start();
+      Node follower = group.others(leader).getFirst();
+      group.write(400);
+      group.assertNothingLost(group.nodes);
+      group.isolate(follower);
+      group.write(400);
+      group.heal();
+      group.assertNothingLost(group.nodes);
+      assertThat(follower.ledger.loads()).isZero();
+
+      group.isolate(follower);
+      for (int round = 0; round < 5; round++) {
+        group.write(600);
+        Await.ms(300);
+      }
+      group.heal();
+      group.assertNothingLost(group.nodes);
+      assertThat(follower.ledger.loads()).isPositive();
+      assertThat(leader.replica.health().logBytes()).isLessThan(3800 * 125);
+
+      group.nodes.forEach(Node::vanish);
+      group.start();
+      group.assertNothingLost(group.nodes);
+    }
+  }
+
+  @Test
+  void aDeadMemberIsReplaced() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      group.tuning = settings -> settings.withSnapshotLogBytes(16 << 10);
+      Node leader = group.start();
+      group.write(2000);
+      Node founder = group.others(leader).getFirst();
+      group.others(leader).getLast().vanish();
+      Node newcomer = group.addNode();
+      newcomer.start();
+      List<Node> members = List.of(leader, founder, newcomer);
+      change(group, members);
+      group.assertNothingLost(members);
+
+      // Its configuration still names the dead member, and not the newcomer.
+      founder.vanish();
+      founder.folder.wipe();
+      founder.start();
+      group.assertNothingLost(members);
+      assertThat(founder.replica.members()).hasSameElementsAs(LocalGroup.addresses(members));
+    }
+  }
+
+  @Test
+  void aGroupOfOneRestartsGrowsAndLosesItsFounder() {
+    try (LocalGroup group = new LocalGroup(root, 1)) {
+      Node founder = group.start();
+      group.write(10);
+      founder.stop();
+      group.start();
+      assertThat(founder.ask(Replica::barrier).join()).isInstanceOf(Outcome.Done.class);
+      group.assertNothingLost(group.nodes);
+      while (group.nodes.size() < 4) {
+        group.addNode().start();
+        change(group, group.nodes);
+      }
+      change(group, group.others(founder));
+      founder.stop();
+      group.assertNothingLost(group.others(founder));
+    }
+  }
+
+  @Test
+  void aFullDiskTakesOneReplicaOutUntilSpaceReturns() {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node leader = group.start();
+      leader.diskFull = true;
+      assertThat(leader.propose(-1, 8).join()).isInstanceOf(Outcome.InDoubt.class);
+      group.write(100, group.others(leader));
+      leader.diskFull = false;
+      group.assertNothingLost(group.nodes);
+    }
+  }
+
+  @Test
+  void boltAndHessianAreNotOnTheClassPath() {
+    for (String name :
+        List.of("com.alipay.remoting.rpc.RpcServer", "com.caucho.hessian.io.Hessian2Input")) {
+      assertThatThrownBy(() -> Class.forName(name)).isInstanceOf(ClassNotFoundException.class);
+    }
+  }
+
+  static void change(LocalGroup group, List<Node> members) {
+    group.await(
+        () ->
+            group
+                    .awaitLeader(group.nodes)
+                    .ask(
+                        (replica, done) ->
+                            replica.changeMembers(LocalGroup.addresses(members), done))
+                    .join()
+                instanceof Outcome.Done);
+  }
+}

@@ -1,0 +1,224 @@
+package dev.tern.store.raft.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.store.raft.group.LocalGroup.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Replicas that come back with old, empty or damaged disks. */
+class ReturningReplicaTest {
+  enum Return {
+    EMPTY,
+    OLD
+  }
+
+  /** Many times what an election takes. */
+  private static final int WATCH_MS = 2500;
+
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @EnumSource(Return.class)
+  void withoutTheGuardAForgetfulAndALaggingReplicaLoseConfirmedEntries(Return disk)
+      throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      group.guarded = false;
+      Node down = strandEntriesOnAStoppedLeader(group, disk);
+      Node usurper = group.awaitLeader(group.others(down));
+      assertThat(usurper.ledger.numbers()).doesNotContain(group.confirmed.getLast());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Return.class)
+  void withTheGuardTheyWaitForTheLeader(Return disk) throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node down = strandEntriesOnAStoppedLeader(group, disk);
+      assertLeaderless(group, down.address + "] to answer");
+      down.start();
+      group.assertNothingLost(group.nodes);
+    }
+  }
+
+  /** Leaves the last entries on the leader alone, stops it, and lets the other two meet. */
+  private static Node strandEntriesOnAStoppedLeader(LocalGroup group, Return disk)
+      throws IOException {
+    Node leader = group.start();
+    group.write(20);
+    Node forgetful = group.others(leader).getFirst();
+    Node lagging = group.others(leader).getLast();
+    forgetful.stop();
+    Path backup = forgetful.folder.backUp();
+    forgetful.start();
+    group.assertNothingLost(group.nodes);
+    group.isolate(lagging);
+    group.write(20);
+    leader.vanish();
+    forgetful.vanish();
+    switch (disk) {
+      case EMPTY -> forgetful.folder.wipe();
+      case OLD -> forgetful.folder.restore(backup);
+    }
+    group.heal();
+    forgetful.start();
+    return leader;
+  }
+
+  @Test
+  void anOperatorsWordEndsTheWaitForAMemberThatIsGone() {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node gone = group.start();
+      group.write(20);
+      List<Node> left = group.others(gone);
+      group.nodes.forEach(group::isolate);
+      group.nodes.forEach(Node::stop);
+      group.heal();
+      left.forEach(Node::start);
+      assertLeaderless(group, "declare it gone");
+      left.getFirst().tell(replica -> replica.declareGone(gone.address));
+      group.assertNothingLost(left);
+    }
+  }
+
+  @Test
+  void aLeaderRefillsAFollowerThatHasForgottenWhatItAcknowledged() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node leader = group.start();
+      Node follower = group.others(leader).getFirst();
+      group.write(20);
+      follower.stop();
+      Path backup = follower.folder.backUp();
+      follower.start();
+      group.write(500);
+      group.assertNothingLost(group.nodes);
+      follower.vanish();
+      follower.folder.restore(backup);
+      follower.start();
+      follower.awaitCaughtUp(); // With no new entry to show the leader its mistake.
+      assertThat(follower.ledger.numbers()).containsAll(group.confirmed);
+    }
+  }
+
+  @Test
+  void twoEmptyFoundersDoNotFoundTheGroupAgain() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node keeper = group.start();
+      group.write(20);
+      for (Node node : group.nodes) {
+        node.vanish();
+      }
+      for (Node node : group.others(keeper)) {
+        node.folder.wipe();
+        node.start();
+      }
+      assertLeaderless(group, keeper.address + "] to answer");
+      keeper.start();
+      group.assertNothingLost(group.nodes);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Return.class)
+  void aFounderThatOnceStoodAloneRejoinsTheGroupThatGrew(Return disk) throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 1)) {
+      group.tuning = GroupSettings::wideArea;
+      Node founder = group.start();
+      group.write(5);
+      founder.stop();
+      Path backup = founder.folder.backUp();
+      founder.start();
+      group.addNode().start();
+      group.addNode().start();
+      ReplicaTest.change(group, group.nodes);
+      group.assertNothingLost(group.nodes);
+      founder.vanish();
+      switch (disk) {
+        case EMPTY -> founder.folder.wipe();
+        case OLD -> founder.folder.restore(backup);
+      }
+      founder.start();
+      group.assertNothingLost(group.nodes);
+    }
+  }
+
+  @Test
+  void eachKindOfDamageIsHealedFromTheOthers() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      group.tuning = settings -> settings.withSnapshotLogBytes(64 << 10);
+      Node victim = group.others(group.start()).getFirst();
+      Path folder = victim.folder.path();
+      group.write(100);
+      hurt(group, victim, () -> Folder.flipBit(victim.folder.firstSegment(), 300));
+      hurt(group, victim, () -> Files.write(victim.folder.firstSegment(), new byte[7]));
+      hurt(group, victim, () -> Files.write(folder.resolve("ballot"), new byte[3]));
+      hurt(group, victim, () -> Folder.flipBit(folder.resolve("machine/ledger"), 20));
+      for (String file : List.of("manifest", "__raft_snapshot_meta", "machine/ledger")) {
+        Path marker = folder.resolve("snapshots");
+        group.await(
+            () -> {
+              group.write(100);
+              return marker.toFile().list((_, name) -> name.startsWith("snapshot_")).length > 0;
+            });
+        hurt(
+            group,
+            victim,
+            () -> {
+              Folder.flipBit(victim.folder.snapshot().resolve(file), 20);
+              Folder.flipBit(folder.resolve("machine/ledger"), 20);
+            });
+      }
+      Ledger suspect = victim.ledger;
+      victim.tell(replica -> replica.reportCorrupt("a reader's checksum failed"));
+      group.await(() -> victim.ledger != suspect);
+      group.assertNothingLost(group.nodes);
+      group.await(() -> !Files.exists(folder.resolve("damaged")));
+    }
+  }
+
+  private interface Harm {
+    void strike() throws IOException;
+  }
+
+  private static void hurt(LocalGroup group, Node victim, Harm harm) throws IOException {
+    group.assertNothingLost(group.nodes);
+    victim.stop();
+    harm.strike();
+    victim.start();
+    group.assertNothingLost(group.nodes);
+  }
+
+  @Test
+  void whenEveryLogIsDamagedAtTheSameEntryTheLossIsNotSilent() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      group.start();
+      for (int batch = 0; batch < 10; batch++) {
+        group.write(10);
+        group.assertNothingLost(group.nodes);
+      }
+      group.nodes.forEach(group::isolate);
+      group.nodes.forEach(Node::stop);
+      group.heal();
+      for (Node node : group.nodes) {
+        Folder.flipBit(node.folder.firstSegment(), 1000);
+        node.start();
+      }
+      assertLeaderless(group, "before its disk was damaged");
+      assertThat(group.nodes.getFirst().folder.path().resolve("damaged")).isNotEmptyDirectory();
+    }
+  }
+
+  private static void assertLeaderless(LocalGroup group, String explanation) {
+    group.await(() -> group.nodes.stream().anyMatch(node -> node.toString().contains(explanation)));
+    for (int waitedMs = 0; waitedMs < WATCH_MS; waitedMs += 10) {
+      assertThat(group.nodes).noneMatch(Node::leads);
+      Await.ms(10);
+    }
+  }
+}
