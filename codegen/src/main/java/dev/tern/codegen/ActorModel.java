@@ -6,15 +6,21 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.codec.Names;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import javax.lang.model.element.TypeElement;
 
 /**
  * An actor class in which no mistake was found.
  *
+ * @param cleanRejecters the updates proved to throw only before they change anything
  * @param structs the actor itself, and every record and class that its state and methods reach
  */
 record ActorModel(
-    TypeElement element, Instances instances, List<Method> methods, List<StructModel> structs) {
+    TypeElement element,
+    Instances instances,
+    List<Method> methods,
+    Set<String> cleanRejecters,
+    List<StructModel> structs) {
 
   /** An update, query or task. Its parameters leave out the context. */
   record Method(
@@ -23,7 +29,6 @@ record ActorModel(
       boolean takesContext,
       List<Parameter> parameters,
       ValueType result,
-      boolean rejectsCleanly,
       String javadoc) {
     int id() {
       return Names.hash(name);

@@ -1,17 +1,21 @@
 package dev.tern.codegen;
 
+import com.sun.source.util.Trees;
 import dev.tern.api.Actor;
 import dev.tern.api.Context;
+import dev.tern.api.Instances;
 import dev.tern.api.Query;
 import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
 import dev.tern.api.spi.ActorMethod.Kind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import javax.annotation.processing.ProcessingEnvironment;
 import javax.lang.model.element.Element;
 import javax.lang.model.element.ElementKind;
@@ -60,7 +64,7 @@ final class ActorReader {
   }
 
   /** The kinds that a method is annotated as; more than one is a mistake. */
-  static List<Kind> kindsOf(Element method) {
+  private static List<Kind> kindsOf(Element method) {
     List<Kind> kinds = new ArrayList<>();
     if (method.getAnnotation(Update.class) != null) {
       kinds.add(Kind.UPDATE);
@@ -98,11 +102,54 @@ final class ActorReader {
         methods.add(method);
       }
     }
+    Set<String> cleanRejecters =
+        mistakes.any() ? Set.of() : trees().map(this::readBodies).orElse(Set.of());
+    Instances instances = actor.getAnnotation(Actor.class).value();
     return mistakes.any()
         ? Optional.empty()
-        : Optional.of(
-            new ActorModel(
-                actor, actor.getAnnotation(Actor.class).value(), methods, types.structs()));
+        : Optional.of(new ActorModel(actor, instances, methods, cleanRejecters, types.structs()));
+  }
+
+  /**
+   * Only javac shows a processor the source. Elsewhere it goes unchecked, and nothing is proved.
+   */
+  private Optional<Trees> trees() {
+    try {
+      return Optional.of(Trees.instance(environment)).filter(trees -> trees.getPath(actor) != null);
+    } catch (IllegalArgumentException notJavac) {
+      return Optional.empty();
+    }
+  }
+
+  /** Checks the source, and returns the names of the updates that reject cleanly. */
+  private Set<String> readBodies(Trees trees) {
+    SourceChecks checks = new SourceChecks(trees, types.structs().getFirst(), mistakes);
+    types.structs().forEach(checks::checkInitializers);
+    Optional<ClosedWorld> world =
+        ClosedWorld.of(trees, environment.getElementUtils(), types.applicationTypes());
+    Set<String> clean = new HashSet<>();
+    for (ExecutableElement method : ElementFilter.methodsIn(actor.getEnclosedElements())) {
+      if (kindsOf(method).contains(Kind.QUERY)) {
+        checks.checkQuery(method);
+      } else if (kindsOf(method).contains(Kind.UPDATE)) {
+        checks.checkUpdate(method);
+        ClosedWorld.Body body = new ClosedWorld.Body(trees.getTree(method), trees.getTree(actor));
+        if (world.isPresent() && RejectionProof.holds(world.get(), body, recordsOf(method))) {
+          clean.add(method.getSimpleName().toString());
+        }
+      }
+    }
+    return clean;
+  }
+
+  private static Set<String> recordsOf(ExecutableElement method) {
+    return method.getParameters().stream()
+        .filter(
+            each ->
+                each.asType() instanceof DeclaredType type
+                    && type.asElement().getKind() == ElementKind.RECORD)
+        .map(each -> each.getSimpleName().toString())
+        .collect(Collectors.toSet());
   }
 
   private ActorModel.Method method(ExecutableElement method, Kind kind) {
@@ -135,7 +182,6 @@ final class ActorReader {
         takesContext,
         parameters,
         result(method, kind),
-        false,
         javadoc == null ? "" : javadoc);
   }
 

@@ -1,5 +1,7 @@
 package dev.tern.codegen;
 
+import com.sun.source.util.TreePath;
+import com.sun.source.util.Trees;
 import javax.annotation.processing.Messager;
 import javax.lang.model.element.Element;
 import javax.tools.Diagnostic;
@@ -16,6 +18,15 @@ final class Mistakes {
   void report(Element where, String problem, String remedy) {
     any = true;
     messager.printMessage(Diagnostic.Kind.ERROR, problem + ". " + remedy + ".", where);
+  }
+
+  void report(Trees trees, TreePath where, String problem, String remedy) {
+    any = true;
+    trees.printMessage(
+        Diagnostic.Kind.ERROR,
+        problem + ". " + remedy + ".",
+        where.getLeaf(),
+        where.getCompilationUnit());
   }
 
   boolean any() {

@@ -6,6 +6,7 @@ import dev.tern.api.spi.codec.Field;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,12 +49,20 @@ final class TypeReader {
   private final TypeElement actor;
   private final Mistakes mistakes;
   private final Map<TypeElement, StructModel> structs = new LinkedHashMap<>();
+  private final Set<TypeElement> enums = new LinkedHashSet<>();
 
   TypeReader(ProcessingEnvironment environment, TypeElement actor, Mistakes mistakes) {
     this.elements = environment.getElementUtils();
     this.types = environment.getTypeUtils();
     this.actor = actor;
     this.mistakes = mistakes;
+  }
+
+  /** The records, classes and enums that were read. */
+  Set<TypeElement> applicationTypes() {
+    Set<TypeElement> all = new LinkedHashSet<>(structs.keySet());
+    all.addAll(enums);
+    return all;
   }
 
   List<StructModel> structs() {
@@ -115,6 +124,7 @@ final class TypeReader {
       return unsupported(
           type, where, "Make it public, or package-private in the actor's own package");
     } else if (element.getKind() == ElementKind.ENUM) {
+      enums.add(element);
       return new ValueType.Enumeration(name);
     } else if (isFromJdk(element)) {
       return unsupported(type, where, SUPPORTED);

@@ -95,7 +95,7 @@ final class TypeWriter {
             method.id(),
             ActorMethod.Kind.class,
             method.kind(),
-            method.rejectsCleanly(),
+            model.cleanRejecters().contains(method.name()),
             List.class,
             parameters,
             constants.codec(method.result()))

@@ -1,0 +1,154 @@
+package dev.tern.codegen;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** State written by one version of a class, and read by another. */
+class EvolutionTest {
+  /** A field that starts as one value, and that an update sets to another. */
+  record Slot(String type, String name, String initial, String updated) {}
+
+  private static final List<Slot> SLOTS =
+      List.of(
+          new Slot("long", "gold", "7L", "-1L"),
+          new Slot("char", "grade", "'a'", "'z'"),
+          new Slot("Double", "luck", "0.5", "null"),
+          new Slot("String", "title", "\"new\"", "\"Ærø\""),
+          new Slot("int[]", "runes", "null", "new int[] {1, 2, 3}"),
+          new Slot("Rank", "rank", "Rank.LOW", "Rank.HIGH"),
+          new Slot("Instant", "seen", "Instant.EPOCH", "Instant.MAX"),
+          new Slot("Optional<UUID>", "id", "Optional.empty()", "Optional.of(new UUID(1, 2))"),
+          new Slot("Set<Short>", "keys", "Set.of()", "Set.of((short) 4)"),
+          new Slot("Pet", "pet", "null", "new Pet(3, List.of(new Pet(1, List.of())))"),
+          new Slot(
+              "Map<String, List<Pet>>",
+              "farm",
+              "Map.of()",
+              "Map.of(\"a\", List.of(new Pet(2, null)))"));
+
+  @Provide
+  Arbitrary<List<Slot>> versions() {
+    return Arbitraries.of(SLOTS).list().uniqueElements();
+  }
+
+  @Property(tries = 25)
+  void keptFieldsKeepTheirValuesAndAddedOnesHaveTheirDefaults(
+      @ForAll("versions") List<Slot> older, @ForAll("versions") List<Slot> newer) {
+    var writer = version(older, older);
+    byte[] stored = writer.update(writer.initialState(), "play", new Output());
+
+    var reader = version(newer, newer.stream().filter(older::contains).toList());
+
+    assertThat(reader.query(stored, "wrongFields")).isEqualTo("");
+  }
+
+  @Test
+  void reorderingFieldsChangesNoByte() {
+    assertThat(version(SLOTS, SLOTS).initialState())
+        .isEqualTo(version(SLOTS.reversed(), SLOTS).initialState());
+  }
+
+  @Test
+  void theStoredFormatIsFixed() {
+    var hero = Compilation.ofHero("List<String> names = List.of(\"a\"); long gold = 5;").load();
+
+    assertThat(HexFormat.of().formatHex(hero.initialState()))
+        .isEqualTo("03" + "66d7ff06" + "0000000000000005" + "e571e91109" + "02" + "0261");
+  }
+
+  @Test
+  void componentsAddedToARecordAreZeroNullOrEmpty() {
+    byte[] stored =
+        Compilation.ofHero("record Pet(int age, String gone) {} Pet pet = new Pet(3, \"x\");")
+            .load()
+            .initialState();
+
+    var newer =
+        Compilation.ofHero(
+            """
+            record Pet(long xp, String name, List<Long> tricks, Optional<Long> chip, int age) {}
+            Pet pet;
+            @Query String show() { return pet.toString(); }
+            """);
+
+    assertThat(newer.load().query(stored, "show"))
+        .isEqualTo("Pet[xp=0, name=null, tricks=[], chip=Optional.empty, age=3]");
+  }
+
+  @Test
+  void constantsMayBeAddedAndReorderedButNotRemoved() {
+    byte[] stored = Compilation.ofHero("enum R { A, B } R r = R.B;").load().initialState();
+    String show = " R r; @Query String show() { return r.name(); }";
+
+    assertThat(Compilation.ofHero("enum R { B, C, A }" + show).load().query(stored, "show"))
+        .isEqualTo("B");
+    assertThatThrownBy(() -> Compilation.ofHero("enum R { A }" + show).load().rewrite(stored))
+        .isInstanceOf(Malformed.class)
+        .hasMessageContaining("R has no constant B");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          long              | double
+          int[]             | float[]
+          List<String>      | List<UUID>
+          List<String>      | Set<String>
+          Map<String, UUID> | Map<String, List<String>>
+          """)
+  void aChangedTypeIsAnErrorThatNamesBoth(String older, String newer) {
+    byte[] stored = Compilation.ofHero(older + " loot;").load().initialState();
+    var reader = Compilation.ofHero(newer + " loot;").load();
+
+    assertThatThrownBy(() -> reader.rewrite(stored))
+        .isInstanceOf(Malformed.class)
+        .hasMessageContaining("Hero.loot was written as " + older + " but is now " + newer);
+  }
+
+  /** A class of these fields, whose query lists those that are not as expected. */
+  private static Compilation.Loaded<?> version(List<Slot> slots, List<Slot> expectedUpdated) {
+    Set<Slot> updated = Set.copyOf(expectedUpdated);
+    String source =
+        """
+        enum Rank { LOW, HIGH }
+        record Pet(int age, List<Pet> young) {}
+        %s
+        @Update void play() { %s }
+        @Query String wrongFields() { return "" %s; }
+        """
+            .formatted(
+                slots.stream()
+                    .map(
+                        slot -> "private %s %s = %s;".formatted(slot.type, slot.name, slot.initial))
+                    .collect(joining()),
+                slots.stream()
+                    .map(slot -> slot.name + " = " + slot.updated + ";")
+                    .collect(joining()),
+                slots.stream()
+                    .map(
+                        slot ->
+                            "+ (Objects.deepEquals(%s, %s) ? \"\" : \"%1$s \")"
+                                .formatted(
+                                    slot.name,
+                                    updated.contains(slot) ? slot.updated : slot.initial))
+                    .collect(joining()));
+    return Compilation.ofHero(source).load();
+  }
+}
