@@ -18,6 +18,8 @@ final class Signatures {
   private static final int MAP = 19;
   private static final int OPTIONAL = 20;
 
+  private static final int MAX_TYPE_DEPTH = 16;
+
   private Signatures() {}
 
   static Output write(Shape shape, Output out) {
@@ -38,7 +40,9 @@ final class Signatures {
 
   /** Reads the rest of a signature that starts with {@code code}. */
   static Shape read(int code, Input in, int depth) {
-    Structs.checkDepth(depth);
+    if (depth > MAX_TYPE_DEPTH) {
+      throw new Malformed("type arguments nest more than " + MAX_TYPE_DEPTH + " deep");
+    }
     return switch (code) {
       case BOXED -> new Shape.Boxed(primitive(in.readByte()));
       case ARRAY -> new Shape.ArrayOf(primitive(in.readByte()));
@@ -52,16 +56,13 @@ final class Signatures {
     };
   }
 
-  /** Passes over one value. Here every level of nesting counts toward the depth. */
+  /** Passes over one value. */
   static void skip(Shape shape, Input in, int depth) {
-    if (depth > 4 * Codec.MAX_DEPTH) {
-      throw new Malformed("an unknown field nests too deeply");
-    }
     if (shape instanceof Primitive primitive) {
       in.skip(primitive.widthBytes);
       return;
     }
-    int size = Math.max(0, Sizes.read(in));
+    int size = Math.max(0, shape instanceof Shape.Struct ? Structs.begin(in, depth) : Sizes.read(in));
     switch (shape) {
       case Shape.ArrayOf(Primitive element) -> in.skip(ArrayCodecs.lengthBytes(size, element));
       case Shape.ListOf(Shape element) -> skipEach(size, List.of(element), in, depth);
@@ -80,7 +81,7 @@ final class Signatures {
   private static void skipEach(int count, List<Shape> entry, Input in, int depth) {
     for (int left = count; left > 0; left--) {
       for (Shape part : entry) {
-        skip(part, in, depth + 1);
+        skip(part, in, depth);
       }
     }
   }

@@ -27,8 +27,11 @@ public final class Structs {
 
   /** Reads how a struct starts: the number of its fields, or {@link Sizes#NULL}. */
   public static int begin(Input in, int depth) {
-    checkDepth(depth);
-    return Sizes.read(in);
+    int fields = Sizes.read(in);
+    if (fields != Sizes.NULL && depth > Codec.MAX_DEPTH) {
+      throw new Malformed("values nest more than " + Codec.MAX_DEPTH + " deep");
+    }
+    return fields;
   }
 
   /** Reports that a record's constructor would not take the values that were read. */
@@ -44,12 +47,6 @@ public final class Structs {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError(
           "cannot reach " + owner.getName() + "." + name + "; rebuild the actors that use it", e);
-    }
-  }
-
-  static void checkDepth(int depth) {
-    if (depth > Codec.MAX_DEPTH) {
-      throw new Malformed("values nest more than " + Codec.MAX_DEPTH + " deep");
     }
   }
 
