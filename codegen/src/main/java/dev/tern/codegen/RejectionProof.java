@@ -215,7 +215,8 @@ final class RejectionProof extends TreeScanner<Void, Void> {
         branch instanceof BlockTree block && !block.getStatements().isEmpty()
             ? block.getStatements().getLast()
             : branch;
-    return last instanceof ReturnTree && jumps == jumpsBefore ? before : changed;
+    boolean onlyReturns = last instanceof ReturnTree && jumps == jumpsBefore;
+ return onlyReturns ? before : changed;
   }
 
   private void assign(ExpressionTree target) {

@@ -133,9 +133,11 @@ final class SourceChecks {
     }
     if (member.type() instanceof ValueType.Container container) {
       String readAs = container.family().readAs().getSimpleName();
+      // A comparator, or a map in order of access, would not come back from the bytes.
+      int mostArguments = container.family().sorted() ? 0 : 1;
       boolean suits =
           initializer instanceof NewClassTree creation
-              ? creation.getClassBody() == null && created(creation).equals(readAs)
+              ? creation.getClassBody() == null && created(creation).equals(readAs) && creation.getArguments().size() <= mostArguments
               : !member.refilled();
       if (!suits) {
         mistakes.report(

@@ -1,0 +1,46 @@
+package dev.tern.server.json;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Instances;
+import dev.tern.api.Query;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Returns what it is given, so that a value crosses the bridge and real codecs both ways. */
+@Actor(Instances.SINGLE)
+class Echo {
+  enum Suit {
+    CUPS,
+    COINS
+  }
+
+  record Card(int rank, Suit suit, @Nullable String note, List<Card> under) {}
+
+  record Small(byte b, char c, double d, float f, short s, boolean z) {}
+
+  record Moment(Instant at, UUID id, Duration lasting) {}
+
+  @Query void nothing() {}
+  @Query int number(int value) { return value; }
+  @Query Long big(Long value) { return value; }
+  @Query String text(String value) { return value; }
+  @Query byte[] bytes(byte[] value) { return value; }
+  @Query long[] longs(long[] value) { return value; }
+  @Query Optional<String> maybe(Optional<String> value) { return value; }
+  @Query List<@Nullable String> gaps(List<@Nullable String> value) { return value; }
+  @Query Map<Integer, Set<Suit>> numbered(Map<Integer, Set<Suit>> value) { return value; }
+  @Query Map<List<Long>, String> paired(Map<List<Long>, String> value) { return value; }
+  @Query Card card(Card value) { return value; }
+  @Query Small small(Small value) { return value; }
+  @Query Moment moment(Moment value) { return value; }
+  @Query String repeat(String word, int times) { return word.repeat(times); }
+
+  /** Not an echo: it shows that the bytes of an array arrive in the right order. */
+  @Query long first(long[] value) { return value[0]; }
+}
