@@ -216,7 +216,7 @@ final class RejectionProof extends TreeScanner<Void, Void> {
             ? block.getStatements().getLast()
             : branch;
     boolean onlyReturns = last instanceof ReturnTree && jumps == jumpsBefore;
- return onlyReturns ? before : changed;
+    return onlyReturns ? before : changed;
   }
 
   private void assign(ExpressionTree target) {

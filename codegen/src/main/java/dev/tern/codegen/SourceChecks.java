@@ -137,7 +137,9 @@ final class SourceChecks {
       int mostArguments = container.family().sorted() ? 0 : 1;
       boolean suits =
           initializer instanceof NewClassTree creation
-              ? creation.getClassBody() == null && created(creation).equals(readAs) && creation.getArguments().size() <= mostArguments
+              ? creation.getClassBody() == null
+                  && created(creation).equals(readAs)
+                  && creation.getArguments().size() <= mostArguments
               : !member.refilled();
       if (!suits) {
         mistakes.report(

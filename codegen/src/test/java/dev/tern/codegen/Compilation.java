@@ -76,7 +76,12 @@ record Compilation(Path classes, List<String> complaints) {
     try {
       ClassLoader loader =
           new URLClassLoader(new URL[] {classes.toUri().toURL()}, getClass().getClassLoader());
-      ActorType<?> type = ServiceLoader.load(ActorType.class, loader).stream().filter(each -> each.type().getClassLoader() == loader).map(ServiceLoader.Provider::get).findFirst().orElseThrow();
+      ActorType<?> type =
+          ServiceLoader.load(ActorType.class, loader).stream()
+              .filter(each -> each.type().getClassLoader() == loader)
+              .map(ServiceLoader.Provider::get)
+              .findFirst()
+              .orElseThrow();
       return new Loaded<>(type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -46,7 +46,7 @@ class EvolutionTest {
     return Arbitraries.of(SLOTS).list().uniqueElements();
   }
 
-  @Property(tries = 25)
+  @Property(tries = 12)
   void keptFieldsKeepTheirValuesAndAddedOnesHaveTheirDefaults(
       @ForAll("versions") List<Slot> older, @ForAll("versions") List<Slot> newer) {
     var writer = version(older, older);

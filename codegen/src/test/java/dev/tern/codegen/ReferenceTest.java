@@ -33,12 +33,14 @@ class ReferenceTest {
   @Test
   void optionsReachTheRequestAndLeaveTheOriginalReferenceAlone() {
     chest.withIdempotencyKey("once").ifVersion(4).withView(View.LATEST).add(3);
-    assertThat(request).usingRecursiveComparison()
+    assertThat(request)
+        .usingRecursiveComparison()
         .withEqualsForFields(Object::equals, "method")
         .isEqualTo(new Request(ChestType.ADD, "attic", bytes(3), View.LATEST, "once", 4, false));
 
     chest.add(3);
-    assertThat(request).usingRecursiveComparison()
+    assertThat(request)
+        .usingRecursiveComparison()
         .withEqualsForFields(Object::equals, "method")
         .isEqualTo(ChestRef.Requests.add("attic", 3));
   }

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -119,7 +120,8 @@ class RoundTripTest {
     subclassed.chain = new Chest.Link() {};
     Chest reversed = new Chest();
     reversed.containers =
-        new Chest.Containers(null, null, null, new TreeMap<>(Comparator.reverseOrder()), null);
+        new Chest.Containers(
+            null, null, null, new TreeMap<>(Comparator.reverseOrder()), Optional.empty());
 
     assertThatThrownBy(() -> encode(cyclic)).hasMessageContaining("holds itself");
     assertThatThrownBy(() -> encode(subclassed)).hasMessageContaining("do not store subclasses");
@@ -195,7 +197,7 @@ class RoundTripTest {
 
   private static Chest holding(Set<Integer> set) {
     Chest chest = new Chest();
-    chest.containers = new Chest.Containers(null, set, null, null, null);
+    chest.containers = new Chest.Containers(null, set, null, null, Optional.empty());
     return chest;
   }
 

@@ -26,21 +26,77 @@ class Echo {
 
   record Moment(Instant at, UUID id, Duration lasting) {}
 
-  @Query void nothing() {}
-  @Query int number(int value) { return value; }
-  @Query Long big(Long value) { return value; }
-  @Query String text(String value) { return value; }
-  @Query byte[] bytes(byte[] value) { return value; }
-  @Query long[] longs(long[] value) { return value; }
-  @Query Optional<String> maybe(Optional<String> value) { return value; }
-  @Query List<@Nullable String> gaps(List<@Nullable String> value) { return value; }
-  @Query Map<Integer, Set<Suit>> numbered(Map<Integer, Set<Suit>> value) { return value; }
-  @Query Map<List<Long>, String> paired(Map<List<Long>, String> value) { return value; }
-  @Query Card card(Card value) { return value; }
-  @Query Small small(Small value) { return value; }
-  @Query Moment moment(Moment value) { return value; }
-  @Query String repeat(String word, int times) { return word.repeat(times); }
+  @Query
+  void nothing() {}
+
+  @Query
+  int number(int value) {
+    return value;
+  }
+
+  @Query
+  Long big(Long value) {
+    return value;
+  }
+
+  @Query
+  String text(String value) {
+    return value;
+  }
+
+  @Query
+  byte[] bytes(byte[] value) {
+    return value;
+  }
+
+  @Query
+  long[] longs(long[] value) {
+    return value;
+  }
+
+  @Query
+  Optional<String> maybe(Optional<String> value) {
+    return value;
+  }
+
+  @Query
+  List<@Nullable String> gaps(List<@Nullable String> value) {
+    return value;
+  }
+
+  @Query
+  Map<Integer, Set<Suit>> numbered(Map<Integer, Set<Suit>> value) {
+    return value;
+  }
+
+  @Query
+  Map<List<Long>, String> paired(Map<List<Long>, String> value) {
+    return value;
+  }
+
+  @Query
+  Card card(Card value) {
+    return value;
+  }
+
+  @Query
+  Small small(Small value) {
+    return value;
+  }
+
+  @Query
+  Moment moment(Moment value) {
+    return value;
+  }
+
+  @Query
+  String repeat(String word, int times) {
+    return word.repeat(times);
+  }
 
   /** Not an echo: it shows that the bytes of an array arrive in the right order. */
-  @Query long first(long[] value) { return value[0]; }
+  @Query
+  long first(long[] value) {
+    return value[0];
+  }
 }

@@ -62,7 +62,8 @@ final class Signatures {
       in.skip(primitive.widthBytes);
       return;
     }
-    int size = Math.max(0, shape instanceof Shape.Struct ? Structs.begin(in, depth) : Sizes.read(in));
+    int size =
+        Math.max(0, shape instanceof Shape.Struct ? Structs.begin(in, depth) : Sizes.read(in));
     switch (shape) {
       case Shape.ArrayOf(Primitive element) -> in.skip(ArrayCodecs.lengthBytes(size, element));
       case Shape.ListOf(Shape element) -> skipEach(size, List.of(element), in, depth);
