@@ -13,5 +13,11 @@
       <groupId>dev.tern</groupId>
       <artifactId>tern-core</artifactId>
     </dependency>
+    <dependency>
+      <!-- For the contract suites, which run inside the tests of whoever implements a port. -->
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

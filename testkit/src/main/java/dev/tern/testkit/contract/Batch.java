@@ -1,0 +1,58 @@
+package dev.tern.testkit.contract;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.tern.api.spi.Output;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Commit.Operation;
+
+/** One shard's batch, for tests. In its keys and values, each character stands for one byte. */
+public final class Batch {
+  private final int shard;
+  private final long epoch;
+  private final long sequence;
+  private final Output writes = new Output();
+
+  public Batch(int shard, long epoch, long sequence) {
+    this.shard = shard;
+    this.epoch = epoch;
+    this.sequence = sequence;
+  }
+
+  public static Commit commitOf(Batch... batches) {
+    Output commit = new Output();
+    for (Batch batch : batches) {
+      Commit.addBatch(commit, batch.shard, batch.epoch, batch.sequence, batch.writes);
+    }
+    return new Commit(commit.toBytes());
+  }
+
+  public static byte[] bytes(String text) {
+    return text.getBytes(ISO_8859_1);
+  }
+
+  public static String text(byte[] bytes) {
+    return new String(bytes, ISO_8859_1);
+  }
+
+  public int shard() {
+    return shard;
+  }
+
+  public Batch put(String key, String value) {
+    return add(Operation.PUT, key, value);
+  }
+
+  public Batch append(String key, String value) {
+    return add(Operation.APPEND, key, value);
+  }
+
+  public Batch delete(String key) {
+    return add(Operation.DELETE, key, "");
+  }
+
+  private Batch add(Operation operation, String key, String value) {
+    Commit.addWrite(writes, operation, bytes(key), bytes(value), value.length());
+    return this;
+  }
+}

@@ -1,0 +1,308 @@
+package dev.tern.testkit.contract;
+
+import static dev.tern.testkit.contract.Batch.bytes;
+import static dev.tern.testkit.contract.Batch.commitOf;
+import static dev.tern.testkit.contract.Batch.text;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.tern.core.Limits;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Store;
+import dev.tern.core.store.Store.Mark;
+import dev.tern.core.store.Store.Page;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What every {@link Store} must do. The store must be healthy, and empty before the first test.
+ * Each test uses shards of its own, so they may share it.
+ */
+public abstract class StoreContract {
+  /** One call of the port. */
+  private interface Call<T> {
+    void make(Store store, Consumer<Result<T>> done);
+  }
+
+  private static final int[] NONE = {};
+  private static final int BIG_PAGE = 1 << 20;
+  private static final AtomicInteger NEXT_SHARD = new AtomicInteger();
+
+  private final int shard = NEXT_SHARD.getAndAdd(2) % Limits.SHARDS;
+  private final int neighbour = shard + 1;
+
+  /**
+   * Runs {@code calls} in one turn of the store's loop, and returns once {@code answered} is
+   * complete. It fails if that takes unreasonably long.
+   */
+  protected abstract void drive(Consumer<Store> calls, CompletableFuture<?> answered);
+
+  @Test
+  public void grantsEachEpochOnceCountingFromOne() {
+    Call<Long> fence = (store, done) -> store.fence(shard, 1, done);
+    List<Result<Long>> epochs = together(IntStream.range(0, 300).mapToObj(i -> fence).toList());
+
+    assertEquals(
+        LongStream.rangeClosed(1, 300).boxed().toList(),
+        epochs.stream().map(StoreContract::ok).sorted().toList());
+    assertEquals(1, fence(neighbour, 1));
+  }
+
+  @Test
+  public void declinesATakeoverOnAnOlderAssignment() {
+    assertEquals(1, fence(shard, 5));
+    assertEquals(Store.DECLINED, fence(shard, 4));
+    assertArrayEquals(NONE, ok(commit(new Batch(shard, 1, 1).put("k", "v"))));
+    assertEquals(2, fence(shard, 5));
+  }
+
+  @Test
+  public void putsAppendsAndDeletesInTheOrderWritten() {
+    fence(shard, 1);
+    ok(commit(new Batch(shard, 1, 1).put("a", "1").put("b", "1").put("c", "1").put("empty", "")));
+    ok(commit(new Batch(shard, 1, 2).append("a", "2").delete("b").delete("c").append("c", "3")));
+    ok(commit(new Batch(shard, 1, 3).append("d", "4").append("e", "5").put("e", "6").delete("f")));
+
+    Mark mark = new Mark(shard, 1, 3);
+    assertEquals(
+        List.of("a=12", "c=3", "d=4", "e=6", "empty="), rows(scan(mark, "", "z", BIG_PAGE)));
+    assertEquals(Optional.of("12"), read(mark, "a"));
+    assertEquals(Optional.empty(), read(mark, "b"));
+    assertEquals(Optional.of(""), read(mark, "empty"));
+  }
+
+  @Test
+  public void skipsARepeatedBatch() {
+    fence(shard, 1);
+    Batch first = new Batch(shard, 1, 1).append("log", "x");
+    ok(commit(first));
+    ok(commit(new Batch(shard, 1, 2).append("log", "y")));
+
+    assertArrayEquals(NONE, ok(commit(first)));
+    assertEquals(Optional.of("xy"), read(new Mark(shard, 1, 2), "log"));
+  }
+
+  @Test
+  public void failsABatchThatComesTooEarlyAndTakesItInItsTurn() {
+    fence(shard, 1);
+    Batch second = new Batch(shard, 1, 2).append("log", "2");
+
+    assertInstanceOf(Result.Failed.class, commit(second));
+    ok(commit(new Batch(shard, 1, 1).append("log", "1")));
+    ok(commit(second));
+    assertEquals(Optional.of("12"), read(new Mark(shard, 1, 2), "log"));
+  }
+
+  @Test
+  public void refusesAStaleBatchAndAppliesTheRestOfItsCommit() {
+    fence(shard, 1);
+    fence(neighbour, 1);
+    fence(shard, 2);
+
+    Result<int[]> stale =
+        commit(new Batch(shard, 1, 1).put("k", "stale"), new Batch(neighbour, 1, 1).put("k", "v"));
+
+    assertArrayEquals(new int[] {shard}, ok(stale));
+    assertEquals(Optional.empty(), read(new Mark(shard, 2, 0), "k"));
+    assertEquals(Optional.of("v"), read(new Mark(neighbour, 1, 1), "k"));
+  }
+
+  @Test
+  public void aNewEpochInheritsTheDataAndCountsFromOneAgain() {
+    fence(shard, 1);
+    ok(commit(new Batch(shard, 1, 1).append("log", "old")));
+    fence(shard, 1);
+
+    assertEquals(Optional.of("old"), read(new Mark(shard, 2, 0), "log"));
+    ok(commit(new Batch(shard, 2, 1).append("log", "new")));
+    assertEquals(Optional.of("oldnew"), read(new Mark(shard, 2, 1), "log"));
+  }
+
+  @Test
+  public void checksEpochsAloneOrInsideACommit() {
+    fence(shard, 1);
+    fence(neighbour, 1);
+    Batch[] checks = {new Batch(shard, 1, 0), new Batch(neighbour, 1, 0)};
+    Call<int[]> check = (store, done) -> store.check(groupOf(shard, store), commitOf(checks), done);
+    assertArrayEquals(NONE, ok(call(check)));
+
+    fence(neighbour, 1);
+
+    assertArrayEquals(new int[] {neighbour}, ok(call(check)));
+    assertArrayEquals(new int[] {neighbour}, ok(commit(checks)));
+    assertArrayEquals(NONE, ok(commit(new Batch(shard, 1, 1).put("k", "v"))));
+  }
+
+  @Test
+  public void neverShowsAnOwnerWhatItsSuccessorWrote() {
+    fence(shard, 1);
+    ok(commit(new Batch(shard, 1, 1).put("k", "mine")));
+    fence(shard, 2);
+    ok(commit(new Batch(shard, 2, 1).put("k", "theirs")));
+    Mark old = new Mark(shard, 1, 1);
+
+    // A replica that lags may rightly still show the old epoch.
+    if (call(reading(old, "k")) instanceof Result.Ok<Optional<byte[]>>(var value)) {
+      assertEquals(Optional.of("mine"), value.map(Batch::text));
+    }
+    if (call(scanning(old, "", "z", BIG_PAGE)) instanceof Result.Ok<Page>(var page)) {
+      assertEquals(List.of("k=mine"), rows(page));
+    }
+  }
+
+  @Test
+  public void aReadAtItsMarkSeesTheWriteJustConfirmed() {
+    fence(shard, 1);
+    for (int sequence = 1; sequence <= 50; sequence++) {
+      ok(commit(new Batch(shard, 1, sequence).put("k", "v" + sequence)));
+      assertEquals(Optional.of("v" + sequence), read(new Mark(shard, 1, sequence), "k"));
+    }
+  }
+
+  @Test
+  public void appliesPipelinedCommitsOnceEachInOrder() {
+    fence(shard, 1);
+    List<Batch> batches =
+        IntStream.rangeClosed(1, 100)
+            .mapToObj(n -> new Batch(shard, 1, n).append("log", n + ","))
+            .toList();
+
+    List<Result<int[]>> results =
+        together(batches.stream().map(StoreContract::committing).toList());
+    // Order is usual, not promised: one that overtook another fails, and is sent again.
+    IntStream.range(0, batches.size())
+        .filter(i -> results.get(i) instanceof Result.Failed)
+        .forEach(i -> ok(commit(batches.get(i))));
+
+    String expected =
+        String.join("", IntStream.rangeClosed(1, 100).mapToObj(n -> n + ",").toList());
+    assertEquals(Optional.of(expected), read(new Mark(shard, 1, 100), "log"));
+  }
+
+  @Test
+  public void scansOneShardInUnsignedOrderFromInclusiveToExclusive() {
+    fence(shard, 1);
+    fence(neighbour, 1);
+    Batch batch = new Batch(shard, 1, 1);
+    List.of("ÿ", "\u0080", "b", "a\0", "a", "A").forEach(key -> batch.put(key, "v"));
+    ok(commit(batch, new Batch(neighbour, 1, 1).put("aa", "foreign")));
+
+    Page page = scan(new Mark(shard, 1, 1), "a", "ÿ", BIG_PAGE);
+
+    assertEquals(List.of("a=v", "a\0=v", "b=v", "\u0080=v"), rows(page));
+    assertFalse(page.more());
+  }
+
+  @Test
+  public void endsAPageAfterTheEntryThatFillsIt() {
+    fence(shard, 1);
+    Batch batch = new Batch(shard, 1, 1);
+    List.of("a", "b", "c", "d").forEach(key -> batch.put(key, "v".repeat(100)));
+    ok(commit(batch));
+    Mark mark = new Mark(shard, 1, 1);
+
+    Page first = scan(mark, "", "z", 250);
+    Page rest = scan(mark, "c\0", "z", 250);
+
+    assertEquals(3, first.entries().size());
+    assertTrue(first.more());
+    assertEquals(List.of("d=" + "v".repeat(100)), rows(rest));
+    assertFalse(rest.more());
+    assertEquals(1, scan(mark, "", "z", 1).entries().size());
+  }
+
+  @Test
+  public void holdsTheLargestState() {
+    fence(shard, 1);
+    String state = "0123456789abcdef".repeat(Limits.STATE_BYTES / 16);
+    ok(commit(new Batch(shard, 1, 1).put("k", state).append("k", "tail")));
+
+    assertTrue(read(new Mark(shard, 1, 1), "k").orElseThrow().equals(state + "tail"));
+  }
+
+  @Test
+  public void servesTheLastShardAndTheSystemShard() {
+    for (int last : List.of(Limits.SHARDS - 1, Store.SYSTEM_SHARD)) {
+      long epoch = fence(last, 1);
+      ok(commit(new Batch(last, epoch, 1).put("k", "v" + last)));
+      assertEquals(Optional.of("v" + last), read(new Mark(last, epoch, 1), "k"));
+    }
+  }
+
+  private long fence(int fenced, long assignment) {
+    return ok(this.<Long>call((store, done) -> store.fence(fenced, assignment, done)));
+  }
+
+  private Result<int[]> commit(Batch... batches) {
+    return call(committing(batches));
+  }
+
+  private Optional<String> read(Mark mark, String key) {
+    return ok(call(reading(mark, key))).map(Batch::text);
+  }
+
+  private Page scan(Mark mark, String from, String to, int maxBytes) {
+    return ok(call(scanning(mark, from, to, maxBytes)));
+  }
+
+  private static Call<int[]> committing(Batch... batches) {
+    return (store, done) ->
+        store.commit(groupOf(batches[0].shard(), store), commitOf(batches), done);
+  }
+
+  private static Call<Optional<byte[]>> reading(Mark mark, String key) {
+    return (store, done) -> store.read(mark, bytes(key), done);
+  }
+
+  private static Call<Page> scanning(Mark mark, String from, String to, int maxBytes) {
+    return (store, done) -> store.scan(mark, bytes(from), bytes(to), maxBytes, done);
+  }
+
+  private <T> Result<T> call(Call<T> call) {
+    return together(List.of(call)).getFirst();
+  }
+
+  /** Makes the calls in one turn, and holds each to calling back in a later one. */
+  private <T> List<Result<T>> together(List<Call<T>> calls) {
+    List<CompletableFuture<Result<T>>> results = new ArrayList<>();
+    calls.forEach(call -> results.add(new CompletableFuture<>()));
+    AtomicInteger answeredAtOnce = new AtomicInteger();
+    drive(
+        store -> {
+          for (int i = 0; i < calls.size(); i++) {
+            calls.get(i).make(store, results.get(i)::complete);
+            answeredAtOnce.addAndGet(results.get(i).isDone() ? 1 : 0);
+          }
+        },
+        CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)));
+    assertEquals(0, answeredAtOnce.get(), "callbacks run from inside the call");
+    return results.stream().map(CompletableFuture::join).toList();
+  }
+
+  private static int groupOf(int shard, Store store) {
+    return Store.groupOf(shard, store.groups());
+  }
+
+  private static <T> T ok(Result<T> result) {
+    return switch (result) {
+      case Result.Ok<T>(T value) -> value;
+      case Result.Failed<T>(String reason) -> throw new AssertionError("it failed: " + reason);
+    };
+  }
+
+  private static List<String> rows(Page page) {
+    return page.entries().stream()
+        .map(entry -> text(entry.key()) + "=" + text(entry.value()))
+        .toList();
+  }
+}
