@@ -42,7 +42,12 @@ public record Commit(byte[] bytes) {
   }
 
   public void accept(Visitor visitor) {
-    Input in = new Input(bytes);
+    accept(new Input(bytes), visitor);
+  }
+
+  /** Walks a commit that lies inside something larger. */
+  public static void accept(Input in, Visitor visitor) {
+    byte[] bytes = in.array();
     while (in.remaining() > 0) {
       boolean wanted = visitor.batch(in.readVarInt(), in.readVarLong(), in.readVarLong());
       Input writes = in.readSlice();

@@ -1,0 +1,51 @@
+package dev.tern.store.raft.machine;
+
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+
+/**
+ * The caller's half of the format that {@link DirectoryRules} reads. An entry is a run of changes,
+ * and is answered with what then stands for each claim and each topology, in order.
+ */
+public final class DirectoryRequests {
+  /** A change's first byte. Ordinals are on disk. */
+  enum Kind {
+    CLAIM,
+    FOLLOW,
+    TOPOLOGY
+  }
+
+  /** A question's first byte. */
+  enum Question {
+    LOOK_UP,
+    TOPOLOGY
+  }
+
+  private DirectoryRequests() {}
+
+  public static void addClaim(Output entry, ActorId actor, int region) {
+    actor.write(entry.writeByte(Kind.CLAIM.ordinal()));
+    entry.writeVarLong(region);
+  }
+
+  public static void addFollow(Output entry, ActorId actor, Location location) {
+    actor.write(entry.writeByte(Kind.FOLLOW.ordinal()));
+    location.write(entry);
+  }
+
+  public static void addTopology(Output entry, Topology next) {
+    next.write(entry.writeByte(Kind.TOPOLOGY.ordinal()));
+  }
+
+  public static byte[] lookUp(ActorId actor) {
+    Output question = new Output().writeByte(Question.LOOK_UP.ordinal());
+    actor.write(question);
+    return question.toBytes();
+  }
+
+  public static byte[] topology() {
+    return new byte[] {(byte) Question.TOPOLOGY.ordinal()};
+  }
+}

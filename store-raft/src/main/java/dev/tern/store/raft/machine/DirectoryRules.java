@@ -1,0 +1,119 @@
+package dev.tern.store.raft.machine;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.Limits;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.Store;
+import dev.tern.store.raft.machine.DirectoryRequests.Kind;
+import dev.tern.store.raft.machine.DirectoryRequests.Question;
+import dev.tern.store.raft.table.Tables;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/**
+ * Claims and the topology. An actor's location is kept in the table of its shard, and the topology
+ * in that of the system shard. It needs tables that show a writer its own writes.
+ */
+public record DirectoryRules() implements Rules {
+  private static final byte[] TOPOLOGY_KEY = {'t'};
+  private static final Kind[] KINDS = Kind.values();
+  private static final Question[] QUESTIONS = Question.values();
+
+  @Override
+  public void validate(Input entry) {
+    while (entry.remaining() > 0) {
+      switch (entry.readEnum(KINDS)) {
+        case CLAIM -> validate(ActorId.read(entry), claimed(entry));
+        case FOLLOW -> validate(ActorId.read(entry), Location.read(entry));
+        case TOPOLOGY -> Topology.read(entry);
+      }
+    }
+  }
+
+  private static void validate(ActorId actor, Location location) {
+    if (actor.keyBytes() > Limits.KEY_BYTES) {
+      throw new Malformed("an actor's key may have at most " + Limits.KEY_BYTES + " bytes");
+    }
+    if (location.region() == 0) {
+      throw new Malformed("regions are numbered from 1");
+    }
+  }
+
+  @Override
+  public byte[] apply(Input entry, Tables tables, Tables.Writer writer) throws IOException {
+    Output answer = new Output();
+    while (entry.remaining() > 0) {
+      switch (entry.readEnum(KINDS)) {
+        case CLAIM -> raise(ActorId.read(entry), claimed(entry), tables, writer).write(answer);
+        case FOLLOW -> raise(ActorId.read(entry), Location.read(entry), tables, writer);
+        case TOPOLOGY -> install(Topology.read(entry), tables, writer).write(answer);
+      }
+    }
+    return answer.toBytes();
+  }
+
+  private static Location claimed(Input entry) {
+    return new Location(entry.readVarInt(), 1);
+  }
+
+  /**
+   * Keeps the higher generation, or else the first to come. A claim thus wins only over nothing.
+   */
+  private static Location raise(ActorId actor, Location next, Tables tables, Tables.Writer writer)
+      throws IOException {
+    Location standing = locate(actor, tables);
+    if (next.generation() <= standing.generation()) {
+      return standing;
+    }
+    put(actor.shard(), actor.bytes(), next::write, tables, writer);
+    return next;
+  }
+
+  private static Topology install(Topology next, Tables tables, Tables.Writer writer)
+      throws IOException {
+    Topology standing = topology(tables);
+    if (next.version() != standing.version() + 1) {
+      return standing;
+    }
+    put(Store.SYSTEM_SHARD, TOPOLOGY_KEY, next::write, tables, writer);
+    return next;
+  }
+
+  @Override
+  public byte[] check(Input question, Tables tables) {
+    throw new Malformed("the directory has no epochs to check");
+  }
+
+  @Override
+  public Standing answer(Input question, Tables tables, Output answer) throws IOException {
+    switch (question.readEnum(QUESTIONS)) {
+      case LOOK_UP -> locate(ActorId.read(question), tables).write(answer);
+      case TOPOLOGY -> topology(tables).write(answer);
+    }
+    return Standing.ANSWERED;
+  }
+
+  private static Location locate(ActorId actor, Tables tables) throws IOException {
+    byte[] value = tables.get(actor.shard(), actor.bytes());
+    return value == null ? Location.UNKNOWN : Location.read(new Input(value));
+  }
+
+  private static Topology topology(Tables tables) throws IOException {
+    byte[] value = tables.get(Store.SYSTEM_SHARD, TOPOLOGY_KEY);
+    return value == null ? Topology.EMPTY : Topology.read(new Input(value));
+  }
+
+  private static void put(
+      int shard, byte[] key, Consumer<Output> value, Tables tables, Tables.Writer writer) {
+    Output row = new Output().writeRaw(key);
+    value.accept(row);
+    writer.batch(shard, tables.state(shard));
+    writer.write(Operation.PUT, row.array(), 0, key.length, key.length, row.size() - key.length);
+    writer.endBatch();
+  }
+}

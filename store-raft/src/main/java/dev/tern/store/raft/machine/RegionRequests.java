@@ -1,0 +1,78 @@
+package dev.tern.store.raft.machine;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store.Entry;
+import dev.tern.core.store.Store.Mark;
+import dev.tern.core.store.Store.Page;
+import java.util.Optional;
+
+/** The caller's half of the format that {@link RegionRules} reads and answers in. */
+public final class RegionRequests {
+  /** An entry's first byte. Ordinals are on disk. */
+  enum Kind {
+    COMMIT,
+    FENCES
+  }
+
+  /** A question's first byte. */
+  enum Question {
+    READ,
+    SCAN
+  }
+
+  private RegionRequests() {}
+
+  /** Answered with whether a batch came too early, and then the stale shards. */
+  public static byte[] commit(Commit commit) {
+    Output entry = new Output(1 + commit.bytes().length);
+    return entry.writeByte(Kind.COMMIT.ordinal()).writeRaw(commit.bytes()).array();
+  }
+
+  public static boolean readTooEarly(Input answer) {
+    return answer.readBoolean();
+  }
+
+  public static int[] readStale(Input answer) {
+    int[] shards = new int[answer.readCount()];
+    for (int i = 0; i < shards.length; i++) {
+      shards[i] = answer.readVarInt();
+    }
+    return shards;
+  }
+
+  /** Starts an entry of fences, which is answered with an epoch for each. */
+  public static Output fences() {
+    return new Output().writeByte(Kind.FENCES.ordinal());
+  }
+
+  public static void addFence(Output fences, int shard, long assignment) {
+    fences.writeVarLong(shard).writeVarLong(assignment);
+  }
+
+  public static byte[] read(Mark mark, byte[] key) {
+    return question(Question.READ, mark).writeBytes(key).toBytes();
+  }
+
+  public static Optional<byte[]> readValue(Input answer) {
+    return answer.readBoolean()
+        ? Optional.of(answer.readRaw(answer.remaining()))
+        : Optional.empty();
+  }
+
+  public static byte[] scan(Mark mark, byte[] from, byte[] to, int maxBytes) {
+    Output question = question(Question.SCAN, mark).writeBytes(from).writeBytes(to);
+    return question.writeVarLong(Math.max(0, maxBytes)).toBytes();
+  }
+
+  public static Page readPage(Input answer) {
+    return new Page(
+        answer.readList(in -> new Entry(in.readBytes(), in.readBytes())), answer.readBoolean());
+  }
+
+  private static Output question(Question kind, Mark mark) {
+    Output question = new Output().writeByte(kind.ordinal()).writeVarLong(mark.shard());
+    return question.writeVarLong(mark.epoch()).writeVarLong(mark.sequence());
+  }
+}

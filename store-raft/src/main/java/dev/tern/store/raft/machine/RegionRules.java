@@ -1,0 +1,228 @@
+package dev.tern.store.raft.machine;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.Store;
+import dev.tern.core.store.Store.Mark;
+import dev.tern.core.store.Store.Page;
+import dev.tern.store.raft.machine.RegionRequests.Kind;
+import dev.tern.store.raft.machine.RegionRequests.Question;
+import dev.tern.store.raft.table.ShardState;
+import dev.tern.store.raft.table.Tables;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Fenced shards: the {@link Store} port, as one of a region's groups carries it out. */
+public record RegionRules(int group, int groups) implements Rules {
+  private static final int MAX_KEY_BYTES = 64 << 10;
+
+  /** Leaves room in a message for the entry that overfills the page. */
+  private static final int MAX_PAGE_BYTES = Limits.MESSAGE_BYTES / 4;
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final Question[] QUESTIONS = Question.values();
+
+  @Override
+  public void validate(Input entry) {
+    switch (entry.readEnum(KINDS)) {
+      case COMMIT -> Commit.accept(entry, new Validation());
+      case FENCES -> {
+        while (entry.remaining() > 0) {
+          own(entry.readVarInt());
+          entry.readVarLong();
+        }
+      }
+    }
+  }
+
+  @Override
+  public byte[] apply(Input entry, Tables tables, Tables.Writer writer) {
+    return switch (entry.readEnum(KINDS)) {
+      case COMMIT -> commit(entry, tables, writer);
+      case FENCES -> fence(entry, tables, writer);
+    };
+  }
+
+  private static byte[] commit(Input commit, Tables tables, Tables.Writer writer) {
+    Application application = new Application(tables, writer);
+    Commit.accept(commit, application);
+    return writeStale(application.stale, new Output(16).writeBoolean(application.tooEarly));
+  }
+
+  private static byte[] fence(Input fences, Tables tables, Tables.Writer writer) {
+    Output epochs = new Output();
+    while (fences.remaining() > 0) {
+      int shard = fences.readVarInt();
+      long assignment = fences.readVarLong();
+      ShardState state = tables.state(shard);
+      if (assignment < state.assignment()) {
+        epochs.writeVarLong(Store.DECLINED);
+      } else {
+        ShardState fenced = state.fenced(assignment);
+        writer.fence(shard, fenced);
+        epochs.writeVarLong(fenced.epoch());
+      }
+    }
+    return epochs.toBytes();
+  }
+
+  @Override
+  public byte[] check(Input commit, Tables tables) {
+    IntList stale = new IntArrayList();
+    Commit.accept(
+        commit,
+        new Commit.Visitor() {
+          @Override
+          public boolean batch(int shard, long epoch, long sequence) {
+            if (!current(epoch, tables.state(own(shard)))) {
+              stale.add(shard);
+            }
+            return true;
+          }
+
+          @Override
+          public void write(
+              Operation operation,
+              byte[] bytes,
+              int keyAt,
+              int keyLength,
+              int valueAt,
+              int length) {
+            throw new Malformed("a check cannot write; commit it instead");
+          }
+        });
+    return writeStale(stale, new Output(16));
+  }
+
+  @Override
+  public Standing answer(Input question, Tables tables, Output answer) throws IOException {
+    Question kind = question.readEnum(QUESTIONS);
+    Mark mark =
+        new Mark(own(question.readVarInt()), question.readVarLong(), question.readVarLong());
+    Standing standing = standing(mark, tables);
+    if (standing != Standing.ANSWERED) {
+      return standing;
+    }
+    switch (kind) {
+      case READ -> {
+        byte[] value = tables.get(mark.shard(), question.readBytes());
+        answer.writeBoolean(value != null);
+        if (value != null) {
+          answer.writeRaw(value);
+        }
+      }
+      case SCAN -> {
+        Page page = scan(mark.shard(), question, tables);
+        answer.writeList(
+            page.entries(), (entry, out) -> out.writeBytes(entry.key()).writeBytes(entry.value()));
+        answer.writeBoolean(page.more());
+      }
+    }
+    // A new owner may have fenced and written while this read.
+    return standing(mark, tables);
+  }
+
+  private static Page scan(int shard, Input question, Tables tables) throws IOException {
+    byte[] from = question.readBytes();
+    byte[] to = question.readBytes();
+    int maxBytes = Math.min(question.readVarInt(), MAX_PAGE_BYTES);
+    return Arrays.compareUnsigned(from, to) < 0
+        ? tables.scan(shard, from, to, maxBytes)
+        : new Page(List.of(), false);
+  }
+
+  private static Standing standing(Mark mark, Tables tables) {
+    ShardState state = tables.state(mark.shard());
+    if (state.epoch() > mark.epoch()) {
+      return Standing.SUPERSEDED;
+    }
+    boolean reached = state.epoch() == mark.epoch() && state.sequence() >= mark.sequence();
+    return reached ? Standing.ANSWERED : Standing.BEHIND;
+  }
+
+  private static boolean current(long epoch, ShardState state) {
+    return epoch == state.epoch() && epoch != Store.DECLINED;
+  }
+
+  private static byte[] writeStale(IntList shards, Output answer) {
+    answer.writeVarLong(shards.size());
+    shards.forEach((int shard) -> answer.writeVarLong(shard));
+    return answer.toBytes();
+  }
+
+  private int own(int shard) {
+    if (shard > Store.SYSTEM_SHARD || Store.groupOf(shard, groups) != group) {
+      throw new Malformed(
+          "shard %d is not in group %d of %d; set the same number of groups on every node"
+              .formatted(shard, group, groups));
+    }
+    return shard;
+  }
+
+  private final class Validation implements Commit.Visitor {
+    private final BitSet shards = new BitSet(Store.SYSTEM_SHARD + 1);
+    private boolean numbered;
+
+    @Override
+    public boolean batch(int shard, long epoch, long sequence) {
+      if (shards.get(own(shard))) {
+        throw new Malformed("shard " + shard + " has two batches in one commit");
+      }
+      shards.set(shard);
+      numbered = sequence > 0;
+      return true;
+    }
+
+    @Override
+    public void write(
+        Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+      if (!numbered) {
+        throw new Malformed("a batch that writes needs a sequence of 1 or more");
+      }
+      if (keyLength > MAX_KEY_BYTES) {
+        throw new Malformed("a key has " + keyLength + " bytes, and may have " + MAX_KEY_BYTES);
+      }
+    }
+  }
+
+  private static final class Application implements Commit.Visitor {
+    private final Tables tables;
+    private final Tables.Writer writer;
+    private final IntList stale = new IntArrayList();
+    private boolean tooEarly;
+
+    Application(Tables tables, Tables.Writer writer) {
+      this.tables = tables;
+      this.writer = writer;
+    }
+
+    @Override
+    public boolean batch(int shard, long epoch, long sequence) {
+      ShardState state = tables.state(shard);
+      if (!current(epoch, state)) {
+        stale.add(shard);
+        return false;
+      }
+      if (sequence != state.sequence() + 1) {
+        tooEarly |= sequence > state.sequence();
+        return false;
+      }
+      writer.batch(shard, state.advanced());
+      return true;
+    }
+
+    @Override
+    public void write(
+        Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+      writer.write(operation, bytes, keyAt, keyLength, valueAt, valueLength);
+    }
+  }
+}

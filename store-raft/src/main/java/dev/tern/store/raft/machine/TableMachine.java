@@ -1,0 +1,108 @@
+package dev.tern.store.raft.machine;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.store.raft.group.Machine;
+import dev.tern.store.raft.table.Folders;
+import dev.tern.store.raft.table.Tables;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's machine: its {@link Rules} applied to {@link Tables}, whose checkpoints are its
+ * snapshots.
+ */
+public final class TableMachine implements Machine {
+  /** Opens the tables kept in a folder. */
+  public interface Storage {
+    Tables open(Path folder) throws IOException;
+  }
+
+  private final Path live;
+  private final Rules rules;
+  private final Storage storage;
+
+  /** Shared by readers and snapshots, and taken whole to close the tables under them. */
+  private final ReadWriteLock inUse = new ReentrantReadWriteLock();
+
+  private volatile @Nullable Tables tables;
+
+  public TableMachine(Path folder, Rules rules, Storage storage) throws IOException {
+    this.live = Files.createDirectories(folder).resolve("tables");
+    this.rules = rules;
+    this.storage = storage;
+    tables = storage.open(live);
+  }
+
+  @Override
+  public long appliedIndex() {
+    Tables open = tables;
+    return open == null ? 0 : open.appliedIndex();
+  }
+
+  @Override
+  public byte[] apply(long index, Input entry) throws IOException {
+    Tables open = open();
+    return open.apply(index, writer -> rules.apply(entry, open, writer));
+  }
+
+  /** As {@link Rules#check}, or null if the machine is closed. */
+  public byte @Nullable [] check(Input question) {
+    Tables open = tables;
+    return open == null ? null : rules.check(question, open);
+  }
+
+  /** As {@link Rules#answer}. A closed machine is behind. */
+  public Rules.Standing answer(Input question, Output answer) throws IOException {
+    inUse.readLock().lock();
+    try {
+      Tables open = tables;
+      return open == null ? Rules.Standing.BEHIND : rules.answer(question, open, answer);
+    } finally {
+      inUse.readLock().unlock();
+    }
+  }
+
+  @Override
+  public void save(Path folder) throws IOException {
+    inUse.readLock().lock();
+    try {
+      open().checkpoint(folder);
+    } finally {
+      inUse.readLock().unlock();
+    }
+  }
+
+  @Override
+  public void load(Path folder) throws IOException {
+    close();
+    Folders.restore(folder, live);
+    tables = storage.open(live);
+  }
+
+  @Override
+  public void close() {
+    inUse.writeLock().lock();
+    try {
+      Tables open = tables;
+      tables = null;
+      if (open != null) {
+        open.close();
+      }
+    } finally {
+      inUse.writeLock().unlock();
+    }
+  }
+
+  private Tables open() throws IOException {
+    Tables open = tables;
+    if (open == null) {
+      throw new IOException("the machine is closed");
+    }
+    return open;
+  }
+}

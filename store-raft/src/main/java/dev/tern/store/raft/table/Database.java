@@ -1,0 +1,242 @@
+package dev.tern.store.raft.table;
+
+import dev.tern.store.raft.group.Corrupt;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.Status;
+import org.rocksdb.StringAppendOperator;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A RocksDB instance with no write-ahead log, since Raft's log is one. A row's key is its shard, in
+ * two bytes, and then the caller's key. Every block read is checked against its checksum.
+ */
+final class Database implements AutoCloseable {
+  /** Fills a sorted file, in key order. */
+  interface Run {
+    void write(SstFileWriter file) throws RocksDBException;
+  }
+
+  private static final int SHARD_BYTES = 2;
+
+  /** Trickling files out keeps their final fsync from holding up the log's. */
+  private static final long BYTES_PER_SYNC = 1 << 20;
+
+  private final Path folder;
+  private final BloomFilter filter = new BloomFilter(10);
+  private final StringAppendOperator append = new StringAppendOperator("");
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+  private final View latest = new View(null);
+  private final Options options;
+  private final RocksDB rocks;
+
+  Database(Path folder, BlockCache cache, long memtableBytes) throws IOException {
+    this.folder = folder;
+    options = options(cache, memtableBytes);
+    try {
+      rocks = RocksDB.open(options, folder.toString());
+    } catch (RocksDBException e) {
+      closeOptions();
+      throw failure(e);
+    }
+  }
+
+  private Options options(BlockCache cache, long memtableBytes) {
+    // Indexes and filters are cut into cached pieces, so that memory does not grow with the data.
+    BlockBasedTableConfig format =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache.rocks())
+            .setFilterPolicy(filter)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinTopLevelIndexAndFilter(true);
+    return new Options()
+        .setCreateIfMissing(true)
+        .setTableFormatConfig(format)
+        .setMergeOperator(append)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setWriteBufferSize(memtableBytes)
+        .setMaxWriteBufferNumber(2)
+        .setLevelCompactionDynamicLevelBytes(true)
+        .setMaxBackgroundJobs(2)
+        .setMaxFileOpeningThreads(1)
+        .setBytesPerSync(BYTES_PER_SYNC)
+        .setAllowFAllocate(false)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(2);
+  }
+
+  static byte[] rowKey(int shard, byte[] key) {
+    return rowKey(shard, key, 0, key.length);
+  }
+
+  static byte[] rowKey(int shard, byte[] bytes, int keyAt, int keyLength) {
+    byte[] row = new byte[SHARD_BYTES + keyLength];
+    row[0] = (byte) (shard >> 8);
+    row[1] = (byte) shard;
+    System.arraycopy(bytes, keyAt, row, SHARD_BYTES, keyLength);
+    return row;
+  }
+
+  static IOException failure(RocksDBException e) {
+    boolean corrupt = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
+    return corrupt
+        ? new Corrupt("RocksDB found damage: " + e.getMessage(), e)
+        : new IOException("RocksDB failed: " + e.getMessage(), e);
+  }
+
+  /** Always shows the newest rows. */
+  View latest() {
+    return latest;
+  }
+
+  /** Shows the rows as they are now, until it is released. */
+  View pin() {
+    return new View(rocks.getSnapshot());
+  }
+
+  void release(View view) {
+    view.options.close();
+    rocks.releaseSnapshot(view.snapshot);
+  }
+
+  byte @Nullable [] get(View view, byte[] rowKey) throws IOException {
+    try {
+      return rocks.get(view.options, rowKey);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** False only if the row is surely absent. It never reads the disk. */
+  boolean mayHold(byte[] rowKey) {
+    return rocks.keyMayExist(rowKey, null);
+  }
+
+  Cursor scan(View view, int shard, byte[] from, byte[] to) {
+    return new Cursor(view, rowKey(shard, from), rowKey(shard, to));
+  }
+
+  void write(WriteBatch batch) throws RocksDBException {
+    rocks.write(unlogged, batch);
+  }
+
+  /** Adds a sorted run of rows, durably and all at once. */
+  void ingest(Run run) throws IOException {
+    String file = folder.resolveSibling("fold.sst").toString();
+    try (EnvOptions environment = new EnvOptions().setBytesPerSync(BYTES_PER_SYNC);
+        SstFileWriter writer = new SstFileWriter(environment, options);
+        IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
+      // After a crash this name may still be a link to a live file, which must not be overwritten.
+      Files.deleteIfExists(Path.of(file));
+      writer.open(file);
+      run.write(writer);
+      writer.finish();
+      rocks.ingestExternalFile(List.of(file), moving);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  void checkpoint(Path target) throws IOException {
+    try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+      checkpoint.createCheckpoint(target.toString());
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    rocks.close();
+    closeOptions();
+  }
+
+  private void closeOptions() {
+    options.close();
+    latest.options.close();
+    unlogged.close();
+    append.close();
+    filter.close();
+  }
+
+  /** A moment to read at. */
+  static final class View {
+    private final @Nullable Snapshot snapshot;
+    private final ReadOptions options;
+
+    private View(@Nullable Snapshot snapshot) {
+      this.snapshot = snapshot;
+      options = new ReadOptions().setSnapshot(snapshot);
+    }
+  }
+
+  /** Walks a range of one shard. */
+  final class Cursor implements AutoCloseable {
+    private final Slice end;
+    private final ReadOptions bounded;
+    private final RocksIterator rows;
+
+    private Cursor(View view, byte[] from, byte[] to) {
+      // With the bound, RocksDB stops at the range's end instead of wading through tombstones past
+      // it.
+      end = new Slice(to);
+      bounded = new ReadOptions(view.options).setIterateUpperBound(end);
+      rows = rocks.newIterator(bounded);
+      rows.seek(from);
+    }
+
+    /** The key at hand, without its shard, or null at the end. */
+    byte @Nullable [] key() throws IOException {
+      if (rows.isValid()) {
+        byte[] row = rows.key();
+        return Arrays.copyOfRange(row, SHARD_BYTES, row.length);
+      }
+      try {
+        rows.status();
+        return null;
+      } catch (RocksDBException e) {
+        throw failure(e);
+      }
+    }
+
+    /** Returns the value at hand, and moves on. */
+    byte[] take() {
+      byte[] value = rows.value();
+      rows.next();
+      return value;
+    }
+
+    @Override
+    public void close() {
+      rows.close();
+      bounded.close();
+      end.close();
+    }
+  }
+}

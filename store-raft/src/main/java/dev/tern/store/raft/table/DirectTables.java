@@ -1,0 +1,127 @@
+package dev.tern.store.raft.table;
+
+import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.Store.Entry;
+import dev.tern.core.store.Store.Page;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/** Writes each entry to RocksDB as it is applied. A writer does not see its own entry's writes. */
+public final class DirectTables implements Tables {
+  private record Advance(int shard, ShardState state) {}
+
+  private final Database database;
+  private final Progress progress;
+  private final WriteBatch rows = new WriteBatch();
+
+  public DirectTables(Path folder, BlockCache cache, long memoryBytes) throws IOException {
+    database = new Database(folder, cache, memoryBytes / 2);
+    try {
+      progress = new Progress(database);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  @Override
+  public long appliedIndex() {
+    return progress.appliedIndex();
+  }
+
+  @Override
+  public <T> T apply(long index, Changes<T> changes) throws IOException {
+    rows.clear();
+    RowWriter writer = new RowWriter();
+    T result = changes.make(writer);
+    writer.put(Progress.indexRow(index));
+    try {
+      database.write(rows);
+    } catch (RocksDBException e) {
+      throw Database.failure(e);
+    }
+    writer.advances.forEach(advance -> progress.publish(advance.shard(), advance.state()));
+    progress.publishIndex(index);
+    return result;
+  }
+
+  @Override
+  public ShardState state(int shard) {
+    return progress.state(shard);
+  }
+
+  @Override
+  public byte @Nullable [] get(int shard, byte[] key) throws IOException {
+    return database.get(database.latest(), Database.rowKey(shard, key));
+  }
+
+  @Override
+  public Page scan(int shard, byte[] from, byte[] to, int maxBytes) throws IOException {
+    PageBuilder page = new PageBuilder(maxBytes);
+    try (Database.Cursor cursor = database.scan(database.latest(), shard, from, to)) {
+      for (byte[] key = cursor.key(); key != null && !page.full(); key = cursor.key()) {
+        page.add(key, cursor.take());
+      }
+    }
+    return page.build();
+  }
+
+  @Override
+  public void checkpoint(Path folder) throws IOException {
+    database.checkpoint(folder);
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+    database.close();
+  }
+
+  private final class RowWriter implements Writer {
+    private final List<Advance> advances = new ArrayList<>();
+    private int shard;
+
+    @Override
+    public void fence(int fenced, ShardState state) {
+      put(Progress.stateRow(fenced, state));
+      progress.publish(fenced, state);
+    }
+
+    @Override
+    public void batch(int next, ShardState state) {
+      shard = next;
+      put(Progress.stateRow(shard, state));
+      advances.add(new Advance(shard, state));
+    }
+
+    @Override
+    public void write(
+        Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+      byte[] value = Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength);
+      add(operation, Database.rowKey(shard, bytes, keyAt, keyLength), value);
+    }
+
+    private void put(Entry row) {
+      add(Operation.PUT, row.key(), row.value());
+    }
+
+    private void add(Operation operation, byte[] key, byte[] value) {
+      try {
+        switch (operation) {
+          case PUT -> rows.put(key, value);
+          case APPEND -> rows.merge(key, value);
+          case DELETE -> rows.delete(key);
+        }
+      } catch (RocksDBException e) {
+        throw new UncheckedIOException(Database.failure(e));
+      }
+    }
+  }
+}

@@ -1,0 +1,318 @@
+package dev.tern.store.raft.table;
+
+import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.Store.Entry;
+import dev.tern.core.store.Store.Page;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+
+/**
+ * Gathers writes in an {@link Overlay}. When that is full, or a checkpoint is due, it is frozen,
+ * and a background thread folds it into RocksDB as one sorted file while a new one fills. A crash
+ * loses both, and the log is replayed from the index that the last fold stored.
+ *
+ * <p>A writer waits only if the new overlay fills before the frozen one is folded. It sees its own
+ * writes at once.
+ */
+public final class FoldedTables implements Tables {
+  /**
+   * What a reader looks through, newest first. The base is pinned from before the fold, or an
+   * append would be seen twice: frozen, and folded.
+   */
+  private record Layers(Overlay open, Overlay frozen, Database.View base) {}
+
+  private static final byte[] LOWEST_KEY = new byte[0];
+  private static final long UNUSED_MEMTABLE_BYTES = 1 << 20;
+
+  private final Database database;
+  private final Progress progress;
+  private final long overlayBytes;
+  private final Slabs slabs = new Slabs();
+  private final Overlay empty = new Overlay(slabs);
+
+  /** Held for an entry, so that overlays are frozen between entries. */
+  private final Lock writing = new ReentrantLock();
+
+  /** Held for a batch, and to read the open overlay. Never held while reading the disk. */
+  private final Lock[] shardLocks = new Lock[Progress.SHARDS];
+
+  /** Shared by readers, and taken whole to let go of a frozen overlay and its base. */
+  private final ReadWriteLock reading = new ReentrantReadWriteLock();
+
+  private volatile Layers layers;
+
+  /** The latest fold, which completes with its failure if it has one. */
+  private volatile CompletableFuture<@Nullable IOException> fold =
+      CompletableFuture.completedFuture(null);
+
+  public FoldedTables(Path folder, BlockCache cache, long memoryBytes) throws IOException {
+    database = new Database(folder, cache, UNUSED_MEMTABLE_BYTES);
+    overlayBytes = memoryBytes / 2;
+    Arrays.setAll(shardLocks, shard -> new ReentrantLock());
+    layers = new Layers(new Overlay(slabs), empty, database.pin());
+    try {
+      progress = new Progress(database);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  @Override
+  public long appliedIndex() {
+    return progress.appliedIndex();
+  }
+
+  @Override
+  public <T> T apply(long index, Changes<T> changes) throws IOException {
+    writing.lock();
+    try {
+      if (layers.open().bytes() >= overlayBytes) {
+        awaitFold();
+        freeze();
+      }
+      OverlayWriter writer = new OverlayWriter(layers.open());
+      try {
+        T result = changes.make(writer);
+        progress.publishIndex(index);
+        return result;
+      } catch (IOException | RuntimeException e) {
+        // Half an entry is in the overlay, so it must never be folded.
+        fold = fold.thenApply(earlier -> new IOException("an entry was left half applied", e));
+        throw e;
+      } finally {
+        writer.endBatch();
+      }
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  @Override
+  public ShardState state(int shard) {
+    return progress.state(shard);
+  }
+
+  @Override
+  public byte @Nullable [] get(int shard, byte[] key) throws IOException {
+    reading.readLock().lock();
+    try {
+      Layers seen = layers;
+      Change newer;
+      shardLocks[shard].lock();
+      try {
+        newer = seen.open().get(shard, key);
+      } finally {
+        shardLocks[shard].unlock();
+      }
+      if (!Change.showsThrough(newer)) {
+        return Change.over(newer, null);
+      }
+      Change older = seen.frozen().get(shard, key);
+      byte[] base =
+          Change.showsThrough(older)
+              ? database.get(seen.base(), Database.rowKey(shard, key))
+              : null;
+      return Change.over(newer, Change.over(older, base));
+    } finally {
+      reading.readLock().unlock();
+    }
+  }
+
+  @Override
+  public Page scan(int shard, byte[] from, byte[] to, int maxBytes) throws IOException {
+    reading.readLock().lock();
+    Layers seen = layers;
+    try (Database.Cursor base = database.scan(seen.base(), shard, from, to)) {
+      NavigableMap<byte[], Change> newer = copyPage(seen.open(), shard, from, to, maxBytes);
+      NavigableSet<byte[]> changed = new TreeSet<>(newer.navigableKeySet());
+      changed.addAll(seen.frozen().keys(shard, from, to));
+      PageBuilder page = new PageBuilder(maxBytes);
+      byte[] stored = base.key();
+      while (!page.full() && (stored != null || !changed.isEmpty())) {
+        if (stored != null) {
+          changed.add(stored);
+        }
+        byte[] key = changed.removeFirst();
+        byte[] value = null;
+        if (Arrays.equals(key, stored)) {
+          value = base.take();
+          stored = base.key();
+        }
+        value = Change.over(newer.get(key), Change.over(seen.frozen().get(shard, key), value));
+        if (value != null) {
+          page.add(key, value);
+        }
+      }
+      return page.build();
+    } finally {
+      reading.readLock().unlock();
+    }
+  }
+
+  /**
+   * The first changes of a range, as of one instant: all of them, or enough to fill the page alone.
+   */
+  private NavigableMap<byte[], Change> copyPage(
+      Overlay open, int shard, byte[] from, byte[] to, int maxBytes) {
+    NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
+    PageBuilder live = new PageBuilder(maxBytes);
+    shardLocks[shard].lock();
+    try {
+      for (byte[] key : open.keys(shard, from, to)) {
+        if (live.full()) {
+          break;
+        }
+        Change change = Objects.requireNonNull(open.get(shard, key));
+        changes.put(key, change);
+        if (change.operation() != Operation.DELETE) {
+          live.add(key, change.value());
+        }
+      }
+      return changes;
+    } finally {
+      shardLocks[shard].unlock();
+    }
+  }
+
+  @Override
+  public void checkpoint(Path folder) throws IOException {
+    awaitFold();
+    writing.lock();
+    try {
+      // A fold that began since the wait has all that was applied before it.
+      if (fold.isDone()) {
+        awaitFold();
+        freeze();
+      }
+    } finally {
+      writing.unlock();
+    }
+    awaitFold();
+    database.checkpoint(folder);
+  }
+
+  @Override
+  public void close() {
+    fold.join();
+    database.release(layers.base());
+    database.close();
+    slabs.close();
+  }
+
+  private void awaitFold() throws IOException {
+    IOException failure = fold.join();
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void freeze() {
+    Layers frozen = new Layers(new Overlay(slabs), layers.open(), layers.base());
+    List<Entry> progressRows = progress.rows();
+    layers = frozen;
+    fold =
+        CompletableFuture.supplyAsync(
+            () -> fold(frozen, progressRows),
+            task -> Thread.ofPlatform().daemon().name("tern-store-fold").start(task));
+  }
+
+  private @Nullable IOException fold(Layers from, List<Entry> progressRows) {
+    try {
+      database.ingest(file -> writeRun(from.frozen(), progressRows, file));
+    } catch (IOException e) {
+      return e;
+    } catch (RuntimeException e) {
+      return new IOException("a fold failed", e);
+    }
+    Layers folded = new Layers(from.open(), empty, database.pin());
+    reading.writeLock().lock();
+    try {
+      layers = folded;
+    } finally {
+      reading.writeLock().unlock();
+    }
+    database.release(from.base());
+    from.frozen().release();
+    return null;
+  }
+
+  private void writeRun(Overlay frozen, List<Entry> progressRows, SstFileWriter file)
+      throws RocksDBException {
+    for (int shard = 0; shard < Progress.SHARDS; shard++) {
+      for (byte[] key : frozen.keys(shard, LOWEST_KEY, null)) {
+        Change change = Objects.requireNonNull(frozen.get(shard, key));
+        byte[] row = Database.rowKey(shard, key);
+        switch (change.operation()) {
+          case PUT -> file.put(row, change.value());
+          case APPEND -> file.merge(row, change.value());
+          case DELETE -> {
+            // A key that came and went between two folds leaves no tombstone for scans to step
+            // over.
+            if (database.mayHold(row)) {
+              file.delete(row);
+            }
+          }
+        }
+      }
+    }
+    for (Entry row : progressRows) {
+      file.put(row.key(), row.value());
+    }
+  }
+
+  private final class OverlayWriter implements Writer {
+    private static final int NO_SHARD = -1;
+
+    private final Overlay overlay;
+    private int shard = NO_SHARD;
+
+    OverlayWriter(Overlay overlay) {
+      this.overlay = overlay;
+    }
+
+    @Override
+    public void fence(int fenced, ShardState state) {
+      progress.publish(fenced, state);
+    }
+
+    @Override
+    @SuppressWarnings("LockNotBeforeTry") // The batch outlives this call; apply ends it.
+    public void batch(int next, ShardState state) {
+      endBatch();
+      shardLocks[next].lock();
+      shard = next;
+      // Early, but a reader that acts on it must then wait for the lock.
+      progress.publish(shard, state);
+    }
+
+    @Override
+    public void write(
+        Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+      overlay.write(shard, operation, bytes, keyAt, keyLength, valueAt, valueLength);
+    }
+
+    @Override
+    public void endBatch() {
+      if (shard != NO_SHARD) {
+        shardLocks[shard].unlock();
+        shard = NO_SHARD;
+      }
+    }
+  }
+}

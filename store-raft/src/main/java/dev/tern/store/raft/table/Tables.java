@@ -1,0 +1,52 @@
+package dev.tern.store.raft.table;
+
+import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.Store.Page;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shards of one replica. One thread at a time writes; any may read meanwhile, and sees each
+ * batch whole or not at all. Nothing may run during or after {@link #close}.
+ */
+public interface Tables extends AutoCloseable {
+  /** The changes of one log entry. */
+  interface Changes<T> {
+    T make(Writer writer) throws IOException;
+  }
+
+  /** Takes the changes of one log entry. */
+  interface Writer {
+    /** Sets a shard's state, with no writes. */
+    void fence(int shard, ShardState state);
+
+    /** Ends any batch before it, and starts one after which the shard has the given state. */
+    void batch(int shard, ShardState state);
+
+    /** Adds a write to the batch. Its key and value lie in {@code bytes}. */
+    void write(
+        Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength);
+
+    /** Ends the batch early. A writer must do so before it reads. */
+    default void endBatch() {}
+  }
+
+  long appliedIndex();
+
+  /** Makes the changes, which survive a crash together with the index or not at all. */
+  <T> T apply(long index, Changes<T> changes) throws IOException;
+
+  /** From memory, without blocking. A read begun afterwards sees all the batches that it counts. */
+  ShardState state(int shard);
+
+  byte @Nullable [] get(int shard, byte[] key) throws IOException;
+
+  Page scan(int shard, byte[] from, byte[] to, int maxBytes) throws IOException;
+
+  /** Saves all that has been applied to a new folder, while writes go on. */
+  void checkpoint(Path folder) throws IOException;
+
+  @Override
+  void close();
+}

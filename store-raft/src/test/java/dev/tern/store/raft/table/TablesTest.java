@@ -1,0 +1,227 @@
+package dev.tern.store.raft.table;
+
+import static dev.tern.testkit.contract.Batch.bytes;
+import static dev.tern.testkit.contract.Batch.text;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.Store.Page;
+import dev.tern.store.raft.StoreSettings.WritePath;
+import dev.tern.store.raft.group.Corrupt;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class TablesTest {
+  private record Write(Operation operation, String key, String value) {}
+
+  private static final int SHARD = 7;
+
+  /** So little that most tests fold many times. */
+  private static final long MEMORY_BYTES = 128 << 10;
+
+  @TempDir Path folder;
+  private BlockCache cache;
+
+  @BeforeEach
+  void openCache() throws IOException {
+    cache = new BlockCache(1 << 20, folder);
+  }
+
+  @AfterEach
+  void closeCache() {
+    cache.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void behavesAsASortedMapWhateverIsWritten(WritePath path) throws IOException {
+    Random random = new Random(1);
+    TreeMap<String, String> model = new TreeMap<>();
+    try (Tables tables = open(path, "live")) {
+      for (int index = 1; index <= 20_000; index++) {
+        Write write = new Write(Operation.values()[random.nextInt(3)], key(random), value(random));
+        apply(tables, index, write);
+        switch (write.operation()) {
+          case PUT -> model.put(write.key(), write.value());
+          case APPEND -> model.merge(write.key(), write.value(), String::concat);
+          case DELETE -> model.remove(write.key());
+        }
+        String key = key(random);
+        assertThat(get(tables, key)).isEqualTo(model.get(key));
+        if (index % 50 == 0) {
+          String to = key + "ÿ";
+          String from = key.substring(0, random.nextInt(key.length() + 1));
+          assertThat(scanAll(tables, from, to, random.nextInt(4000)))
+              .containsExactlyElementsOf(model.subMap(from, to).entrySet());
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void readersAndCheckpointsSeeWholeBatchesWhileWritesGoOn(WritePath path) throws Exception {
+    AtomicBoolean stop = new AtomicBoolean();
+    try (Tables tables = open(path, "live")) {
+      CompletableFuture<Void> writer =
+          CompletableFuture.runAsync(() -> appendInPairs(tables, stop));
+      try {
+        for (int round = 0; round < 10; round++) {
+          for (int read = 0; read < 200; read++) {
+            assertWholePairs(tables, tables.state(SHARD).sequence());
+          }
+          long applied = tables.appliedIndex();
+          tables.checkpoint(folder.resolve("saved" + round));
+          Folders.restore(folder.resolve("saved" + round), folder.resolve("restored"));
+          try (Tables restored = open(path, "restored")) {
+            assertThat(restored.appliedIndex()).isGreaterThanOrEqualTo(applied);
+            assertThat(restored.state(SHARD).sequence()).isEqualTo(restored.appliedIndex());
+            assertThat(assertWholePairs(restored, 0)).isEqualTo(restored.appliedIndex());
+          }
+        }
+      } finally {
+        stop.set(true);
+        writer.join();
+      }
+    }
+  }
+
+  @Test
+  void reopensAtTheLastFoldSoThatTheLogCanBeReplayedFromThere() throws IOException {
+    try (Tables tables = open(WritePath.FOLDED, "live")) {
+      apply(tables, 1, new Write(Operation.APPEND, "log", "folded"));
+      tables.checkpoint(folder.resolve("saved"));
+      apply(tables, 2, new Write(Operation.APPEND, "log", "lost"));
+    }
+    try (Tables tables = open(WritePath.FOLDED, "live")) {
+      assertThat(tables.appliedIndex()).isEqualTo(1);
+      assertThat(tables.state(SHARD).sequence()).isEqualTo(1);
+      assertThat(get(tables, "log")).isEqualTo("folded");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void reportsAFlippedBitInsteadOfServingIt(WritePath path) throws IOException {
+    try (Tables tables = open(path, "live")) {
+      apply(tables, 1, new Write(Operation.PUT, "k", "v".repeat(50_000)));
+      tables.checkpoint(folder.resolve("saved"));
+    }
+    try (Stream<Path> files = Files.list(folder.resolve("live"))) {
+      Path sorted =
+          files
+              .filter(file -> file.toString().endsWith(".sst"))
+              .min(Comparator.naturalOrder())
+              .orElseThrow();
+      try (RandomAccessFile file = new RandomAccessFile(sorted.toFile(), "rw")) {
+        file.seek(1000);
+        file.write('w');
+      }
+    }
+    // The cache may still hold the block as it was.
+    closeCache();
+    openCache();
+    try (Tables tables = open(path, "live")) {
+      assertThatThrownBy(() -> get(tables, "k")).isInstanceOf(Corrupt.class);
+      assertThatThrownBy(() -> scanAll(tables, "", "z", 1)).isInstanceOf(Corrupt.class);
+    }
+  }
+
+  /** Batch n leaves n bytes in each of two keys, and fills the overlay with a third. */
+  private static void appendInPairs(Tables tables, AtomicBoolean stop) {
+    try {
+      for (long index = 1; !stop.get(); index++) {
+        apply(
+            tables,
+            index,
+            new Write(Operation.APPEND, "a", "x"),
+            new Write(Operation.PUT, "z" + index % 500, "v".repeat(500)),
+            new Write(Operation.APPEND, "b", "x"));
+      }
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static long assertWholePairs(Tables tables, long atLeast) throws IOException {
+    List<Integer> lengths =
+        tables.scan(SHARD, bytes("a"), bytes("c"), Integer.MAX_VALUE).entries().stream()
+            .map(entry -> entry.value().length)
+            .toList();
+    int length = lengths.isEmpty() ? 0 : lengths.getFirst();
+    assertThat(lengths).isEqualTo(length == 0 ? List.of() : List.of(length, length));
+    assertThat((long) length).isGreaterThanOrEqualTo(atLeast);
+    return length;
+  }
+
+  private Tables open(WritePath path, String name) throws IOException {
+    return switch (path) {
+      case FOLDED -> new FoldedTables(folder.resolve(name), cache, MEMORY_BYTES);
+      case DIRECT -> new DirectTables(folder.resolve(name), cache, MEMORY_BYTES);
+    };
+  }
+
+  private static void apply(Tables tables, long index, Write... writes) throws IOException {
+    tables.apply(
+        index,
+        writer -> {
+          writer.batch(SHARD, new ShardState(1, 1, index));
+          for (Write write : writes) {
+            int keyLength = write.key().length();
+            byte[] both = bytes(write.key() + write.value());
+            writer.write(write.operation(), both, 0, keyLength, keyLength, write.value().length());
+          }
+          return true;
+        });
+  }
+
+  private static String get(Tables tables, String key) throws IOException {
+    byte[] value = tables.get(SHARD, bytes(key));
+    return value == null ? null : text(value);
+  }
+
+  private static List<Map.Entry<String, String>> scanAll(
+      Tables tables, String from, String to, int pageBytes) throws IOException {
+    List<Map.Entry<String, String>> rows = new ArrayList<>();
+    Page page;
+    do {
+      String start = rows.isEmpty() ? from : rows.getLast().getKey() + "\0";
+      page = tables.scan(SHARD, bytes(start), bytes(to), pageBytes);
+      page.entries().forEach(entry -> rows.add(Map.entry(text(entry.key()), text(entry.value()))));
+    } while (page.more());
+    return rows;
+  }
+
+  /** Few enough to collide, with high bytes, and some that are empty or end at a block's edge. */
+  private static String key(Random random) {
+    StringBuilder key = new StringBuilder(random.nextInt(8) == 0 ? "p".repeat(121) : "");
+    for (int left = random.nextInt(6); left > 0; left--) {
+      key.append("\0að".charAt(random.nextInt(3)));
+    }
+    return key.toString();
+  }
+
+  private static String value(Random random) {
+    byte[] value = new byte[random.nextInt(10) == 0 ? 0 : random.nextInt(400)];
+    random.nextBytes(value);
+    return text(value);
+  }
+}
