@@ -1,0 +1,146 @@
+package dev.tern.store.raft.adapter;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.core.Limits;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Result;
+import dev.tern.store.raft.wire.StoreMessage;
+import dev.tern.store.raft.wire.StoreMessage.Action;
+import dev.tern.store.raft.wire.StoreMessage.Answers;
+import dev.tern.store.raft.wire.StoreMessage.Response;
+import dev.tern.store.raft.wire.StoreMessage.Status;
+import dev.tern.store.raft.wire.StoreMessage.ToCaller;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One loop's way to one group. It tells a slow replica from a dead one by asking: a node that owes
+ * a reply and falls silent is sent a probe, which its loop answers without touching the disk. While
+ * nothing is outstanding it sends nothing and sets no timer.
+ */
+public final class GroupClient {
+  private static final long TICK_MS = 50;
+
+  /** A refusal is held this long, so that a caller which retries at once does not spin. */
+  private static final long PACE_MS = 20;
+
+  /**
+   * Leaves room for the headers of the messages that will carry a request to the other replicas.
+   */
+  private static final int MAX_REQUEST_BYTES = Limits.MESSAGE_BYTES - (1 << 20);
+
+  private final Loop loop;
+  private final int group;
+  private final Finder finder;
+  private final LeaderRequests requests;
+  private final ReplicaQuestions questions;
+  private boolean ticking;
+
+  public GroupClient(Loop loop, Network network, Address self, int group, List<Address> seeds) {
+    this.loop = loop;
+    this.group = group;
+    finder = new Finder(loop, network, self, group, seeds, this::deposed);
+    requests = new LeaderRequests(loop, group, finder);
+    questions = new ReplicaQuestions(loop, group, finder);
+  }
+
+  /** Sends the leader a message that may be lost. */
+  public void tell(StoreMessage message) {
+    finder.refresh();
+    Contact leader = finder.leader();
+    if (leader != null) {
+      leader.peer().send(message);
+    }
+  }
+
+  public void receive(ToCaller message) {
+    switch (message) {
+      case Response response -> requests.replied(response.reply());
+      case Answers answers -> answers.replies().forEach(questions::replied);
+      case Status status -> {
+        finder.heard(status);
+        requests.flush();
+      }
+    }
+    questions.flushSoon();
+  }
+
+  public void disconnected(Address address) {
+    Contact contact = finder.contact(address);
+    if (contact != null) {
+      lose(contact);
+    }
+  }
+
+  <T> void request(
+      Action action, byte[] body, Function<Input, T> reader, Consumer<Result<T>> done) {
+    if (body.length > MAX_REQUEST_BYTES) {
+      failSoon(loop, "a request of " + body.length + " bytes is too large; split it", done);
+      return;
+    }
+    requests.add(action, body, result -> done.accept(decode(result, reader)));
+    used();
+  }
+
+  <T> void ask(byte[] question, Function<Input, T> reader, Consumer<Result<T>> done) {
+    questions.add(question, result -> done.accept(decode(result, reader)));
+    used();
+  }
+
+  static <T> void failSoon(Loop loop, String reason, Consumer<Result<T>> done) {
+    loop.scheduleMs(PACE_MS, () -> done.accept(new Result.Failed<>(reason)));
+  }
+
+  private static <T> Result<T> decode(Result<Input> result, Function<Input, T> reader) {
+    try {
+      return switch (result) {
+        case Result.Ok<Input>(Input answer) -> new Result.Ok<>(reader.apply(answer));
+        case Result.Failed<Input>(String reason) -> new Result.Failed<>(reason);
+      };
+    } catch (Malformed e) {
+      return new Result.Failed<>("the store's answer made no sense: " + e.getMessage());
+    }
+  }
+
+  private void used() {
+    if (!ticking) {
+      ticking = true;
+      finder.refresh();
+      loop.scheduleMs(TICK_MS, this::tick);
+    }
+  }
+
+  private void tick() {
+    for (Contact contact : List.copyOf(finder.contacts())) {
+      if (contact.tick()) {
+        contact.probe(group, loop.millis());
+      }
+      if (contact.lost()) {
+        lose(contact);
+      } else if (contact.worrying()) {
+        // The others may know of a new leader already.
+        finder.search();
+      }
+    }
+    requests.tick();
+    questions.tick();
+    ticking = false;
+    if (!requests.idle() || !questions.idle()) {
+      used();
+    }
+  }
+
+  private void lose(Contact contact) {
+    contact.shun();
+    finder.depose(contact);
+    questions.abandon(contact);
+  }
+
+  private void deposed(Contact leader) {
+    requests.abandon(leader);
+  }
+}

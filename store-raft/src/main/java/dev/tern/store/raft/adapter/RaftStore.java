@@ -1,0 +1,82 @@
+package dev.tern.store.raft.adapter;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import dev.tern.store.raft.machine.RegionRequests;
+import dev.tern.store.raft.wire.StoreMessage.Action;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The {@link Store} port, over a region's replicated groups. */
+public final class RaftStore implements Store {
+  private record Applied(boolean tooEarly, int[] stale) {
+    static Applied read(Input in) {
+      return new Applied(RegionRequests.readTooEarly(in), RegionRequests.readStale(in));
+    }
+  }
+
+  private final Loop loop;
+  private final List<GroupClient> groups;
+  private final List<PackedEntry> fences;
+
+  public RaftStore(Loop loop, List<GroupClient> groups) {
+    this.loop = loop;
+    this.groups = groups;
+    fences =
+        groups.stream()
+            .map(group -> new PackedEntry(loop, group, 0, RegionRequests::fences))
+            .toList();
+  }
+
+  @Override
+  public int groups() {
+    return groups.size();
+  }
+
+  @Override
+  public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
+    Consumer<Output> fence = entry -> RegionRequests.addFence(entry, shard, assignment);
+    fences.get(Store.groupOf(shard, groups())).add(fence, Input::readVarLong, done);
+  }
+
+  @Override
+  public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
+    fences.get(group).flush();
+    byte[] entry = RegionRequests.commit(commit);
+    groups.get(group).request(Action.PROPOSE, entry, Applied::read, result -> finish(result, done));
+  }
+
+  private void finish(Result<Applied> result, Consumer<Result<int[]>> done) {
+    switch (result) {
+      case Result.Ok<Applied>(Applied applied) when applied.tooEarly() ->
+          GroupClient.failSoon(loop, "a batch came before the one that it follows", done);
+      case Result.Ok<Applied>(Applied applied) -> done.accept(new Result.Ok<>(applied.stale()));
+      case Result.Failed<Applied>(String reason) -> done.accept(new Result.Failed<>(reason));
+    }
+  }
+
+  @Override
+  public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
+    groups.get(group).request(Action.CHECK, commit.bytes(), RegionRequests::readStale, done);
+  }
+
+  @Override
+  public void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
+    groupOf(mark).ask(RegionRequests.read(mark, key), RegionRequests::readValue, done);
+  }
+
+  @Override
+  public void scan(Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done) {
+    groupOf(mark)
+        .ask(RegionRequests.scan(mark, from, to, maxBytes), RegionRequests::readPage, done);
+  }
+
+  private GroupClient groupOf(Mark mark) {
+    return groups.get(Store.groupOf(mark.shard(), groups()));
+  }
+}

@@ -1,0 +1,169 @@
+package dev.tern.store.raft.adapter;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.store.raft.wire.Reply;
+import dev.tern.store.raft.wire.StoreMessage.Question;
+import dev.tern.store.raft.wire.StoreMessage.Questions;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads of a group. Those of one turn leave in one message, for the nearest replica. One that
+ * finds it behind goes on to the leader, and one whose replica is lost goes to the next nearest.
+ */
+final class ReplicaQuestions {
+  private record Asked(byte[] body, long sinceMs, Consumer<Result<Input>> done) {}
+
+  private record Sent(Asked asked, Contact to, long atMs) {}
+
+  private static final int MAX_QUESTIONS = 1 << 17;
+  private static final int MAX_IN_FLIGHT = 2048;
+
+  /** Small enough that a burst spreads over a replica's reader threads. */
+  private static final int PACK_SIZE = 256;
+
+  private static final long WAITING_TIMEOUT_MS = 1500;
+  private static final long REPLY_TIMEOUT_MS = 5000;
+
+  private final Loop loop;
+  private final int group;
+  private final Finder finder;
+  private final Deque<Asked> forNearest = new ArrayDeque<>();
+  private final Deque<Asked> forLeader = new ArrayDeque<>();
+
+  /** Those that even the leader could not answer yet. They rest until the next tick. */
+  private final Deque<Asked> resting = new ArrayDeque<>();
+
+  private final Long2ObjectLinkedOpenHashMap<Sent> sent = new Long2ObjectLinkedOpenHashMap<>();
+  private long nextId;
+  private boolean flushDue;
+
+  ReplicaQuestions(Loop loop, int group, Finder finder) {
+    this.loop = loop;
+    this.group = group;
+    this.finder = finder;
+  }
+
+  boolean idle() {
+    return count() == 0;
+  }
+
+  private int count() {
+    return forNearest.size() + forLeader.size() + resting.size() + sent.size();
+  }
+
+  void add(byte[] body, Consumer<Result<Input>> done) {
+    if (count() >= MAX_QUESTIONS) {
+      GroupClient.failSoon(loop, "too many reads are waiting for the store", done);
+      return;
+    }
+    forNearest.add(new Asked(body, loop.millis(), done));
+    flushSoon();
+  }
+
+  void flushSoon() {
+    if (!flushDue && !(forNearest.isEmpty() && forLeader.isEmpty())) {
+      flushDue = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushDue = false;
+    send(forLeader, finder.leader());
+    send(forNearest, finder.nearest());
+  }
+
+  private void send(Deque<Asked> queue, @Nullable Contact to) {
+    while (!queue.isEmpty() && sent.size() < MAX_IN_FLIGHT) {
+      if (to == null) {
+        finder.search();
+        return;
+      }
+      List<Question> pack = new ArrayList<>();
+      long now = loop.millis();
+      while (!queue.isEmpty() && pack.size() < PACK_SIZE) {
+        Asked asked = queue.removeFirst();
+        pack.add(new Question(nextId, asked.body()));
+        sent.put(nextId++, new Sent(asked, to, now));
+        to.asked();
+      }
+      if (!to.peer().send(new Questions(group, pack))) {
+        to.shun();
+        pack.forEach(question -> resting.add(excuse(question.id())));
+        return;
+      }
+    }
+  }
+
+  void replied(Reply reply) {
+    Sent question = sent.remove(reply.id());
+    if (question == null) {
+      return;
+    }
+    question.to().replied();
+    Asked asked = question.asked();
+    Contact leader = finder.leader();
+    switch (reply.verdict()) {
+      case DONE -> asked.done().accept(new Result.Ok<>(new Input(reply.body())));
+      case NEVER -> GroupClient.failSoon(loop, reply.reason(), asked.done());
+      case LATER -> (leader == null || leader == question.to() ? resting : forLeader).add(asked);
+      case ELSEWHERE -> {
+        question.to().shun();
+        forNearest.add(asked);
+      }
+    }
+  }
+
+  /** Asks others what a lost replica was asked. */
+  void abandon(Contact lost) {
+    for (long id : sent.keySet().toLongArray()) {
+      if (sent.get(id).to() == lost) {
+        forNearest.add(excuse(id));
+      }
+    }
+    flushSoon();
+  }
+
+  void tick() {
+    long now = loop.millis();
+    while (!sent.isEmpty() && now - sent.get(sent.firstLongKey()).atMs() > REPLY_TIMEOUT_MS) {
+      forNearest.add(excuse(sent.firstLongKey()));
+    }
+    if (finder.leader() == null) {
+      resting.addAll(forLeader);
+      forLeader.clear();
+    }
+    if (!resting.isEmpty()) {
+      finder.search();
+      forNearest.addAll(resting);
+      resting.clear();
+    }
+    // A backlog behind replicas that are answering is given longer than one with nowhere to go.
+    long timeoutMs = sent.size() < MAX_IN_FLIGHT ? WAITING_TIMEOUT_MS : REPLY_TIMEOUT_MS;
+    Predicate<Asked> expire = asked -> now - asked.sinceMs() > timeoutMs && giveUp(asked);
+    forNearest.removeIf(expire);
+    forLeader.removeIf(expire);
+    flushSoon();
+  }
+
+  private boolean giveUp(Asked asked) {
+    Result<Input> failure = new Result.Failed<>("no replica that has caught up can be reached");
+    loop.execute(() -> asked.done().accept(failure));
+    return true;
+  }
+
+  private Asked excuse(long id) {
+    Sent question = sent.remove(id);
+    question.to().excused();
+    return question.asked();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.tern.store.raft.placement;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.wire.StoreMessage.Offer;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Plans the directory's members, on its leader: one in each active region, and never fewer than
+ * three while there are nodes for them. A silent region keeps its member, since it may only be cut
+ * off.
+ */
+public final class DirectoryPlanner {
+  private record Heard(Offer offer, long atMs) {}
+
+  private static final long FRESH_MS = 5000;
+
+  private final Map<String, Heard> offers = new HashMap<>();
+  private final Map<String, Standing> standings = new HashMap<>();
+  private final long startedAtMs;
+  private List<Address> plannedFrom = List.of();
+  private List<Address> wanted = List.of();
+
+  public DirectoryPlanner(long nowMs) {
+    startedAtMs = nowMs;
+  }
+
+  public void heard(Offer offer, long nowMs) {
+    offers.put(offer.region(), new Heard(offer, nowMs));
+  }
+
+  /** The members that the directory should have next. */
+  public List<Address> plan(List<Address> members, Topology topology, long nowMs) {
+    offers.values().removeIf(heard -> nowMs - heard.atMs() > FRESH_MS);
+    // A name's last incarnation is the one that counts.
+    topology.regions().forEach(region -> standings.put(region.name(), region.standing()));
+    boolean underWay =
+        Set.copyOf(members).equals(Set.copyOf(plannedFrom))
+            && wanted.stream()
+                .anyMatch(node -> !members.contains(node) && usable().anyMatch(node::equals));
+    if (!underWay) {
+      plannedFrom = members;
+      boolean settled = nowMs - startedAtMs >= Roster.FRESH_MS;
+      wanted = settled ? replace(members).or(() -> resize(members)).orElse(members) : members;
+    }
+    return wanted;
+  }
+
+  private Optional<List<Address>> replace(List<Address> members) {
+    for (Address member : members) {
+      boolean departing =
+          standings.getOrDefault(member.region(), Standing.ACTIVE) != Standing.ACTIVE;
+      if (departing
+          || offers.values().stream()
+              .anyMatch(heard -> heard.offer().unwanted().contains(member))) {
+        List<Address> rest = RegionPlanner.without(members, member);
+        Optional<Address> newcomer =
+            best(rest).filter(node -> rest.size() < Founding.REPLICAS || inRegion(node, rest) == 0);
+        if (newcomer.isPresent()) {
+          return Optional.of(with(rest, newcomer.get()));
+        }
+        if (rest.size() >= (departing ? 1 : Founding.REPLICAS)) {
+          return Optional.of(rest);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<List<Address>> resize(List<Address> members) {
+    Optional<Address> spare =
+        members.stream()
+            .filter(member -> members.size() >= Founding.REPLICAS && inRegion(member, members) > 1)
+            .max(
+                Comparator.<Address>comparingLong(member -> inRegion(member, members))
+                    .thenComparing(Address::toString));
+    List<Address> needed =
+        spare.map(member -> RegionPlanner.without(members, member)).orElse(members);
+    Optional<Address> newcomer = best(members);
+    if (newcomer.isPresent() && inRegion(newcomer.get(), members) == 0) {
+      return Optional.of(with(needed, newcomer.get()));
+    }
+    if (members.size() < Founding.REPLICAS && usable().count() >= Founding.REPLICAS) {
+      return newcomer.map(node -> with(members, node));
+    }
+    return members.size() > Founding.REPLICAS ? Optional.of(needed) : Optional.empty();
+  }
+
+  /** A usable node that is no member, from the region with the fewest. */
+  private Optional<Address> best(List<Address> members) {
+    return usable()
+        .filter(node -> !members.contains(node))
+        .min(Comparator.comparingLong(node -> inRegion(node, members)));
+  }
+
+  private Stream<Address> usable() {
+    return offers.values().stream()
+        .map(Heard::offer)
+        .filter(offer -> standings.get(offer.region()) == Standing.ACTIVE)
+        .flatMap(offer -> offer.usable().stream());
+  }
+
+  private static long inRegion(Address node, List<Address> members) {
+    return members.stream().filter(member -> member.region().equals(node.region())).count();
+  }
+
+  private static List<Address> with(List<Address> members, Address node) {
+    return Stream.concat(members.stream(), Stream.of(node)).toList();
+  }
+}

@@ -1,0 +1,216 @@
+package dev.tern.store.raft.placement;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.StoreMessage.Offer;
+import dev.tern.store.raft.wire.StoreMessage.Report;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Plans a region's groups from its nodes' reports. It runs wherever group 0 is led. In order of
+ * urgency it replaces members that are gone or draining, brings groups up to three, spreads each
+ * over zones, evens out replicas, and evens out leaders. A node receives one new replica at a time.
+ */
+public final class RegionPlanner {
+  private static final int OFFERED_NODES = 5;
+  private static final int SHORTLISTED_NODES = Founding.REPLICAS * Founding.REPLICAS;
+
+  private final Roster roster;
+  private final Plan[] plans;
+  private final long[] reportedAtMs;
+
+  // Counted afresh for each round.
+  private final Map<Address, Integer> replicas = new HashMap<>();
+  private final Set<Address> receiving = new HashSet<>();
+
+  /** Starts from what was last known of each group, in order of number. */
+  public RegionPlanner(List<GroupView> known, long replaceAfterMs, long nowMs) {
+    roster = new Roster(nowMs, replaceAfterMs);
+    plans = known.stream().map(Plan::hint).toArray(Plan[]::new);
+    reportedAtMs = new long[plans.length];
+    Arrays.fill(reportedAtMs, nowMs - Roster.FRESH_MS);
+  }
+
+  public void heard(Report report, long nowMs) {
+    roster.heard(report, nowMs);
+    for (GroupView view : report.led()) {
+      int group = view.group();
+      if (group < plans.length
+          && (view.term() >= plans[group].view().term() || !fresh(group, nowMs))) {
+        Plan old = plans[group];
+        boolean same = Set.copyOf(view.members()).equals(Set.copyOf(old.view().members()));
+        plans[group] = new Plan(view, true, same ? old.wanted() : view.members(), null);
+        reportedAtMs[group] = nowMs;
+      }
+    }
+  }
+
+  /** One round of planning. Returns every group's plan, in order of number. */
+  public List<Plan> plan(long nowMs) {
+    roster.advance(nowMs);
+    replicas.clear();
+    receiving.clear();
+    for (int group = 0; group < plans.length; group++) {
+      Plan plan = plans[group];
+      boolean feasible = newcomers(plan).allMatch(roster::usable);
+      List<Address> wanted = feasible ? plan.wanted() : plan.view().members();
+      plans[group] = new Plan(plan.view(), fresh(group, nowMs), wanted, null);
+      count(plans[group], 1);
+    }
+    if (roster.settled()) {
+      List<Address> usable = roster.usableNodes();
+      steadyPlans().forEach(plan -> repair(plan, usable).ifPresent(wanted -> want(plan, wanted)));
+      // Tidying copies whole replicas, so it goes one at a time and never beside a repair.
+      if (receiving.isEmpty()) {
+        tidy(shortlist(usable));
+      }
+      if (receiving.isEmpty()) {
+        spreadLeaders();
+      }
+    }
+    return List.of(plans);
+  }
+
+  /** What the directory's leader needs to know of this region, once that is known. */
+  public Optional<Offer> offer(String region, List<Address> directoryMembers) {
+    List<Address> usable =
+        roster.usableNodes().stream()
+            .sorted(Comparator.comparingInt(this::load))
+            .limit(OFFERED_NODES)
+            .toList();
+    List<Address> unwanted =
+        directoryMembers.stream()
+            .filter(node -> node.region().equals(region) && roster.unwanted(node))
+            .toList();
+    return roster.settled() ? Optional.of(new Offer(region, usable, unwanted)) : Optional.empty();
+  }
+
+  private Optional<List<Address>> repair(Plan plan, List<Address> usable) {
+    List<Address> members = plan.view().members();
+    Optional<Address> leaving = members.stream().filter(roster::unwanted).findFirst();
+    if (leaving.isPresent()) {
+      return topUp(without(members, leaving.get()), usable, node -> true);
+    }
+    // Two replicas fail more often than one, so a lone replica waits for two more nodes.
+    boolean canGrow = members.size() < Founding.REPLICAS && usable.size() >= Founding.REPLICAS;
+    return canGrow ? topUp(members, usable, node -> true) : Optional.empty();
+  }
+
+  /**
+   * The least loaded few of each zone. Trying every node for every replica would hold up the loop.
+   */
+  private List<Address> shortlist(List<Address> usable) {
+    Map<String, Integer> listed = new HashMap<>();
+    List<Address> shortlist = new ArrayList<>();
+    for (Address node : usable.stream().sorted(Comparator.comparingInt(this::load)).toList()) {
+      if (shortlist.size() < SHORTLISTED_NODES
+          && listed.merge(roster.zone(node), 1, Integer::sum) <= Founding.REPLICAS) {
+        shortlist.add(node);
+      }
+    }
+    return shortlist;
+  }
+
+  private void tidy(List<Address> usable) {
+    for (Plan plan : healthyPlans()) {
+      List<Address> members = plan.view().members();
+      for (Address member :
+          members.stream().sorted(Comparator.comparingInt(this::load).reversed()).toList()) {
+        List<Address> rest = without(members, member);
+        long crowding = sharingZone(member, rest);
+        Predicate<Address> better =
+            node ->
+                sharingZone(node, rest) < crowding
+                    || (sharingZone(node, rest) == crowding && load(node) + 1 < load(member));
+        Optional<List<Address>> wanted = topUp(rest, usable, better);
+        if (wanted.isPresent()) {
+          want(plan, wanted.get());
+          return;
+        }
+      }
+    }
+  }
+
+  private void spreadLeaders() {
+    Map<Address, Integer> led = new HashMap<>();
+    steadyPlans().forEach(plan -> led.merge(plan.view().leader(), 1, Integer::sum));
+    Comparator<Address> fewestLed = Comparator.comparingInt(node -> led.getOrDefault(node, 0));
+    // Group 0 comes last, because moving its leader moves the planner too.
+    for (Plan plan : healthyPlans().reversed()) {
+      Address idlest = plan.view().members().stream().min(fewestLed).orElseThrow();
+      if (led.getOrDefault(idlest, 0) + 1 < led.getOrDefault(plan.view().leader(), 0)) {
+        plans[plan.group()] = new Plan(plan.view(), true, plan.wanted(), idlest);
+        return;
+      }
+    }
+  }
+
+  /**
+   * The members with the best acceptable node added: one in another zone, and then the least
+   * loaded.
+   */
+  private Optional<List<Address>> topUp(
+      List<Address> members, List<Address> usable, Predicate<Address> acceptable) {
+    return usable.stream()
+        .filter(
+            node -> !members.contains(node) && !receiving.contains(node) && acceptable.test(node))
+        .min(
+            Comparator.<Address>comparingLong(node -> sharingZone(node, members))
+                .thenComparingInt(this::load))
+        .map(node -> Stream.concat(members.stream(), Stream.of(node)).toList());
+  }
+
+  private void want(Plan plan, List<Address> wanted) {
+    count(plan, -1);
+    plans[plan.group()] = new Plan(plan.view(), true, wanted, null);
+    count(plans[plan.group()], 1);
+  }
+
+  private void count(Plan plan, int sign) {
+    plan.wanted().forEach(node -> replicas.merge(node, sign, Integer::sum));
+    newcomers(plan).forEach(receiving::add);
+  }
+
+  private List<Plan> steadyPlans() {
+    return Arrays.stream(plans).filter(plan -> plan.fresh() && !plan.moving()).toList();
+  }
+
+  private List<Plan> healthyPlans() {
+    return steadyPlans().stream()
+        .filter(plan -> plan.wanted().stream().allMatch(roster::usable))
+        .toList();
+  }
+
+  private long sharingZone(Address node, List<Address> others) {
+    return others.stream().filter(other -> roster.zone(other).equals(roster.zone(node))).count();
+  }
+
+  private int load(Address node) {
+    return replicas.getOrDefault(node, 0);
+  }
+
+  private boolean fresh(int group, long nowMs) {
+    return nowMs - reportedAtMs[group] < Roster.FRESH_MS;
+  }
+
+  private static Stream<Address> newcomers(Plan plan) {
+    return plan.wanted().stream().filter(node -> !plan.view().members().contains(node));
+  }
+
+  static List<Address> without(List<Address> members, Address member) {
+    List<Address> rest = new ArrayList<>(members);
+    rest.remove(member);
+    return rest;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.tern.store.raft.placement;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.wire.StoreMessage.Report;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A region's store nodes, as their reports show them. It lives only in memory: a new planner starts
+ * every node's silence from zero, which can delay a replacement but never hasten one.
+ */
+final class Roster {
+  private record Heard(Report report, long atMs) {}
+
+  static final long FRESH_MS = 3000;
+
+  private final Map<Address, Heard> nodes = new HashMap<>();
+  private final long startedAtMs;
+  private final long replaceAfterMs;
+  private long nowMs;
+
+  Roster(long nowMs, long replaceAfterMs) {
+    this.startedAtMs = nowMs;
+    this.nowMs = nowMs;
+    this.replaceAfterMs = replaceAfterMs;
+  }
+
+  void heard(Report report, long atMs) {
+    nodes.put(report.node(), new Heard(report, atMs));
+  }
+
+  void advance(long toMs) {
+    nowMs = toMs;
+    nodes.keySet().removeIf(this::gone);
+  }
+
+  /** Whether every node that lives has had time to report. */
+  boolean settled() {
+    return nowMs - startedAtMs >= FRESH_MS;
+  }
+
+  /** Whether it could take a replica or lead. */
+  boolean usable(Address node) {
+    Heard heard = nodes.get(node);
+    return heard != null
+        && nowMs - heard.atMs() < FRESH_MS
+        && heard.report().ready()
+        && !heard.report().draining();
+  }
+
+  /** Whether its replicas should be made anew elsewhere. */
+  boolean unwanted(Address node) {
+    Heard heard = nodes.get(node);
+    return gone(node) || (heard != null && heard.report().draining());
+  }
+
+  List<Address> usableNodes() {
+    return nodes.keySet().stream()
+        .filter(this::usable)
+        .sorted(Comparator.comparing(Address::toString))
+        .toList();
+  }
+
+  String zone(Address node) {
+    Heard heard = nodes.get(node);
+    return heard == null ? "" : heard.report().zone();
+  }
+
+  private boolean gone(Address node) {
+    Heard heard = nodes.get(node);
+    return nowMs - (heard == null ? startedAtMs : heard.atMs())
+        > Math.max(FRESH_MS, replaceAfterMs);
+  }
+}

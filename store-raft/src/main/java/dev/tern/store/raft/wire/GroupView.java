@@ -1,0 +1,44 @@
+package dev.tern.store.raft.wire;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
+import dev.tern.core.port.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What some node believes about a group. */
+public record GroupView(int group, long term, @Nullable Address leader, List<Address> members) {
+  /** The directory's number, which no group of a region can have. */
+  public static final int DIRECTORY = Limits.SHARDS;
+
+  public static GroupView leaderless(int group, List<Address> members) {
+    return new GroupView(group, 0, null, members);
+  }
+
+  /** The group's name in folders, logs and metrics. */
+  public static String nameOf(int group) {
+    return group == DIRECTORY ? "directory" : "shards-" + group;
+  }
+
+  static GroupView read(Input in) {
+    return new GroupView(
+        in.readVarInt(), in.readVarLong(), readOptional(in), in.readList(Address::read));
+  }
+
+  void write(Output out) {
+    writeOptional(leader, out.writeVarLong(group).writeVarLong(term));
+    out.writeList(members, Address::write);
+  }
+
+  static @Nullable Address readOptional(Input in) {
+    return in.readBoolean() ? Address.read(in) : null;
+  }
+
+  static void writeOptional(@Nullable Address address, Output out) {
+    out.writeBoolean(address != null);
+    if (address != null) {
+      address.write(out);
+    }
+  }
+}

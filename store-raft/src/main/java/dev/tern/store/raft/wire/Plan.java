@@ -1,0 +1,47 @@
+package dev.tern.store.raft.wire;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a group is, and where it should be.
+ *
+ * @param fresh whether the view came from the group's leader just now; if not, it is only a hint
+ * @param successor the member that should take over as leader, if one should
+ */
+public record Plan(
+    GroupView view, boolean fresh, List<Address> wanted, @Nullable Address successor) {
+  /** A plan that changes nothing, and on which nobody acts. */
+  public static Plan hint(GroupView view) {
+    return new Plan(view, false, view.members(), null);
+  }
+
+  public int group() {
+    return view.group();
+  }
+
+  public boolean moving() {
+    return !Set.copyOf(wanted).equals(Set.copyOf(view.members()));
+  }
+
+  public boolean includes(Address node) {
+    return wanted.contains(node) || view.members().contains(node);
+  }
+
+  public static Plan read(Input in) {
+    return new Plan(
+        GroupView.read(in),
+        in.readBoolean(),
+        in.readList(Address::read),
+        GroupView.readOptional(in));
+  }
+
+  public void write(Output out) {
+    view.write(out);
+    GroupView.writeOptional(successor, out.writeBoolean(fresh).writeList(wanted, Address::write));
+  }
+}

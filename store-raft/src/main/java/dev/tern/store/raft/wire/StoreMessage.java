@@ -1,0 +1,202 @@
+package dev.tern.store.raft.wire;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Protocol;
+import java.util.List;
+
+/** Everything said to and by a store node. Each starts with a tag, which never changes meaning. */
+public sealed interface StoreMessage extends Message {
+  @Override
+  default Protocol protocol() {
+    return Protocol.STORE;
+  }
+
+  static StoreMessage read(Input in) {
+    int tag = in.readByte();
+    return switch (tag) {
+      case Where.TAG -> new Where(in.readVarInt(), in.readLong());
+      case Status.TAG ->
+          new Status(Address.read(in), GroupView.read(in), in.readBoolean(), in.readLong());
+      case Request.TAG ->
+          new Request(in.readVarInt(), in.readVarLong(), in.readEnum(Action.ALL), in.readBytes());
+      case Response.TAG -> new Response(in.readVarInt(), Reply.read(in));
+      case Questions.TAG -> new Questions(in.readVarInt(), in.readList(Question::read));
+      case Answers.TAG -> new Answers(in.readVarInt(), in.readList(Reply::read));
+      case Report.TAG ->
+          new Report(
+              Address.read(in),
+              in.readString(),
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readList(GroupView::read),
+              in.readLong());
+      case Layout.TAG -> new Layout(in.readLong(), in.readList(Plan::read));
+      case Offer.TAG ->
+          new Offer(in.readString(), in.readList(Address::read), in.readList(Address::read));
+      case DirectoryPlan.TAG -> new DirectoryPlan(Plan.read(in));
+      default -> throw new Malformed("no store message is numbered " + tag);
+    };
+  }
+
+  /** Sent to a loop that uses a group, in answer to something it sent. */
+  sealed interface ToCaller extends StoreMessage {
+    int group();
+  }
+
+  /** Asks any store node about a group. It is answered from memory, however slow the disk is. */
+  record Where(int group, long askedAtMs) implements StoreMessage {
+    static final int TAG = 0;
+
+    @Override
+    public void write(Output out) {
+      out.writeByte(TAG).writeVarLong(group).writeLong(askedAtMs);
+    }
+  }
+
+  /**
+   * Answers {@link Where}. The view names the sender as leader only if it leads.
+   *
+   * @param serves whether the sender has a replica that has caught up
+   */
+  record Status(Address from, GroupView view, boolean serves, long askedAtMs) implements ToCaller {
+    static final int TAG = 1;
+
+    @Override
+    public int group() {
+      return view.group();
+    }
+
+    @Override
+    public void write(Output out) {
+      from.write(out.writeByte(TAG));
+      view.write(out);
+      out.writeBoolean(serves).writeLong(askedAtMs);
+    }
+  }
+
+  /** What only a leader can do. Ordinals are on the wire. */
+  enum Action {
+    PROPOSE,
+    CHECK,
+    LIST_MEMBERS;
+
+    private static final Action[] ALL = values();
+  }
+
+  /** For a group's leader. */
+  record Request(int group, long id, Action action, byte[] body) implements StoreMessage {
+    static final int TAG = 2;
+
+    @Override
+    public void write(Output out) {
+      out.writeByte(TAG).writeVarLong(group).writeVarLong(id);
+      out.writeByte(action.ordinal()).writeBytes(body);
+    }
+  }
+
+  /** Answers a {@link Request}. */
+  record Response(int group, Reply reply) implements ToCaller {
+    static final int TAG = 3;
+
+    @Override
+    public void write(Output out) {
+      reply.write(out.writeByte(TAG).writeVarLong(group));
+    }
+  }
+
+  /** One read, scan or look-up. */
+  record Question(long id, byte[] body) {
+    private static Question read(Input in) {
+      return new Question(in.readVarLong(), in.readBytes());
+    }
+
+    private void write(Output out) {
+      out.writeVarLong(id).writeBytes(body);
+    }
+  }
+
+  /** For any replica that serves. */
+  record Questions(int group, List<Question> questions) implements StoreMessage {
+    static final int TAG = 4;
+
+    @Override
+    public void write(Output out) {
+      out.writeByte(TAG).writeVarLong(group).writeList(questions, Question::write);
+    }
+  }
+
+  /** Answers some {@link Questions}, in any order. */
+  record Answers(int group, List<Reply> replies) implements ToCaller {
+    static final int TAG = 5;
+
+    @Override
+    public void write(Output out) {
+      out.writeByte(TAG).writeVarLong(group).writeList(replies, Reply::write);
+    }
+  }
+
+  /**
+   * A store node's heartbeat, to the leader of its region's group 0.
+   *
+   * @param led the groups that it leads
+   * @param layoutVersion of the last {@link Layout} that it got
+   */
+  record Report(
+      Address node,
+      String zone,
+      boolean ready,
+      boolean draining,
+      List<GroupView> led,
+      long layoutVersion)
+      implements StoreMessage {
+    static final int TAG = 6;
+
+    @Override
+    public void write(Output out) {
+      node.write(out.writeByte(TAG));
+      out.writeString(zone).writeBoolean(ready).writeBoolean(draining);
+      out.writeList(led, GroupView::write).writeLong(layoutVersion);
+    }
+  }
+
+  /** Answers a {@link Report} with every group's plan, or with none if the version is the same. */
+  record Layout(long version, List<Plan> plans) implements StoreMessage {
+    static final int TAG = 7;
+
+    @Override
+    public void write(Output out) {
+      out.writeByte(TAG).writeLong(version).writeList(plans, Plan::write);
+    }
+  }
+
+  /**
+   * A region's heartbeat, to the directory's leader.
+   *
+   * @param usable a few nodes that could hold a replica, best first
+   * @param unwanted members of the directory that are draining or gone
+   */
+  record Offer(String region, List<Address> usable, List<Address> unwanted)
+      implements StoreMessage {
+    static final int TAG = 8;
+
+    @Override
+    public void write(Output out) {
+      out.writeByte(TAG).writeString(region);
+      out.writeList(usable, Address::write).writeList(unwanted, Address::write);
+    }
+  }
+
+  /** Answers an {@link Offer}. */
+  record DirectoryPlan(Plan plan) implements StoreMessage {
+    static final int TAG = 9;
+
+    @Override
+    public void write(Output out) {
+      plan.write(out.writeByte(TAG));
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.tern.store.raft.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.core.directory.Topology.Region;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.wire.StoreMessage.Offer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The planner, over regions of three nodes and a directory that does at once what it is told. */
+class DirectoryPlannerTest {
+  private final DirectoryPlanner planner = new DirectoryPlanner(0);
+  private final List<Region> regions = new ArrayList<>();
+  private final Set<String> cutOff = new HashSet<>();
+  private final Set<Address> gone = new HashSet<>();
+  private List<Address> members = nodes("a").toList();
+  private long nowMs;
+
+  @Test
+  void keepsThreeUntilThereAreMoreRegionsAndThenOneEach() {
+    assertThat(join("a")).containsExactly("a", "a", "a");
+    assertThat(join("b")).containsExactly("a", "a", "b");
+    assertThat(join("c")).containsExactly("a", "b", "c");
+    assertThat(join("d")).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void leavesARegionThatIsLeavingAndReturnsToItsNextIncarnation() {
+    Stream.of("a", "b", "c", "d").forEach(this::join);
+
+    assertThat(leave(1)).containsExactly("b", "c", "d");
+    assertThat(leave(2)).hasSize(3).containsOnly("c", "d");
+    assertThat(join("a")).containsExactly("a", "c", "d");
+  }
+
+  @Test
+  void replacesAGoneNodeWithinItsRegionButKeepsASilentRegionsMember() {
+    Stream.of("a", "b", "c", "d").forEach(this::join);
+    members.stream().filter(member -> member.region().equals("b")).forEach(gone::add);
+    cutOff.add("c");
+
+    assertThat(settle()).containsExactly("a", "b", "c", "d");
+    assertThat(members).doesNotContainAnyElementsOf(gone);
+  }
+
+  private List<String> join(String name) {
+    regions.add(new Region(regions.size() + 1, name, Standing.ACTIVE, 0, List.of()));
+    return settle();
+  }
+
+  private List<String> leave(int id) {
+    regions.set(id - 1, new Region(id, regions.get(id - 1).name(), Standing.LEAVING, 4, List.of()));
+    return settle();
+  }
+
+  private List<String> settle() {
+    for (int second = 0; second < 20; second++) {
+      nowMs += 1000;
+      for (Region region : regions) {
+        if (!cutOff.contains(region.name())) {
+          List<Address> usable = nodes(region.name()).filter(node -> !gone.contains(node)).toList();
+          List<Address> unwanted = nodes(region.name()).filter(gone::contains).toList();
+          planner.heard(new Offer(region.name(), usable, unwanted), nowMs);
+        }
+      }
+      members = planner.plan(members, new Topology(1, regions), nowMs);
+      assertThat(members).hasSizeGreaterThanOrEqualTo(3).doesNotHaveDuplicates();
+    }
+    return members.stream().map(Address::region).sorted().toList();
+  }
+
+  private static Stream<Address> nodes(String region) {
+    return IntStream.range(0, 3).mapToObj(port -> new Address(region, "host", port, 0));
+  }
+}

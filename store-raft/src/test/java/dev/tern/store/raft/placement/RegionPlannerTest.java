@@ -1,0 +1,157 @@
+package dev.tern.store.raft.placement;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.StoreSettings.Node;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.StoreMessage.Report;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The planner, over groups that do at once whatever they are told. */
+class RegionPlannerTest {
+  private static final long REPLACE_AFTER_MS = 60_000;
+
+  private final List<Node> live = new ArrayList<>();
+  private final Set<Node> draining = new HashSet<>();
+  private final List<GroupView> groups = new ArrayList<>();
+  private RegionPlanner planner;
+  private long nowMs;
+  private int moves;
+
+  @Test
+  void foundsALargeRegionEvenlyAndThenOnlyMovesLeaders() {
+    found(198, 66);
+
+    runSeconds(120);
+
+    assertThat(moves).isZero();
+    assertEachGroupSpansThreeZones();
+    assertThat(share(groups.stream().flatMap(group -> group.members().stream())).getMax())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void spreadsLeaders() {
+    found(3, 9);
+
+    runSeconds(20);
+
+    assertThat(share(groups.stream().map(GroupView::leader)).getMax()).isEqualTo(3);
+  }
+
+  @Test
+  void replacesASilentNodeOnlyOnceItsTimeIsUpAndKeepsTheZones() {
+    found(6, 4);
+    runSeconds(10);
+    Address gone = live.removeFirst().address();
+
+    runSeconds(55);
+    assertThat(moves).isZero();
+    runSeconds(20);
+
+    assertThat(groups).noneMatch(group -> group.members().contains(gone));
+    assertEachGroupSpansThreeZones();
+  }
+
+  @Test
+  void neverShrinksAGroupForWantOfANode() {
+    found(3, 1);
+    live.removeLast();
+    draining.add(live.getLast());
+
+    runSeconds(120);
+
+    assertThat(moves).isZero();
+  }
+
+  @Test
+  void givesAddedNodesTheirShareAndEmptiesADrainedOne() {
+    found(3, 6);
+    IntStream.range(3, 9).mapToObj(RegionPlannerTest::node).forEach(live::add);
+    runSeconds(60);
+    assertThat(share(groups.stream().flatMap(group -> group.members().stream())).getMax())
+        .isEqualTo(2);
+
+    draining.add(live.getFirst());
+    runSeconds(10);
+
+    assertThat(groups).noneMatch(group -> group.members().contains(live.getFirst().address()));
+    assertEachGroupSpansThreeZones();
+  }
+
+  @Test
+  void growsALoneReplicaOnlyWhenThreeNodesExist() {
+    found(1, 1);
+    live.add(node(1));
+    runSeconds(10);
+    assertThat(moves).isZero();
+
+    live.add(node(2));
+    runSeconds(10);
+
+    assertEachGroupSpansThreeZones();
+  }
+
+  private void found(int nodes, int count) {
+    IntStream.range(0, nodes).mapToObj(RegionPlannerTest::node).forEach(live::add);
+    Founding.members(live, count)
+        .forEach(
+            members -> groups.add(new GroupView(groups.size(), 1, members.getFirst(), members)));
+    planner = new RegionPlanner(groups, REPLACE_AFTER_MS, nowMs);
+  }
+
+  private void runSeconds(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      nowMs += 1000;
+      for (Node node : live) {
+        List<GroupView> led =
+            groups.stream().filter(group -> node.address().equals(group.leader())).toList();
+        planner.heard(
+            new Report(node.address(), node.zone(), true, draining.contains(node), led, 0), nowMs);
+      }
+      planner.plan(nowMs).forEach(this::obey);
+    }
+  }
+
+  private void obey(Plan plan) {
+    moves += plan.moving() ? 1 : 0;
+    GroupView old = groups.get(plan.group());
+    Address leader =
+        Stream.concat(Stream.of(plan.successor(), old.leader()), plan.wanted().stream())
+            .filter(Objects::nonNull)
+            .filter(node -> plan.wanted().contains(node) && live.contains(node(node.port())))
+            .findFirst()
+            .orElseThrow();
+    groups.set(plan.group(), new GroupView(plan.group(), old.term() + 1, leader, plan.wanted()));
+  }
+
+  private void assertEachGroupSpansThreeZones() {
+    assertThat(groups)
+        .allSatisfy(
+            group ->
+                assertThat(group.members().stream().map(member -> node(member.port()).zone()))
+                    .containsExactlyInAnyOrder("zone0", "zone1", "zone2"));
+  }
+
+  private static LongSummaryStatistics share(Stream<Address> nodes) {
+    Map<Address, Long> counts = nodes.collect(groupingBy(node -> node, counting()));
+    return counts.values().stream().mapToLong(count -> count).summaryStatistics();
+  }
+
+  private static Node node(int number) {
+    return new Node("node" + number, "zone" + number % 3, new Address("home", "host", number, 0));
+  }
+}
