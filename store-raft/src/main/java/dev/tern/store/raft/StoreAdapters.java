@@ -1,18 +1,47 @@
 package dev.tern.store.raft;
 
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import dev.tern.core.port.Protocol;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Store;
+import dev.tern.store.raft.adapter.GroupClient;
+import dev.tern.store.raft.adapter.RaftDirectory;
+import dev.tern.store.raft.adapter.RaftStore;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.StoreMessage;
+import dev.tern.store.raft.wire.StoreMessage.ToCaller;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** One loop's way to the region's store and to the directory. */
+/** One loop's way to the region's store and to the directory. Use it only on that loop. */
 public final class StoreAdapters {
-  private StoreAdapters() {}
+  private final List<GroupClient> groups;
+  private final GroupClient directoryGroup;
+  private final RaftStore store;
+  private final RaftDirectory directory;
 
+  private StoreAdapters(Loop loop, List<GroupClient> groups, GroupClient directoryGroup) {
+    this.groups = groups;
+    this.directoryGroup = directoryGroup;
+    store = new RaftStore(loop, groups);
+    directory = new RaftDirectory(loop, directoryGroup);
+  }
+
+  /**
+   * Takes over the STORE protocol of the loop's network. Nothing is sent until the first request.
+   *
+   * @param self where this loop is, so that the nearest replicas can be preferred
+   * @param seeds store nodes of this region; one that lives is enough to find every group
+   * @param directorySeeds store nodes of any region, for when this one's know nothing of the
+   *     directory
+   */
   public static StoreAdapters connect(
       Loop loop,
       Network network,
@@ -20,19 +49,50 @@ public final class StoreAdapters {
       List<Address> seeds,
       int groups,
       List<Address> directorySeeds) {
-    throw new UnsupportedOperationException("not built yet");
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("list at least one store node of the region");
+    }
+    List<Address> near = StoreSettings.atEndpoint(seeds);
+    List<Address> all =
+        StoreSettings.atEndpoint(Stream.concat(seeds.stream(), directorySeeds.stream()).toList());
+    StoreAdapters adapters =
+        new StoreAdapters(
+            loop,
+            IntStream.range(0, groups)
+                .mapToObj(group -> new GroupClient(loop, network, self, group, near))
+                .toList(),
+            new GroupClient(loop, network, self, GroupView.DIRECTORY, all));
+    network.listen(Protocol.STORE, (from, message) -> adapters.receive(message));
+    network.onDisconnect(adapters::disconnected);
+    return adapters;
   }
 
   public Store store() {
-    throw new UnsupportedOperationException("not built yet");
+    return store;
   }
 
   public Directory directory() {
-    throw new UnsupportedOperationException("not built yet");
+    return directory;
   }
 
   /** The directory's members, from its leader. A region that leaves waits until none is its own. */
   public void directoryMembers(Consumer<Result<List<Address>>> done) {
-    throw new UnsupportedOperationException("not built yet");
+    directory.members(done);
+  }
+
+  private void receive(Input bytes) {
+    if (!(StoreMessage.read(bytes) instanceof ToCaller message)) {
+      throw new Malformed("this is not a store's endpoint");
+    }
+    if (message.group() == GroupView.DIRECTORY) {
+      directoryGroup.receive(message);
+    } else if (message.group() < groups.size()) {
+      groups.get(message.group()).receive(message);
+    }
+  }
+
+  private void disconnected(Address address) {
+    groups.forEach(group -> group.disconnected(address));
+    directoryGroup.disconnected(address);
   }
 }

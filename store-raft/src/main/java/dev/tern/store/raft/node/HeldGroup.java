@@ -1,0 +1,106 @@
+package dev.tern.store.raft.node;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.GroupSettings;
+import dev.tern.store.raft.group.Machine;
+import dev.tern.store.raft.group.Outcome;
+import dev.tern.store.raft.group.Replica;
+import dev.tern.store.raft.group.Replicas;
+import dev.tern.store.raft.machine.Rules;
+import dev.tern.store.raft.machine.TableMachine;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.Plan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's replica of one group, with its machine. */
+final class HeldGroup {
+  private static final Logger LOG = LoggerFactory.getLogger(HeldGroup.class);
+
+  private final int group;
+  private final Address self;
+  private final Rules rules;
+  private final TableMachine.Storage storage;
+  private final Replica replica;
+  private volatile @Nullable TableMachine machine;
+  private boolean changingMembers;
+
+  HeldGroup(
+      int group,
+      Address self,
+      Rules rules,
+      TableMachine.Storage storage,
+      Replicas replicas,
+      GroupSettings settings) {
+    this.group = group;
+    this.self = self;
+    this.rules = rules;
+    this.storage = storage;
+    replica = replicas.open(settings, this::openMachine);
+  }
+
+  private Machine openMachine(Path folder) throws IOException {
+    TableMachine opened = new TableMachine(folder, rules, storage);
+    machine = opened;
+    return opened;
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  Rules rules() {
+    return rules;
+  }
+
+  /** The machine, if it may be read. */
+  @Nullable TableMachine servingMachine() {
+    return replica.caughtUp() ? machine : null;
+  }
+
+  boolean changingMembers() {
+    return changingMembers;
+  }
+
+  GroupView view() {
+    Address leader = replica.leader();
+    if (replica.leads()) {
+      leader = self;
+    } else if (self.equals(leader)) {
+      leader = null;
+    }
+    return new GroupView(group, replica.health().term(), leader, replica.members());
+  }
+
+  /**
+   * Carries out a plan, if this replica leads and the plan was made for the members that it has.
+   */
+  void carryOut(Plan plan) {
+    List<Address> members = replica.members();
+    if (!replica.leads()
+        || changingMembers
+        || !Set.copyOf(members).equals(Set.copyOf(plan.view().members()))) {
+      return;
+    }
+    if (plan.moving()) {
+      changingMembers = true;
+      replica.changeMembers(plan.wanted(), outcome -> changed(plan, outcome));
+    } else if (plan.successor() != null && self.equals(plan.view().leader())) {
+      replica.transferLeadership(plan.successor());
+    }
+  }
+
+  private void changed(Plan plan, Outcome outcome) {
+    changingMembers = false;
+    if (outcome instanceof Outcome.Done) {
+      LOG.info("The members of {} are now {}", GroupView.nameOf(group), plan.wanted());
+    } else {
+      LOG.debug("{} is not yet on {}: {}", GroupView.nameOf(group), plan.wanted(), outcome);
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package dev.tern.store.raft.node;
+
+import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
+
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.GroupSettings;
+import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.Replicas;
+import dev.tern.store.raft.machine.DirectoryRules;
+import dev.tern.store.raft.machine.RegionRules;
+import dev.tern.store.raft.machine.Rules;
+import dev.tern.store.raft.placement.Founding;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.Plan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicas that this node holds, opened and retired as the plans say, and where the rest are.
+ */
+public final class Holdings {
+  private static final Logger LOG = LoggerFactory.getLogger(Holdings.class);
+
+  /** A replica is given up only after this many fresh plans in a row, a second apart, say so. */
+  private static final int PLANS_TO_GIVE_UP = 4;
+
+  private final Loop loop;
+  private final StoreSettings settings;
+  private final Address self;
+  private final Workers workers;
+  private final StoreFolder folder;
+  private final MemoryBudget memory;
+  private final Replicas replicas;
+  private final Map<Integer, HeldGroup> held = new ConcurrentHashMap<>();
+  private final Set<Integer> heldFromStart = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, GroupView> known = new TreeMap<>();
+  private final Map<Integer, Integer> plansAgainst = new HashMap<>();
+  private final Set<Integer> closing = new HashSet<>();
+  private boolean stopped;
+
+  /** Opens the replicas that are on the disk, and those that this node is to found. */
+  public Holdings(Path root, Loop loop, Network network, StoreSettings settings, Workers workers)
+      throws IOException {
+    this.loop = loop;
+    this.settings = settings;
+    this.workers = workers;
+    self = settings.self().address();
+    folder = new StoreFolder(root);
+    memory = new MemoryBudget(settings, root);
+    replicas = new Replicas(loop, network, self);
+
+    Map<Integer, List<Address>> founders = new TreeMap<>();
+    Founding.members(settings.founders(), settings.groups())
+        .forEach(members -> founders.put(founders.size(), members));
+    founders.put(DIRECTORY, settings.directoryFounders());
+    founders.forEach((group, members) -> known.put(group, GroupView.leaderless(group, members)));
+    folder.readLayout().forEach(plan -> known.replace(plan.group(), plan.view()));
+    founders.forEach(this::resume);
+  }
+
+  private void resume(int group, List<Address> founders) {
+    List<Address> members = hint(group).members();
+    if (founders.contains(self) && !folder.retired(group) && sameNodes(founders, members)) {
+      open(group, GroupSettings.founding(GroupView.nameOf(group), folder.of(group), founders));
+    } else if (folder.holds(group)) {
+      join(group, members);
+    }
+    if (held.containsKey(group) && group != DIRECTORY) {
+      heldFromStart.add(group);
+    }
+  }
+
+  public boolean ready() {
+    return heldFromStart.stream()
+        .map(held::get)
+        .allMatch(group -> group != null && group.replica().caughtUp());
+  }
+
+  public Map<String, Health> health() {
+    Map<String, Health> health = new TreeMap<>();
+    held.forEach((number, group) -> health.put(GroupView.nameOf(number), group.replica().health()));
+    return health;
+  }
+
+  public void declareGone(Address node) {
+    held.values().stream()
+        .map(HeldGroup::replica)
+        .filter(replica -> replica.members().contains(node))
+        .forEach(replica -> replica.declareGone(node));
+  }
+
+  public CompletableFuture<Void> stop() {
+    stopped = true;
+    return replicas.stop().thenRun(memory::close);
+  }
+
+  @Nullable HeldGroup get(int group) {
+    return held.get(group);
+  }
+
+  boolean empty() {
+    return held.isEmpty() && closing.isEmpty();
+  }
+
+  /** The region's groups that this node leads. */
+  List<GroupView> led() {
+    return held.values().stream()
+        .map(HeldGroup::view)
+        .filter(view -> view.group() != DIRECTORY && self.equals(view.leader()))
+        .toList();
+  }
+
+  /** Where a group was last said to be. It never names this node as the leader. */
+  GroupView hint(int group) {
+    GroupView view = known.getOrDefault(group, GroupView.leaderless(group, List.of()));
+    return self.equals(view.leader()) ? GroupView.leaderless(group, view.members()) : view;
+  }
+
+  void follow(List<Plan> plans) {
+    boolean moved = false;
+    for (Plan plan : plans) {
+      if (stopped || !plan.fresh() || !known.containsKey(plan.group())) {
+        plansAgainst.remove(plan.group());
+        continue;
+      }
+      moved |= !sameNodes(hint(plan.group()).members(), plan.view().members());
+      known.put(plan.group(), plan.view());
+      follow(plan);
+    }
+    if (moved) {
+      List<Plan> hints = known.values().stream().map(Plan::hint).toList();
+      workers.chore(() -> attempt("note where the groups are", () -> folder.writeLayout(hints)));
+    }
+  }
+
+  private void follow(Plan plan) {
+    int number = plan.group();
+    HeldGroup group = held.get(number);
+    if (group == null) {
+      if (plan.includes(self) && !closing.contains(number)) {
+        LOG.info("Taking a replica of {}", GroupView.nameOf(number));
+        join(number, plan.view().members());
+      }
+      return;
+    }
+    group.carryOut(plan);
+    boolean unwanted = !plan.includes(self) && !group.replica().leads();
+    // A replica that lost its disk knows only whom it was told to ask, and they may all have left.
+    boolean astray =
+        group.replica().health().phase() == Health.Phase.ASKING
+            && !sameNodes(group.replica().members(), plan.view().members());
+    if (!unwanted && !astray) {
+      plansAgainst.remove(number);
+    } else if (plansAgainst.merge(number, 1, Integer::sum) >= PLANS_TO_GIVE_UP) {
+      close(number, group, unwanted);
+    }
+  }
+
+  private void join(int group, List<Address> contacts) {
+    open(group, GroupSettings.joining(GroupView.nameOf(group), folder.of(group), contacts));
+  }
+
+  private void open(int group, GroupSettings base) {
+    GroupSettings sized = base.withSnapshotLogBytes(settings.snapshotLogBytes());
+    Rules rules =
+        group == DIRECTORY ? new DirectoryRules() : new RegionRules(group, settings.groups());
+    GroupSettings paced = group == DIRECTORY ? sized.wideArea() : sized;
+    held.put(group, new HeldGroup(group, self, rules, memory.storage(group), replicas, paced));
+  }
+
+  /** Closes a replica. If it is not retired, the next plan opens it again. */
+  private void close(int number, HeldGroup group, boolean retire) {
+    LOG.info("{} the replica of {}", retire ? "Retiring" : "Reopening", GroupView.nameOf(number));
+    plansAgainst.remove(number);
+    closing.add(number);
+    held.remove(number);
+    Runnable finish =
+        () -> {
+          if (retire) {
+            attempt(
+                "delete the replica of " + GroupView.nameOf(number), () -> folder.retire(number));
+            heldFromStart.remove(number);
+          }
+          loop.execute(() -> closing.remove(number));
+        };
+    group.replica().stop().whenComplete((closed, failure) -> workers.chore(finish));
+  }
+
+  private static boolean sameNodes(List<Address> some, List<Address> others) {
+    return Set.copyOf(some).equals(Set.copyOf(others));
+  }
+
+  private interface Chore {
+    void run() throws IOException;
+  }
+
+  private static void attempt(String what, Chore chore) {
+    try {
+      chore.run();
+    } catch (IOException e) {
+      LOG.warn("Could not {}; check the disk", what, e);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.tern.store.raft.node;
+
+import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.machine.TableMachine;
+import dev.tern.store.raft.placement.Founding;
+import dev.tern.store.raft.table.BlockCache;
+import dev.tern.store.raft.table.DirectTables;
+import dev.tern.store.raft.table.FoldedTables;
+import dev.tern.store.raft.wire.GroupView;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * Shares out a node's memory: a quarter to the block cache, an eighth to the directory's recent
+ * writes, and the rest to those of as many groups as a founder holds.
+ */
+final class MemoryBudget implements AutoCloseable {
+  private final StoreSettings.WritePath writePath;
+  private final BlockCache cache;
+  private final long directoryBytes;
+  private final long groupBytes;
+
+  MemoryBudget(StoreSettings settings, Path folder) throws IOException {
+    long eighth = settings.memoryBytes() / 8;
+    int evenShare = Math.ceilDiv(settings.groups() * Founding.REPLICAS, settings.founders().size());
+    writePath = settings.writePath();
+    cache = new BlockCache(2 * eighth, folder);
+    directoryBytes = eighth;
+    groupBytes = 5 * eighth / Math.min(settings.groups(), evenShare);
+  }
+
+  TableMachine.Storage storage(int group) {
+    if (group == GroupView.DIRECTORY) {
+      return folder -> new FoldedTables(folder, cache, directoryBytes);
+    }
+    return switch (writePath) {
+      case FOLDED -> folder -> new FoldedTables(folder, cache, groupBytes);
+      case DIRECT -> folder -> new DirectTables(folder, cache, groupBytes);
+    };
+  }
+
+  @Override
+  public void close() {
+    cache.close();
+  }
+}

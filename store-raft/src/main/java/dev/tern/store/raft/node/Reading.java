@@ -1,0 +1,124 @@
+package dev.tern.store.raft.node;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Peer;
+import dev.tern.store.raft.group.Corrupt;
+import dev.tern.store.raft.machine.TableMachine;
+import dev.tern.store.raft.wire.Reply;
+import dev.tern.store.raft.wire.Reply.Verdict;
+import dev.tern.store.raft.wire.StoreMessage.Answers;
+import dev.tern.store.raft.wire.StoreMessage.Question;
+import dev.tern.store.raft.wire.StoreMessage.Questions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers one message of questions, on a worker thread. Answers leave in slices, and the next slice
+ * is read only once the last has left, so a reading holds little memory however large the values
+ * are.
+ */
+final class Reading {
+  private static final int SLICE_BYTES = 1 << 20;
+
+  /** A follower hears of a commit with the next one, which under load is about this far behind. */
+  private static final long CATCH_UP_MS = 2;
+
+  private static final long CONGESTED_MS = 10;
+  private static final int MAX_SENDS = 20;
+
+  private final Loop loop;
+  private final Workers workers;
+  private final @Nullable HeldGroup group;
+  private final Peer caller;
+  private final int number;
+  private final List<Question> behind = new ArrayList<>();
+  private List<Question> unread;
+  private boolean waited;
+
+  Reading(Loop loop, Workers workers, @Nullable HeldGroup group, Peer caller, Questions questions) {
+    this.loop = loop;
+    this.workers = workers;
+    this.group = group;
+    this.caller = caller;
+    number = questions.group();
+    unread = questions.questions();
+  }
+
+  void start() {
+    TableMachine machine = group == null ? null : group.servingMachine();
+    if (group == null || machine == null) {
+      refuse(Verdict.ELSEWHERE, "this node has no replica that serves");
+    } else if (!workers.read(() -> readSlice(group, machine))) {
+      refuse(Verdict.LATER, "too many reads are waiting");
+    }
+  }
+
+  private void refuse(Verdict verdict, String reason) {
+    behind.addAll(unread);
+    List<Reply> refusals =
+        behind.stream().map(asked -> Reply.refusal(asked.id(), verdict, reason)).toList();
+    caller.send(new Answers(number, refusals));
+  }
+
+  private void readSlice(HeldGroup held, TableMachine machine) {
+    List<Reply> replies = new ArrayList<>();
+    Output answer = new Output(2048);
+    int read = 0;
+    for (long bytes = 0; read < unread.size() && bytes < SLICE_BYTES; bytes += answer.size()) {
+      Question question = unread.get(read++);
+      Reply reply = answer(held, machine, question, answer.truncate(0));
+      if (reply.verdict() == Verdict.LATER && !waited) {
+        behind.add(question);
+      } else {
+        replies.add(reply);
+      }
+    }
+    unread = unread.subList(read, unread.size());
+    loop.execute(() -> send(replies, 1));
+  }
+
+  private Reply answer(HeldGroup held, TableMachine machine, Question question, Output answer) {
+    long id = question.id();
+    try {
+      return switch (machine.answer(new Input(question.body()), answer)) {
+        case ANSWERED -> new Reply(id, Verdict.DONE, answer.toBytes());
+        case BEHIND -> Reply.refusal(id, Verdict.LATER, "this replica is behind");
+        case SUPERSEDED -> Reply.refusal(id, Verdict.NEVER, "the shard is in a later epoch");
+      };
+    } catch (Malformed e) {
+      return ReplicaService.invalid(id, e);
+    } catch (IOException e) {
+      if (e instanceof Corrupt) {
+        loop.execute(() -> reportCorrupt(held, machine, e));
+      }
+      return Reply.refusal(id, Verdict.ELSEWHERE, e.toString());
+    }
+  }
+
+  /** A machine that has been replaced since is not the fault of its successor. */
+  private static void reportCorrupt(HeldGroup held, TableMachine machine, IOException damage) {
+    if (held.servingMachine() == machine) {
+      held.replica().reportCorrupt(damage.toString());
+    }
+  }
+
+  private void send(List<Reply> replies, int attempt) {
+    if (!replies.isEmpty() && !caller.send(new Answers(number, replies))) {
+      if (attempt < MAX_SENDS) {
+        loop.scheduleMs(CONGESTED_MS, () -> send(replies, attempt + 1));
+      }
+    } else if (!unread.isEmpty()) {
+      start();
+    } else if (!behind.isEmpty()) {
+      waited = true;
+      unread = List.copyOf(behind);
+      behind.clear();
+      loop.scheduleMs(CATCH_UP_MS, this::start);
+    }
+  }
+}

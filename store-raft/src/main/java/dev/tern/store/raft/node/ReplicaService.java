@@ -1,0 +1,113 @@
+package dev.tern.store.raft.node;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Peer;
+import dev.tern.store.raft.group.Outcome;
+import dev.tern.store.raft.machine.TableMachine;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.Reply;
+import dev.tern.store.raft.wire.Reply.Verdict;
+import dev.tern.store.raft.wire.StoreMessage.Questions;
+import dev.tern.store.raft.wire.StoreMessage.Request;
+import dev.tern.store.raft.wire.StoreMessage.Response;
+import dev.tern.store.raft.wire.StoreMessage.Status;
+import dev.tern.store.raft.wire.StoreMessage.Where;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Serves callers from this node's replicas. */
+public final class ReplicaService {
+  private final Loop loop;
+  private final Address self;
+  private final Holdings holdings;
+  private final Workers workers;
+
+  public ReplicaService(Loop loop, Address self, Holdings holdings, Workers workers) {
+    this.loop = loop;
+    this.self = self;
+    this.holdings = holdings;
+    this.workers = workers;
+  }
+
+  public void locate(Peer from, Where where) {
+    HeldGroup group = holdings.get(where.group());
+    boolean serves = group != null && group.servingMachine() != null;
+    GroupView view = group != null && serves ? group.view() : holdings.hint(where.group());
+    from.send(new Status(self, view, serves, where.askedAtMs()));
+  }
+
+  public void answer(Peer from, Questions questions) {
+    new Reading(loop, workers, holdings.get(questions.group()), from, questions).start();
+  }
+
+  public void serve(Peer from, Request request) {
+    Consumer<Reply> respond = reply -> from.send(new Response(request.group(), reply));
+    long id = request.id();
+    HeldGroup group = holdings.get(request.group());
+    TableMachine machine = group == null ? null : group.servingMachine();
+    if (group == null || machine == null) {
+      respond.accept(Reply.refusal(id, Verdict.ELSEWHERE, self + " has no replica that serves"));
+      return;
+    }
+    switch (request.action()) {
+      case PROPOSE -> {
+        try {
+          group.rules().validate(new Input(request.body()));
+        } catch (Malformed e) {
+          respond.accept(invalid(id, e));
+          return;
+        }
+        Function<byte[], Reply> done = result -> new Reply(id, Verdict.DONE, result);
+        group.replica().propose(request.body(), replying(group, id, done, respond));
+      }
+      // The machine is the one from before the barrier: one that was opened since may be behind it.
+      case CHECK ->
+          group.replica().barrier(replying(group, id, none -> check(machine, request), respond));
+      case LIST_MEMBERS ->
+          group.replica().barrier(replying(group, id, none -> members(group, id), respond));
+    }
+  }
+
+  private static Consumer<Outcome> replying(
+      HeldGroup group, long id, Function<byte[], Reply> done, Consumer<Reply> respond) {
+    return outcome ->
+        respond.accept(
+            switch (outcome) {
+              case Outcome.Done succeeded -> done.apply(succeeded.result());
+              case Outcome.Refused refused -> failed(group, id, refused.reason());
+              case Outcome.InDoubt doubted -> failed(group, id, doubted.reason());
+            });
+  }
+
+  private static Reply failed(HeldGroup group, long id, String reason) {
+    return Reply.refusal(id, group.replica().leads() ? Verdict.LATER : Verdict.ELSEWHERE, reason);
+  }
+
+  private static Reply check(TableMachine machine, Request request) {
+    try {
+      byte[] stale = machine.check(new Input(request.body()));
+      return stale == null
+          ? Reply.refusal(request.id(), Verdict.ELSEWHERE, "the replica was closed")
+          : new Reply(request.id(), Verdict.DONE, stale);
+    } catch (Malformed e) {
+      return invalid(request.id(), e);
+    }
+  }
+
+  private static Reply members(HeldGroup group, long id) {
+    if (group.changingMembers()) {
+      return Reply.refusal(id, Verdict.LATER, "the members are being changed");
+    }
+    byte[] members = new Output().writeList(group.replica().members(), Address::write).toBytes();
+    return new Reply(id, Verdict.DONE, members);
+  }
+
+  static Reply invalid(long id, Malformed problem) {
+    return Reply.refusal(id, Verdict.NEVER, Objects.toString(problem.getMessage()));
+  }
+}

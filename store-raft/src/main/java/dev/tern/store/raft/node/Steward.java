@@ -1,0 +1,208 @@
+package dev.tern.store.raft.node;
+
+import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Result;
+import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.adapter.GroupClient;
+import dev.tern.store.raft.adapter.RaftDirectory;
+import dev.tern.store.raft.placement.DirectoryPlanner;
+import dev.tern.store.raft.placement.RegionPlanner;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.StoreMessage.DirectoryPlan;
+import dev.tern.store.raft.wire.StoreMessage.Layout;
+import dev.tern.store.raft.wire.StoreMessage.Offer;
+import dev.tern.store.raft.wire.StoreMessage.Report;
+import dev.tern.store.raft.wire.StoreMessage.ToCaller;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's part in keeping replicas where they belong. Once a second it reports to the leader of
+ * group 0, and follows the plans that come back. While it leads group 0 it makes the region's plans
+ * and passes on the directory's; while it leads the directory it makes that one.
+ */
+public final class Steward {
+  private static final long ROUND_MS = 1000;
+  private static final long DIRECTORY_PLAN_FRESH_MS = 3000;
+
+  private final Loop loop;
+  private final StoreSettings settings;
+  private final Holdings holdings;
+  private final GroupClient firstGroup;
+  private final GroupClient directoryGroup;
+  private final RaftDirectory directory;
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
+
+  private volatile boolean draining;
+  private Loop.Timer round;
+  private Layout followed = new Layout(0, List.of());
+
+  private @Nullable RegionPlanner regionPlanner;
+  private Layout published = new Layout(0, List.of());
+  private @Nullable Plan relayed;
+  private long relayedAtMs;
+
+  private @Nullable DirectoryPlanner directoryPlanner;
+  private @Nullable Plan directoryPlan;
+
+  public Steward(Loop loop, Network network, StoreSettings settings, Holdings holdings) {
+    this.loop = loop;
+    this.settings = settings;
+    this.holdings = holdings;
+    Address self = settings.self().address();
+    List<Address> region =
+        Stream.of(
+                List.of(self),
+                settings.seeds(),
+                settings.founders().stream().map(StoreSettings.Node::address).toList())
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
+    List<Address> world =
+        Stream.concat(region.stream(), settings.directoryFounders().stream()).distinct().toList();
+    firstGroup = new GroupClient(loop, network, self, 0, region);
+    directoryGroup = new GroupClient(loop, network, self, DIRECTORY, world);
+    directory = new RaftDirectory(loop, directoryGroup);
+    network.onDisconnect(firstGroup::disconnected);
+    network.onDisconnect(directoryGroup::disconnected);
+    round = loop.scheduleMs(0, this::round);
+  }
+
+  public CompletableFuture<Void> drain() {
+    draining = true;
+    return drained;
+  }
+
+  public void stop() {
+    round.cancel();
+  }
+
+  public void receive(ToCaller reply) {
+    (reply.group() == DIRECTORY ? directoryGroup : firstGroup).receive(reply);
+  }
+
+  /** As the region's planner, takes a node's report. */
+  public void plan(Peer from, Report report) {
+    if (regionPlanner != null) {
+      regionPlanner.heard(report, loop.millis());
+      boolean current = report.layoutVersion() == published.version();
+      from.send(current ? new Layout(published.version(), List.of()) : published);
+    }
+  }
+
+  public void follow(Layout layout) {
+    if (!layout.plans().isEmpty()) {
+      followed = layout;
+    }
+    if (layout.version() == followed.version()) {
+      holdings.follow(followed.plans());
+      if (draining
+          && holdings.empty()
+          && followed.plans().stream().noneMatch(this::needsThisNode)) {
+        drained.complete(null);
+      }
+    }
+  }
+
+  /** As the directory's planner, takes a region's offer. */
+  public void consider(Peer from, Offer offer) {
+    if (directoryPlanner != null) {
+      directoryPlanner.heard(offer, loop.millis());
+      if (directoryPlan != null) {
+        from.send(new DirectoryPlan(directoryPlan));
+      }
+    }
+  }
+
+  /** As the region's planner, keeps the directory's plan for the next layout. */
+  public void relay(DirectoryPlan message) {
+    relayed = message.plan();
+    relayedAtMs = loop.millis();
+  }
+
+  private boolean needsThisNode(Plan plan) {
+    return plan.includes(settings.self().address());
+  }
+
+  private void round() {
+    round = loop.scheduleMs(ROUND_MS, this::round);
+    planRegion();
+    planDirectory();
+    StoreSettings.Node self = settings.self();
+    firstGroup.tell(
+        new Report(
+            self.address(),
+            self.zone(),
+            holdings.ready(),
+            draining,
+            holdings.led(),
+            followed.version()));
+  }
+
+  private void planRegion() {
+    if (!leads(0)) {
+      regionPlanner = null;
+      return;
+    }
+    long now = loop.millis();
+    if (regionPlanner == null) {
+      List<GroupView> known =
+          IntStream.range(0, settings.groups()).mapToObj(holdings::hint).toList();
+      regionPlanner = new RegionPlanner(known, settings.replaceAfterMs(), now);
+    }
+    List<Plan> plans = new ArrayList<>(regionPlanner.plan(now));
+    boolean fresh = now - relayedAtMs < DIRECTORY_PLAN_FRESH_MS;
+    Plan forDirectory = relayed != null && fresh ? relayed : Plan.hint(holdings.hint(DIRECTORY));
+    plans.add(forDirectory);
+    if (!plans.equals(published.plans())) {
+      published = new Layout(loop.random().nextLong(), plans);
+    }
+    regionPlanner
+        .offer(settings.self().address().region(), forDirectory.view().members())
+        .ifPresent(directoryGroup::tell);
+  }
+
+  private void planDirectory() {
+    if (!leads(DIRECTORY)) {
+      directoryPlanner = null;
+      directoryPlan = null;
+      return;
+    }
+    if (directoryPlanner == null) {
+      directoryPlanner = new DirectoryPlanner(loop.millis());
+    }
+    directory.topology(
+        result -> {
+          HeldGroup group = holdings.get(DIRECTORY);
+          if (result instanceof Result.Ok<Topology>(Topology topology)
+              && group != null
+              && directoryPlanner != null) {
+            GroupView view = group.view();
+            Plan plan =
+                new Plan(
+                    view,
+                    true,
+                    directoryPlanner.plan(view.members(), topology, loop.millis()),
+                    null);
+            directoryPlan = plan;
+            group.carryOut(plan);
+          }
+        });
+  }
+
+  private boolean leads(int number) {
+    HeldGroup group = holdings.get(number);
+    return group != null && group.replica().leads();
+  }
+}

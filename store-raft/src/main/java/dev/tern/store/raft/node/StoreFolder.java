@@ -1,0 +1,85 @@
+package dev.tern.store.raft.node;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.store.raft.table.Folders;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.Plan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's store on disk: a folder for each replica, and the last known place of every group. */
+final class StoreFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
+
+  private final Path root;
+  private final Path layout;
+
+  StoreFolder(Path root) throws IOException {
+    this.root = Files.createDirectories(root);
+    layout = root.resolve("layout");
+  }
+
+  Path of(int group) {
+    return root.resolve(GroupView.nameOf(group));
+  }
+
+  boolean holds(int group) {
+    return Files.isDirectory(of(group));
+  }
+
+  /** Whether the group has moved off this node at some time. Then this node must never found it. */
+  boolean retired(int group) {
+    return Files.exists(retirement(group));
+  }
+
+  void retire(int group) throws IOException {
+    Folders.sync(Files.write(retirement(group), new byte[0]));
+    Folders.sync(root);
+    Folders.delete(of(group));
+  }
+
+  /** Only hints, so a file that is missing or damaged counts as empty. */
+  List<Plan> readLayout() {
+    if (!Files.exists(layout)) {
+      return List.of();
+    }
+    try {
+      Input file = new Input(Files.readAllBytes(layout));
+      byte[] body = file.readBytes();
+      if (file.readInt() != checksum(body)) {
+        throw new Malformed("its checksum is wrong");
+      }
+      return new Input(body).readList(Plan::read);
+    } catch (IOException | Malformed e) {
+      LOG.warn("Ignoring {} ({}); the groups will be found from the seeds", layout, e.getMessage());
+      return List.of();
+    }
+  }
+
+  void writeLayout(List<Plan> plans) throws IOException {
+    byte[] body = new Output().writeList(plans, Plan::write).toBytes();
+    Path staged = root.resolve("layout.new");
+    Folders.sync(
+        Files.write(staged, new Output().writeBytes(body).writeInt(checksum(body)).toBytes()));
+    Files.move(staged, layout, ATOMIC_MOVE);
+  }
+
+  private Path retirement(int group) {
+    return root.resolve(GroupView.nameOf(group) + ".retired");
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,56 @@
+package dev.tern.store.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.store.Store;
+import dev.tern.core.store.Store.Mark;
+import dev.tern.testkit.contract.Batch;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** A shard's owner, which appends to a few keys and remembers what was confirmed. */
+final class Owner {
+  private static final int KEYS = 10;
+
+  private final Rig.Caller caller;
+  private final int shard;
+  private final long epoch;
+  private final StringBuilder[] confirmed = new StringBuilder[KEYS];
+  private int sequence;
+
+  Owner(Rig.Caller caller, int shard) {
+    this.caller = caller;
+    this.shard = shard;
+    epoch = caller.<Long>call((adapters, done) -> adapters.store().fence(shard, 1, done));
+    Arrays.setAll(confirmed, key -> new StringBuilder());
+  }
+
+  void write(int batches, int bytesEach) {
+    for (int i = 0; i < batches; i++) {
+      int key = ++sequence % KEYS;
+      String value = sequence + ".".repeat(bytesEach);
+      Batch batch = new Batch(shard, epoch, sequence).append("k" + key, value);
+      int[] stale =
+          caller.call(
+              (adapters, done) -> {
+                Store store = adapters.store();
+                store.commit(Store.groupOf(shard, store.groups()), Batch.commitOf(batch), done);
+              });
+      assertThat(stale).isEmpty();
+      confirmed[key].append(value);
+    }
+  }
+
+  /** Asserts that the reader finds all that was confirmed, once each and in order. */
+  void verify(Rig.Caller reader) {
+    Mark mark = new Mark(shard, epoch, sequence);
+    for (int key = 0; key < KEYS; key++) {
+      byte[] name = Batch.bytes("k" + key);
+      Optional<byte[]> value =
+          reader.call((adapters, done) -> adapters.store().read(mark, name, done));
+      assertThat(value.map(Batch::text).orElse("").contentEquals(confirmed[key]))
+          .as("key %d of shard %d is as confirmed", key, shard)
+          .isTrue();
+    }
+  }
+}
