@@ -1,0 +1,66 @@
+# Sequencing: copies follow by state deltas, not by replaying updates
+
+## The problem
+
+The starting design streams the confirmed updates to every copy, which replays them, and stores a large
+state as a snapshot plus a tail of updates. Writing out the costs before building it showed three troubles.
+
+1. The hot lobby takes 750,000 updates a second. Every copy would run all of them, and the sequencer's own
+   loop would run them twice (once as sequencer, once as its region's copy): 0.67 µs for each run, before
+   any call is read from a socket.
+2. A stored tail is replayed by whatever code loads it next. Newer code may give another result. A result
+   checksum does not catch a different *state*, and a code fingerprint turns every upgrade into a refusal.
+3. During a rolling upgrade, or with one careless `HashSet`, copies drift apart until a checksum notices.
+
+## Options
+
+**A. Replay updates** (the starting design). Cost for each update, none for the size of the state.
+
+**B. Ship the difference between two encodings of the state.** Only the sequencer runs the confirmed order.
+A copy patches bytes, and gets verdicts for its own updates only. The same delta is appended in the store.
+
+Measured with random overwrites of a random state, on a busy machine, one run each. A's bytes are computed
+(payload plus three); A was not built end to end.
+
+| state | updates in one save | A: bytes | B: bytes | B: find the delta | B: apply it |
+| --- | --- | --- | --- | --- | --- |
+| 600 B | 1 of 100 B | 103 | 110 | 0.3 µs | 0.2 µs |
+| 6 KB | 1 of 100 B | 103 | 111 | 0.5 µs | 3 µs |
+| 128 KB | 500 of 35 B | 19,000 | 18,569 | 0.1 ms | 0.1 ms |
+| 1 MB | 2,400 | 91,200 | 93,541 | 0.5 ms | 0.9 ms |
+| 1 MB | 10,000 | 380,000 | 333,405 | 1.9 ms | 1.1 ms |
+| 1 MB | 48,000 | 1,824,000 | 1,048,576 (whole) | 4.4 ms, wasted | none |
+
+B sends about the same bytes as A until the state saturates, and fewer after. We chose B. It removes troubles
+2 and 3 outright: no stored or shipped byte is ever interpreted by an update.
+
+**What B costs.** Each save encodes the whole state, so an update of a large actor is O(state), shared among
+the updates of one commit. For a megabyte of primitives that is tens of microseconds; for a megabyte of small
+objects, milliseconds. `Pace` spaces a multi-instance actor's saves by the bytes they write (16 MB/s).
+
+## Subscriptions are durable
+
+The starting design has a cold copy ask the sequencer first. But after a failover *every* copy on the dead
+host is cold. At peak a quarter of guild calls concern a remote sequencer and a third of the shards move, so
+several percent of guild reads would pay a trip of 70 to 250 ms, long after the fault, against a budget of 1%.
+Serving the cached prefix at once instead would break the 3 s visibility promise for idle copies.
+
+So a copy acknowledges a push only once it is cached, and the sequencer keeps a mark in the outbox until every
+copy has. The cache is then current whenever the subscription stands, and a failover needs no traffic at all.
+The price is one small write in each following region for each save. Only a copy that has never followed, or
+has been unused for an hour, asks first.
+
+## Smaller choices
+
+- **A copy never rejects.** Its view may be behind, so a conditional update read from `latest` would fail
+  there for no reason; and a local rejection would have to be stored anyway, to stay rejected. The update is
+  journaled as a no-op with an *objection*, and the sequencer decides.
+- **Receipts are decided by id**, not by a table of epochs and positions. An owner that has no trace of an id
+  commits a rejection under it. Confirmed numbered updates need no record: the client's floor above the
+  number, with no rejection stored, says as much. That is what lets 150,000 receipts a second last 15 minutes.
+- **Retries are by state, not by session.** The design gives retries to a pair of shards. That needs a
+  numbered, durable stream for each pair, and one slow actor holds up the rest of it. Instead each message
+  states a fact that stays true, and only an actor with something undelivered is on the host's list of chores.
+  Heartbeats do belong to pairs of hosts.
+- **The home region has a copy like any other.** Serving its tentative view from the sequencer's running
+  state would save a copy, but would show other regions' unconfirmed updates, against promise 3.
