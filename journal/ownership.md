@@ -12,7 +12,7 @@ checked by the simulator; they have no timings, because the rejected options are
 afterwards answers as soon (one round trip), but the session's next calls race the move and pay further trips.
 A pull brings the actor in the same round trip, and the login runs at its new home.
 
-**A pull names a generation.** The first version did not. A repeated pull from Oregon, delayed past a later
+**A pull names a generation.** The first sketch did not. A repeated pull from Oregon, delayed past a later
 move to Sydney, would have dragged the actor back: harmless to safety, but exactly the ping-pong to avoid.
 
 **An owner only gives up an actor to a region that it hears both ways.** With a one-way cut, the pull arrives
@@ -32,5 +32,5 @@ flight at the moment of sealing is unavailable until the leave ends.
 can be raised by a hint before the heir has the actor, and an heir with no record takes a first-generation
 claim of the leaver for unused, and creates the actor afresh: a fork.
 
-**An equal generation is accepted unless the actor is resident.** Our first rule also required the hint to
+**An equal generation is accepted unless the actor is resident.** The first sketch also required the hint to
 name this region. An heir whose topology lagged would then have acknowledged a handover and dropped it.
