@@ -111,7 +111,7 @@ final class Chains {
     for (int block = head, done = 0; done < length; block = next(block), done += PAYLOAD_BYTES) {
       int count = Math.min(length - done, PAYLOAD_BYTES);
       long held = payload(block);
-      long from = at + done;
+      long from = (long) at + done;
       if (MemorySegment.mismatch(slab(block), held, held + count, wanted, from, from + count)
           >= 0) {
         return false;
@@ -156,7 +156,7 @@ final class Chains {
   }
 
   private static long offset(int block) {
-    return (block << BLOCK_BITS) & (Slabs.SLAB_BYTES - 1);
+    return ((long) block << BLOCK_BITS) & (Slabs.SLAB_BYTES - 1);
   }
 
   private static long payload(int block) {
