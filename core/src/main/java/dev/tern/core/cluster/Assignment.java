@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,11 @@ record Assignment(int region, long number, List<Member> members, ShardMap owners
 
   private @Nullable Member member(int position) {
     return position == ShardMap.NONE ? null : members.get(position);
+  }
+
+  List<Member> membersNotIn(Assignment other) {
+    Set<Member> theirs = Set.copyOf(other.members);
+    return members.stream().filter(member -> !theirs.contains(member)).toList();
   }
 
   List<Address> processes() {

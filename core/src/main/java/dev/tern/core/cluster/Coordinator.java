@@ -44,6 +44,8 @@ final class Coordinator {
   private static final long BALANCE_AFTER_MS = 1500;
 
   private static final long ROUND_MS = 500;
+  private static final long SLOW_SAVE_MS = 250;
+  private static final long SLOW_STORE_ROUND_MS = 3000;
 
   /** Another host may have better luck with the store. */
   private static final long GIVE_UP_MS = 4000;
@@ -108,10 +110,8 @@ final class Coordinator {
     charter = saved;
     lastNumber = saved.assignment().number();
     openedAtMs = clock.nowMs();
-    for (Member member : saved.assignment().members()) {
-      if (!known.members().contains(member)) {
-        roll.presume(member, booting ? BOOT_WAIT_MS : Pace.DEAD_MS);
-      }
+    for (Member member : saved.assignment().membersNotIn(known)) {
+      roll.presume(member, booting ? BOOT_WAIT_MS : Pace.DEAD_MS);
     }
     chart.learn(new News(saved.topology(), saved.assignment()));
     advance();
@@ -198,73 +198,83 @@ final class Coordinator {
     if (charter == null || saving) {
       return;
     }
-    Charter next =
-        charter.token() == 0 ? charter.withToken(loop.random().nextLong() | 1) : plan(charter);
-    if (next == null && chart.topology().version() > charter.topology().version()) {
-      next = charter;
+    if (charter.token() == 0) {
+      save(charter, charter.withToken(loop.random().nextLong() | 1), false);
+      return;
     }
-    if (next != null) {
-      save(charter, next.withTopology(chart.topology()));
+    Topology.Region region = Registrar.entryOf(chart.topology(), charter.token());
+    if (region != null && settled()) {
+      plan(charter, region.id());
+    }
+    if (!saving && chart.topology().version() > charter.topology().version()) {
+      save(charter, charter, false);
     }
   }
 
-  private void save(Charter last, Charter next) {
-    saving = true;
+  private void plan(Charter last, int region) {
+    booting = false;
+    plannedAtMs = clock.nowMs();
+    List<Address> takers = roll.takers();
+    vacancy = !takers.isEmpty();
+    Layout layout = new Layout(last);
+    if (vacate(layout, takers) || !roll.members().equals(last.assignment().members())) {
+      save(last, draft(layout, region), false);
+    } else if (vacancy
+        && clock.nowMs() >= nextRoundAtMs
+        && roll.steadyMs() >= BALANCE_AFTER_MS
+        && roll.calm()) {
+      nextRoundAtMs = clock.nowMs() + ROUND_MS;
+      balancer.improve(layout, takers);
+      if (layout.changed()) {
+        save(last, draft(layout, region), true);
+      }
+    }
+  }
+
+  /**
+   * Saves a charter and announces it, unless the wait has shown it to be a mistake: a host that it
+   * drops came back, or its moves are by choice and would each keep calls waiting on a slow store.
+   */
+  private void save(Charter last, Charter draft, boolean byChoice) {
+    Charter next = draft.withTopology(chart.topology());
     long startMs = clock.nowMs();
+    saving = true;
     lastNumber = Math.max(lastNumber, next.assignment().number());
     systemShard.save(
         next,
         () -> {
           saving = false;
-          // The slower the store, the longer each move keeps calls waiting, so the fewer are made.
-          nextRoundAtMs = clock.nowMs() + ROUND_MS + 2 * clock.since(startMs);
-          if (dropsLiveHost(last.assignment(), next.assignment())) {
-            // It came back while the save was held up. Nobody has heard of this plan, so make
-            // another.
-            replan(last);
+          boolean tooSlow = byChoice && clock.since(startMs) > SLOW_SAVE_MS;
+          if (tooSlow) {
+            nextRoundAtMs = clock.nowMs() + SLOW_STORE_ROUND_MS;
+          }
+          if (tooSlow || dropsLiveHost(last.assignment(), next.assignment())) {
+            retract(last);
           } else {
+            logChanges(last.assignment(), next.assignment());
             charter = next;
             chart.learn(new News(next.topology(), next.assignment()));
           }
         });
   }
 
-  /**
-   * Overwrites an abandoned plan, so that the next coordinator does not find it and announce it.
-   */
-  private void replan(Charter last) {
+  /** Overwrites a plan that nobody has heard of, so that the next coordinator does not find it. */
+  private void retract(Charter last) {
     Layout layout = new Layout(last);
     vacate(layout, roll.takers());
-    save(last, draft(layout, last.assignment().region()).withTopology(chart.topology()));
+    save(last, draft(layout, last.assignment().region()), false);
   }
 
   private boolean dropsLiveHost(Assignment last, Assignment next) {
-    Set<Member> kept = new HashSet<>(next.members());
-    return last.members().stream()
-        .anyMatch(member -> !kept.contains(member) && roll.find(member) != null);
+    return last.membersNotIn(next).stream().anyMatch(member -> roll.find(member) != null);
   }
 
-  private @Nullable Charter plan(Charter last) {
-    Topology.Region region = Registrar.entryOf(chart.topology(), last.token());
-    if (region == null || !settled()) {
-      return null;
+  private static void logChanges(Assignment last, Assignment next) {
+    List<Address> gone = last.membersNotIn(next).stream().map(Member::address).toList();
+    List<Address> come = next.membersNotIn(last).stream().map(Member::address).toList();
+    if (!gone.isEmpty() || !come.isEmpty()) {
+      LOG.info("assignment {} drops {} and adds {}", next.number(), gone, come);
     }
-    booting = false;
-    plannedAtMs = clock.nowMs();
-    List<Address> takers = roll.takers();
-    vacancy = !takers.isEmpty();
-    Layout layout = new Layout(last);
-    boolean needed = vacate(layout, takers) || !roll.members().equals(last.assignment().members());
-    if (!needed
-        && vacancy
-        && clock.nowMs() >= nextRoundAtMs
-        && roll.steadyMs() >= BALANCE_AFTER_MS
-        && roll.calm()) {
-      nextRoundAtMs = clock.nowMs() + ROUND_MS;
-      balancer.improve(layout, takers);
-      needed = layout.changed();
-    }
-    return needed ? draft(layout, region.id()) : null;
   }
 
   private boolean settled() {

@@ -6,6 +6,8 @@ import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a host whose commits have stopped is itself to blame. Other hosts' health proves
@@ -13,6 +15,7 @@ import java.util.List;
  * group. Only a host that stays stalled while those are quick is benched, and loses its shards.
  */
 final class StallJudge {
+  private static final Logger LOG = LoggerFactory.getLogger(StallJudge.class);
   private static final long QUICK_MS = 250;
   private static final long PROBE_GAP_MS = 300;
   private static final long SLOW_STORE_GAP_MS = 2000;
@@ -53,6 +56,9 @@ final class StallJudge {
     }
     for (Roll.Entry entry : stalled) {
       if (clock.since(Math.max(quickSinceMs, entry.stalledAtMs)) >= EVIDENCE_MS) {
+        LOG.warn(
+            "{} cannot commit though the store is well, and loses its shards. Check its links to the store.",
+            entry.address());
         entry.benchedUntilMs =
             clock.nowMs() + (BENCH_MS << Math.min(entry.benchings++, MOST_DOUBLINGS));
       }

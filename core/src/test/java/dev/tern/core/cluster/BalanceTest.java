@@ -87,6 +87,19 @@ final class BalanceTest {
   }
 
   @Test
+  void nothingMovesByChoiceWhileTheStoreIsSlow() {
+    world.serving("a", 3, 1);
+    store.syncMs = () -> 300 + world.random.nextInt(2700);
+    Node added = world.node("a", 3, 3, 1);
+    added.start();
+    world.run(60_000);
+    assertThat(store.fences()).isEqualTo(Limits.SHARDS);
+
+    store.syncMs = () -> 2;
+    world.within(15_000, () -> added.shards().size() > 230);
+  }
+
+  @Test
   void aNewNodeGetsAShareInFewRuns() {
     world.serving("a", 12, 2);
     Node added = world.node("a", 12, 3, 2);
