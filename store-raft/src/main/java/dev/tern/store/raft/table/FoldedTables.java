@@ -137,7 +137,15 @@ public final class FoldedTables implements Tables {
   @Override
   public Page scan(int shard, byte[] from, byte[] to, int maxBytes) throws IOException {
     reading.readLock().lock();
-    Layers seen = layers;
+    try {
+      return merge(layers, shard, from, to, maxBytes);
+    } finally {
+      reading.readLock().unlock();
+    }
+  }
+
+  private Page merge(Layers seen, int shard, byte[] from, byte[] to, int maxBytes)
+      throws IOException {
     try (Database.Cursor base = database.scan(seen.base(), shard, from, to)) {
       NavigableMap<byte[], Change> newer = copyPage(seen.open(), shard, from, to, maxBytes);
       NavigableSet<byte[]> changed = new TreeSet<>(newer.navigableKeySet());
@@ -160,8 +168,6 @@ public final class FoldedTables implements Tables {
         }
       }
       return page.build();
-    } finally {
-      reading.readLock().unlock();
     }
   }
 
