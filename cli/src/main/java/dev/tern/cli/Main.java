@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       DownCommand.class,
       FaultCommand.class,
       RegionCommand.class,
+      NodeCommand.class,
     })
 public final class Main {
   @Option(

@@ -99,7 +99,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
   }
 
   private void deliverArrivals() {
-    // Timers fire up to a tick late, so going half a tick early keeps the mean delay true.
+    // Timers fire up to a tick late. Going half a tick early makes up for part of that.
     long nowNanos = System.nanoTime() + TICK_NANOS / 2;
     while (!flights.isEmpty() && flights.getFirst().arrivalNanos <= nowNanos) {
       Flight flight = flights.removeFirst();

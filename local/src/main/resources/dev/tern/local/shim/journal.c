@@ -7,6 +7,7 @@
  * Where a race leaves doubt, a write is kept: a disk may always hold more than was synced. */
 #include "shim.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/stat.h>
 
@@ -135,10 +136,11 @@ void journal_truncated(int index, uint64_t length) {
 
 /* A sync covers the whole file, through whichever descriptor it was written. */
 struct sync_point journal_before_sync(int fd) {
-  struct stat file;
-  if (fstat(fd, &file) != 0) return (struct sync_point){.slot = NO_SLOT};
+  /* Not fstat: once its times have been read, Linux updates the inode on the very next write. */
+  struct statx file;
+  if (statx(fd, "", AT_EMPTY_PATH, STATX_INO | STATX_SIZE, &file) != 0) return (struct sync_point){.slot = NO_SLOT};
   pthread_mutex_lock(&lock);
-  struct sync_point point = {find(file.st_ino), file.st_ino, file.st_size, sequence};
+  struct sync_point point = {find(file.stx_ino), file.stx_ino, file.stx_size, sequence};
   if (point.slot != NO_SLOT && point.length > journal->slots[point.slot].guarded_length) {
     journal->slots[point.slot].guarded_length = point.length;
   }
