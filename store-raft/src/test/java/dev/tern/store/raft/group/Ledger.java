@@ -37,6 +37,10 @@ final class Ledger implements Machine {
     return List.copyOf(numbers);
   }
 
+  synchronized int size() {
+    return numbers.size();
+  }
+
   synchronized int loads() {
     return loads;
   }

@@ -1,0 +1,99 @@
+package dev.tern.store.raft.group.guard;
+
+import static dev.tern.store.raft.group.guard.Standing.Role.LEADING;
+import static dev.tern.store.raft.group.guard.Standing.Role.RETURNING;
+import static dev.tern.store.raft.group.guard.Standing.Role.VOTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.guard.Standing.Role;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class GuardTest {
+  private static final Address A = at(1);
+  private static final Address B = at(2);
+  private static final Address C = at(3);
+  private static final Address D = at(4);
+  private static final Address E = at(5);
+  private static final Roster THREE = Roster.of(List.of(A, B, C));
+  private static final Roster FIVE = Roster.of(List.of(A, B, C, D, E));
+  private static final Standing EMPTY = says(RETURNING, 0, 0, Roster.UNKNOWN);
+
+  private final Guard guard = new Guard(A, THREE);
+
+  @Test
+  void theLeadersWordAloneIsNotEnoughForItMayHaveBeenDeposed() {
+    assertThat(guard.weigh(EMPTY, Map.of(B, says(LEADING, 4, 90, THREE)), true))
+        .isInstanceOf(Verdict.Wait.class);
+  }
+
+  @Test
+  void aDeposedLeaderCountsAsNone() {
+    Map<Address, Standing> answers =
+        Map.of(B, says(LEADING, 4, 90, THREE), C, says(VOTING, 5, 80, THREE));
+    assertThat(guard.weigh(EMPTY, answers, false))
+        .isEqualTo(new Verdict.Admit(5, new Position(5, 80), THREE, true));
+  }
+
+  @Test
+  void threeOfFourOthersSufficeOnlyWithTheLeaderAndOnceOldVotesHaveExpired() {
+    Standing voter = says(VOTING, 4, 80, FIVE);
+    Standing leader = says(LEADING, 4, 90, FIVE);
+    Map<Address, Standing> answers = Map.of(B, leader, C, voter, D, voter);
+    assertThat(guard.weigh(EMPTY, answers, true))
+        .isEqualTo(new Verdict.Admit(4, new Position(4, 90), FIVE, false));
+    assertThat(
+            List.of(
+                guard.weigh(EMPTY, answers, false),
+                guard.weigh(EMPTY, Map.of(B, voter, C, voter, D, voter), true),
+                guard.weigh(EMPTY, Map.of(B, leader, C, voter), true),
+                guard.weigh(
+                    EMPTY, Map.of(B, leader, C, voter, D, says(RETURNING, 4, 80, FIVE)), true)))
+        .hasOnlyElementsOfType(Verdict.Wait.class);
+  }
+
+  @Test
+  void theBestLogSaysWhoMustAnswer() {
+    Standing leader = says(LEADING, 4, 90, Roster.of(List.of(A, B, D)));
+    assertThat(guard.weigh(EMPTY, Map.of(B, leader, C, says(VOTING, 2, 10, THREE)), true))
+        .isInstanceOfSatisfying(
+            Verdict.Wait.class, wait -> assertThat(wait.reason()).contains(D.toString()));
+  }
+
+  @Test
+  void onlyFoundersFoundAGroupAndOnlyTogether() {
+    assertThat(guard.weigh(EMPTY, Map.of(B, EMPTY, C, EMPTY), false))
+        .isEqualTo(new Verdict.Admit(0, Position.NONE, THREE, true));
+    assertThat(guard.weigh(EMPTY, Map.of(B, EMPTY), true)).isInstanceOf(Verdict.Wait.class);
+    assertThat(
+            new Guard(D, Roster.UNKNOWN).weigh(EMPTY, Map.of(A, EMPTY, B, EMPTY, C, EMPTY), true))
+        .isInstanceOf(Verdict.Wait.class);
+  }
+
+  @Test
+  void whatOnlyADamagedDiskRemembersMattersOnceAMajorityIsUnsound() {
+    Standing sound = says(RETURNING, 4, 80, THREE);
+    Standing damaged =
+        new Standing(
+            RETURNING, 4, new Position(4, 10), new Position(4, 90), THREE, List.of(), 0, false);
+    Standing excusing =
+        new Standing(RETURNING, 4, sound.log(), Position.NONE, THREE, List.of(A), 0, false);
+    assertThat(guard.weigh(damaged, Map.of(B, sound, C, sound), false))
+        .isInstanceOf(Verdict.Admit.class);
+    assertThat(guard.weigh(damaged, Map.of(B, sound, C, EMPTY), false))
+        .isInstanceOf(Verdict.Wait.class);
+    assertThat(guard.weigh(damaged, Map.of(B, excusing, C, EMPTY), false))
+        .isInstanceOf(Verdict.Admit.class);
+  }
+
+  private static Standing says(Role role, long term, long index, Roster roster) {
+    return new Standing(
+        role, term, new Position(term, index), Position.NONE, roster, List.of(), 0, false);
+  }
+
+  private static Address at(int port) {
+    return new Address("here", "host", port, 1000);
+  }
+}

@@ -1,0 +1,187 @@
+package dev.tern.store.raft.group.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import dev.tern.store.raft.group.guard.Position;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentLogTest {
+  private static final int BODY_BYTES = 75;
+  private static final int FRAME_BYTES = Frame.HEADER_BYTES + BODY_BYTES;
+
+  @TempDir Path root;
+  private final List<Position> losses = new ArrayList<>();
+  private final List<IOException> failures = new ArrayList<>();
+
+  @Test
+  void agreesWithAListThroughAppendsTruncationsResetsAndRestarts() throws IOException {
+    Random random = new Random(1);
+    List<Long> terms = new ArrayList<>(List.of(0L));
+    long term = 1;
+    int snapshot = 0;
+    SegmentLog log = open(Position.NONE);
+    for (int step = 0; step < 600; step++) {
+      int last = terms.size() - 1;
+      switch (random.nextInt(12)) {
+        case 0 -> {
+          int kept = random.nextInt(snapshot, last + 1);
+          log.truncateSuffix(kept);
+          terms.subList(kept + 1, last + 1).clear();
+          term++;
+        }
+        case 1 -> {
+          snapshot = random.nextInt(snapshot, last + 1);
+          log.truncatePrefix(snapshot + 1);
+        }
+        case 2 -> {
+          log.close();
+          log = open(new Position(terms.get(snapshot), snapshot));
+        }
+        case 3 -> {
+          terms.addAll(List.of(term, term, term));
+          snapshot = last + 3;
+          log.reset(snapshot + 1);
+        }
+        default -> {
+          int count = random.nextInt(1, 8);
+          append(log, term, last + 1, last + count);
+          terms.addAll(Collections.nCopies(count, term));
+        }
+      }
+      assertThat(log.getLastLogIndex()).isEqualTo(terms.size() - 1);
+      for (int index = snapshot + 1; index < terms.size(); index++) {
+        assertThat(log.getEntry(index)).isEqualTo(entry(terms.get(index), index));
+      }
+    }
+    log.close();
+    assertThat(losses).isEmpty();
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void aRecycledFileDoesNotBringItsOldEntriesBack() throws IOException {
+    try (SegmentLog log = open(Position.NONE)) {
+      for (long index = 1; index <= 95; index++) {
+        append(log, 1, index, index);
+        log.truncatePrefix(index - 20);
+      }
+      assertThat(Folders.list(root.resolve("log"))).hasSizeLessThan(7);
+    }
+    try (SegmentLog log = open(new Position(1, 80))) {
+      assertThat(log.last()).isEqualTo(new Position(1, 95));
+    }
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void aTornLastBatchIsDroppedQuietlyAndItsRemainsNeverReturn() throws IOException {
+    try (SegmentLog log = open(Position.NONE)) {
+      append(log, 1, 1, 2);
+      append(log, 1, 3, 6);
+    }
+    flip(0, 2 * FRAME_BYTES + 40);
+    try (SegmentLog log = open(Position.NONE)) {
+      assertThat(log.last()).isEqualTo(new Position(1, 2));
+      append(log, 2, 3, 3);
+    }
+    try (SegmentLog log = open(Position.NONE)) {
+      assertThat(log.last()).isEqualTo(new Position(2, 3));
+    }
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void aFlipAnywhereInAFrameCutsTheLogThereAndReportsHowFarItWent() throws IOException {
+    for (int offset = 0; offset < FRAME_BYTES; offset += 3) {
+      Folders.delete(root.resolve("log"));
+      fill(offset % 2 == 0 ? 8 : 25);
+      flip(0, 4 * FRAME_BYTES + offset);
+      try (SegmentLog log = open(Position.NONE)) {
+        assertThat(log.last()).isEqualTo(new Position(1, 4));
+      }
+      assertThat(losses.removeLast()).isEqualTo(new Position(1, offset % 2 == 0 ? 8 : 25));
+    }
+  }
+
+  @Test
+  void damageThatTheSnapshotCoversCostsNothing() throws IOException {
+    fill(25);
+    flip(0, 150);
+    try (SegmentLog log = open(new Position(1, 12))) {
+      assertThat(log.getFirstLogIndex()).isEqualTo(11);
+      assertThat(log.last()).isEqualTo(new Position(1, 25));
+    }
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void aLogThatDisagreesWithTheSnapshotIsDropped() throws IOException {
+    fill(25);
+    try (SegmentLog log = open(new Position(2, 12))) {
+      assertThat(log.getFirstLogIndex()).isEqualTo(13);
+      assertThat(log.getLastLogIndex()).isEqualTo(12);
+    }
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void anEntryDamagedWhileTheLogIsOpenIsNotServed() throws IOException {
+    fill(5);
+    try (SegmentLog log = open(Position.NONE)) {
+      flip(0, FRAME_BYTES + 50);
+      assertThat(log.getEntry(2)).isNull();
+      assertThat(failures).hasSize(1);
+    }
+  }
+
+  static LogEntry entry(long term, long index) {
+    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    entry.setId(new LogId(index, term));
+    entry.setData(ByteBuffer.allocate(BODY_BYTES).putLong(0, index).putLong(8, term));
+    return entry;
+  }
+
+  /** Segments hold ten entries. */
+  private SegmentLog open(Position snapshot) throws IOException {
+    SegmentLog.Quarantine quarantine =
+        lost -> {
+          losses.add(lost);
+          return Files.createTempDirectory(root, "damaged");
+        };
+    return new SegmentLog(
+        root.resolve("log"), snapshot, 10 * FRAME_BYTES, Runnable::run, quarantine, failures::add);
+  }
+
+  private void fill(int count) throws IOException {
+    try (SegmentLog log = open(Position.NONE)) {
+      LongStream.rangeClosed(1, count).forEach(index -> append(log, 1, index, index));
+    }
+  }
+
+  private static void append(SegmentLog log, long term, long from, long to) {
+    List<LogEntry> batch =
+        LongStream.rangeClosed(from, to).mapToObj(index -> entry(term, index)).toList();
+    assertThat(log.appendEntries(batch)).isEqualTo(batch.size());
+  }
+
+  private void flip(int segment, int offset) throws IOException {
+    Path file =
+        Folders.list(root.resolve("log")).stream().filter(Segment::isSegment).toList().get(segment);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= 16;
+    Files.write(file, bytes);
+  }
+}
