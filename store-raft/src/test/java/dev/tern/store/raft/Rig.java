@@ -6,7 +6,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.store.raft.StoreSettings.Node;
 import dev.tern.store.raft.group.Health;
-import dev.tern.store.raft.table.Folders;
+import dev.tern.store.raft.group.log.Folders;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
@@ -184,6 +184,7 @@ final class Rig implements AutoCloseable {
   @Override
   public void close() {
     callers.forEach(Transport::close);
+    running.values().forEach(node -> node.store().stop());
     List.copyOf(running.keySet()).forEach(this::stop);
   }
 

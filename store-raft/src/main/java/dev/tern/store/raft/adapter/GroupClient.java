@@ -2,11 +2,11 @@ package dev.tern.store.raft.adapter;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
-import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Result;
+import dev.tern.store.raft.group.Replica;
 import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.store.raft.wire.StoreMessage.Action;
 import dev.tern.store.raft.wire.StoreMessage.Answers;
@@ -27,11 +27,6 @@ public final class GroupClient {
 
   /** A refusal is held this long, so that a caller which retries at once does not spin. */
   private static final long PACE_MS = 20;
-
-  /**
-   * Leaves room for the headers of the messages that will carry a request to the other replicas.
-   */
-  private static final int MAX_REQUEST_BYTES = Limits.MESSAGE_BYTES - (1 << 20);
 
   private final Loop loop;
   private final int group;
@@ -78,7 +73,7 @@ public final class GroupClient {
 
   <T> void request(
       Action action, byte[] body, Function<Input, T> reader, Consumer<Result<T>> done) {
-    if (body.length > MAX_REQUEST_BYTES) {
+    if (body.length > Replica.MAX_ENTRY_BYTES) {
       failSoon(loop, "a request of " + body.length + " bytes is too large; split it", done);
       return;
     }
@@ -86,8 +81,10 @@ public final class GroupClient {
     used();
   }
 
-  <T> void ask(byte[] question, Function<Input, T> reader, Consumer<Result<T>> done) {
-    questions.add(question, result -> done.accept(decode(result, reader)));
+  /** With {@code leaderFirst}, the other replicas are expected to be behind. */
+  <T> void ask(
+      byte[] question, boolean leaderFirst, Function<Input, T> reader, Consumer<Result<T>> done) {
+    questions.add(question, leaderFirst, result -> done.accept(decode(result, reader)));
     used();
   }
 

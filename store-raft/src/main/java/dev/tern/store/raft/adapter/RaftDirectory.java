@@ -33,7 +33,7 @@ public final class RaftDirectory implements Directory {
 
   @Override
   public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
-    group.ask(DirectoryRequests.lookUp(actor), Location::read, done);
+    group.ask(DirectoryRequests.lookUp(actor), false, Location::read, done);
   }
 
   @Override
@@ -43,7 +43,7 @@ public final class RaftDirectory implements Directory {
 
   @Override
   public void topology(Consumer<Result<Topology>> done) {
-    group.ask(DirectoryRequests.topology(), Topology::read, done);
+    group.ask(DirectoryRequests.topology(), false, Topology::read, done);
   }
 
   @Override

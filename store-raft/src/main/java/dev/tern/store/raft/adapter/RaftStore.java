@@ -11,6 +11,7 @@ import dev.tern.store.raft.wire.StoreMessage.Action;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The {@link Store} port, over a region's replicated groups. */
 public final class RaftStore implements Store {
@@ -23,6 +24,7 @@ public final class RaftStore implements Store {
   private final Loop loop;
   private final List<GroupClient> groups;
   private final List<PackedEntry> fences;
+  private final RecentWrites recentWrites = new RecentWrites();
 
   public RaftStore(Loop loop, List<GroupClient> groups) {
     this.loop = loop;
@@ -40,6 +42,7 @@ public final class RaftStore implements Store {
 
   @Override
   public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
+    recentWrites.add(shard, loop.millis());
     Consumer<Output> fence = entry -> RegionRequests.addFence(entry, shard, assignment);
     fences.get(Store.groupOf(shard, groups())).add(fence, Input::readVarLong, done);
   }
@@ -47,6 +50,7 @@ public final class RaftStore implements Store {
   @Override
   public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
     fences.get(group).flush();
+    recentWrites.add(commit, loop.millis());
     byte[] entry = RegionRequests.commit(commit);
     groups.get(group).request(Action.PROPOSE, entry, Applied::read, result -> finish(result, done));
   }
@@ -67,16 +71,17 @@ public final class RaftStore implements Store {
 
   @Override
   public void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
-    groupOf(mark).ask(RegionRequests.read(mark, key), RegionRequests::readValue, done);
+    ask(mark, RegionRequests.read(mark, key), RegionRequests::readValue, done);
   }
 
   @Override
   public void scan(Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done) {
-    groupOf(mark)
-        .ask(RegionRequests.scan(mark, from, to, maxBytes), RegionRequests::readPage, done);
+    ask(mark, RegionRequests.scan(mark, from, to, maxBytes), RegionRequests::readPage, done);
   }
 
-  private GroupClient groupOf(Mark mark) {
-    return groups.get(Store.groupOf(mark.shard(), groups()));
+  private <T> void ask(
+      Mark mark, byte[] question, Function<Input, T> reader, Consumer<Result<T>> done) {
+    boolean leaderFirst = recentWrites.includes(mark.shard(), loop.millis());
+    groups.get(Store.groupOf(mark.shard(), groups())).ask(question, leaderFirst, reader, done);
   }
 }

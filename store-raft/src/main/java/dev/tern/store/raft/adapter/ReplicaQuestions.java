@@ -60,12 +60,12 @@ final class ReplicaQuestions {
     return forNearest.size() + forLeader.size() + resting.size() + sent.size();
   }
 
-  void add(byte[] body, Consumer<Result<Input>> done) {
+  void add(byte[] body, boolean leaderFirst, Consumer<Result<Input>> done) {
     if (count() >= MAX_QUESTIONS) {
       GroupClient.failSoon(loop, "too many reads are waiting for the store", done);
       return;
     }
-    forNearest.add(new Asked(body, loop.millis(), done));
+    (leaderFirst ? forLeader : forNearest).add(new Asked(body, loop.millis(), done));
     flushSoon();
   }
 
@@ -78,6 +78,10 @@ final class ReplicaQuestions {
 
   private void flush() {
     flushDue = false;
+    if (finder.leader() == null) {
+      forNearest.addAll(forLeader);
+      forLeader.clear();
+    }
     send(forLeader, finder.leader());
     send(forNearest, finder.nearest());
   }
@@ -138,10 +142,7 @@ final class ReplicaQuestions {
     while (!sent.isEmpty() && now - sent.get(sent.firstLongKey()).atMs() > REPLY_TIMEOUT_MS) {
       forNearest.add(excuse(sent.firstLongKey()));
     }
-    if (finder.leader() == null) {
-      resting.addAll(forLeader);
-      forLeader.clear();
-    }
+
     if (!resting.isEmpty()) {
       finder.search();
       forNearest.addAll(resting);

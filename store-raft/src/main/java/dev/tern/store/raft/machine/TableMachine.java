@@ -3,8 +3,8 @@ package dev.tern.store.raft.machine;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.store.raft.group.Machine;
-import dev.tern.store.raft.table.Folders;
 import dev.tern.store.raft.table.Tables;
+import dev.tern.store.raft.table.WholeFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,7 +80,7 @@ public final class TableMachine implements Machine {
   @Override
   public void load(Path folder) throws IOException {
     close();
-    Folders.restore(folder, live);
+    WholeFolders.restore(folder, live);
     tables = storage.open(live);
   }
 

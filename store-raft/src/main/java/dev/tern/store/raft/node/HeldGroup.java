@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /** This node's replica of one group, with its machine. */
 final class HeldGroup {
   private static final Logger LOG = LoggerFactory.getLogger(HeldGroup.class);
+  private static final long HAND_OVER_AGAIN_MS = 60_000;
 
   private final int group;
   private final Address self;
@@ -29,6 +30,8 @@ final class HeldGroup {
   private final Replica replica;
   private volatile @Nullable TableMachine machine;
   private boolean changingMembers;
+  private @Nullable Address lastSuccessor;
+  private long handedOverAtMs;
 
   HeldGroup(
       int group,
@@ -80,7 +83,7 @@ final class HeldGroup {
   /**
    * Carries out a plan, if this replica leads and the plan was made for the members that it has.
    */
-  void carryOut(Plan plan) {
+  void carryOut(Plan plan, long nowMs) {
     List<Address> members = replica.members();
     if (!replica.leads()
         || changingMembers
@@ -91,7 +94,18 @@ final class HeldGroup {
       changingMembers = true;
       replica.changeMembers(plan.wanted(), outcome -> changed(plan, outcome));
     } else if (plan.successor() != null && self.equals(plan.view().leader())) {
-      replica.transferLeadership(plan.successor());
+      handOver(plan.successor(), nowMs);
+    }
+  }
+
+  /**
+   * A leader with a slow disk hands back by itself, and must not be made to lead again and again.
+   */
+  private void handOver(Address successor, long nowMs) {
+    if (!successor.equals(lastSuccessor) || nowMs - handedOverAtMs >= HAND_OVER_AGAIN_MS) {
+      lastSuccessor = successor;
+      handedOverAtMs = nowMs;
+      replica.transferLeadership(successor);
     }
   }
 

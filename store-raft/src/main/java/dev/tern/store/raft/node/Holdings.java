@@ -157,7 +157,7 @@ public final class Holdings {
       }
       return;
     }
-    group.carryOut(plan);
+    group.carryOut(plan, loop.millis());
     boolean unwanted = !plan.includes(self) && !group.replica().leads();
     // A replica that lost its disk knows only whom it was told to ask, and they may all have left.
     boolean astray =

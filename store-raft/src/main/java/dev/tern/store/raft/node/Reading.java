@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Reading {
   private static final int SLICE_BYTES = 1 << 20;
 
-  /** A follower hears of a commit with the next one, which under load is about this far behind. */
-  private static final long CATCH_UP_MS = 2;
-
   private static final long CONGESTED_MS = 10;
   private static final int MAX_SENDS = 20;
 
@@ -36,9 +33,8 @@ final class Reading {
   private final @Nullable HeldGroup group;
   private final Peer caller;
   private final int number;
-  private final List<Question> behind = new ArrayList<>();
+
   private List<Question> unread;
-  private boolean waited;
 
   Reading(Loop loop, Workers workers, @Nullable HeldGroup group, Peer caller, Questions questions) {
     this.loop = loop;
@@ -59,9 +55,9 @@ final class Reading {
   }
 
   private void refuse(Verdict verdict, String reason) {
-    behind.addAll(unread);
+
     List<Reply> refusals =
-        behind.stream().map(asked -> Reply.refusal(asked.id(), verdict, reason)).toList();
+        unread.stream().map(asked -> Reply.refusal(asked.id(), verdict, reason)).toList();
     caller.send(new Answers(number, refusals));
   }
 
@@ -70,13 +66,7 @@ final class Reading {
     Output answer = new Output(2048);
     int read = 0;
     for (long bytes = 0; read < unread.size() && bytes < SLICE_BYTES; bytes += answer.size()) {
-      Question question = unread.get(read++);
-      Reply reply = answer(held, machine, question, answer.truncate(0));
-      if (reply.verdict() == Verdict.LATER && !waited) {
-        behind.add(question);
-      } else {
-        replies.add(reply);
-      }
+      replies.add(answer(held, machine, unread.get(read++), answer.truncate(0)));
     }
     unread = unread.subList(read, unread.size());
     loop.execute(() -> send(replies, 1));
@@ -108,17 +98,12 @@ final class Reading {
   }
 
   private void send(List<Reply> replies, int attempt) {
-    if (!replies.isEmpty() && !caller.send(new Answers(number, replies))) {
+    if (!caller.send(new Answers(number, replies))) {
       if (attempt < MAX_SENDS) {
         loop.scheduleMs(CONGESTED_MS, () -> send(replies, attempt + 1));
       }
     } else if (!unread.isEmpty()) {
       start();
-    } else if (!behind.isEmpty()) {
-      waited = true;
-      unread = List.copyOf(behind);
-      behind.clear();
-      loop.scheduleMs(CATCH_UP_MS, this::start);
     }
   }
 }

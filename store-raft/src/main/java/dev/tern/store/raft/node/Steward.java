@@ -196,7 +196,7 @@ public final class Steward {
                     directoryPlanner.plan(view.members(), topology, loop.millis()),
                     null);
             directoryPlan = plan;
-            group.carryOut(plan);
+            group.carryOut(plan, loop.millis());
           }
         });
   }

@@ -5,7 +5,8 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
-import dev.tern.store.raft.table.Folders;
+import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.table.WholeFolders;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.Plan;
 import java.io.IOException;
@@ -24,7 +25,7 @@ final class StoreFolder {
   private final Path layout;
 
   StoreFolder(Path root) throws IOException {
-    this.root = Files.createDirectories(root);
+    this.root = Folders.create(root);
     layout = root.resolve("layout");
   }
 
@@ -44,7 +45,7 @@ final class StoreFolder {
   void retire(int group) throws IOException {
     Folders.sync(Files.write(retirement(group), new byte[0]));
     Folders.sync(root);
-    Folders.delete(of(group));
+    WholeFolders.delete(of(group));
   }
 
   /** Only hints, so a file that is missing or damaged counts as empty. */

@@ -90,7 +90,7 @@ class TablesTest {
           }
           long applied = tables.appliedIndex();
           tables.checkpoint(folder.resolve("saved" + round));
-          Folders.restore(folder.resolve("saved" + round), folder.resolve("restored"));
+          WholeFolders.restore(folder.resolve("saved" + round), folder.resolve("restored"));
           try (Tables restored = open(path, "restored")) {
             assertThat(restored.appliedIndex()).isGreaterThanOrEqualTo(applied);
             assertThat(restored.state(SHARD).sequence()).isEqualTo(restored.appliedIndex());

@@ -78,7 +78,7 @@ final class WritePathBenchmark {
               .run(Traffic.valueOf(args[1]), Integer.parseInt(args[2]));
       System.out.println(args[0] + " " + args[1] + ": " + figures);
     } finally {
-      Folders.delete(folder);
+      WholeFolders.delete(folder);
     }
   }
 
@@ -189,7 +189,7 @@ final class WritePathBenchmark {
 
   private void save() {
     try {
-      Folders.delete(folder.resolve("snapshot"));
+      WholeFolders.delete(folder.resolve("snapshot"));
       machine.save(folder.resolve("snapshot"));
     } catch (IOException e) {
       throw new AssertionError(e);
