@@ -23,6 +23,9 @@ final class Attendance {
 
   private static final long SEARCH_TICK_MS = 50;
 
+  /** Time for a connection within the region to be declined. */
+  private static final long REDIAL_MS = 15;
+
   /** The ports and parts that {@link Membership} shares with this class. */
   record Parts(
       Loop loop,
@@ -285,10 +288,13 @@ final class Attendance {
   }
 
   void disconnected(Address address) {
-    if (coordinator != null) {
-      coordinator.disconnected(address);
-    } else if (election.disconnected(address)) {
-      tickSoon();
+    if (coordinator == null) {
+      if (election.disconnected(address)) {
+        tickSoon();
+      }
+    } else if (coordinator.disconnected(address)) {
+      tell(List.of(address), report(chart.known()));
+      tickAfter(REDIAL_MS);
     }
   }
 }

@@ -173,10 +173,9 @@ final class Coordinator {
     }
   }
 
-  void disconnected(Address address) {
-    if (!Member.sameProcess(address, settings.self())) {
-      roll.disconnected(address);
-    }
+  /** Returns whether to dial the host again, to tell a reset from a death. */
+  boolean disconnected(Address address) {
+    return !Member.sameProcess(address, settings.self()) && roll.disconnected(address);
   }
 
   void tick() {

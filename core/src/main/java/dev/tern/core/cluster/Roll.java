@@ -25,6 +25,7 @@ final class Roll {
     /** False for a host known only from the last assignment. */
     boolean answered;
 
+    boolean disconnected;
     boolean draining;
     boolean stalled;
     long stalledAtMs;
@@ -101,16 +102,31 @@ final class Roll {
     }
     entry.heardAtMs = clock.nowMs();
     entry.answered = true;
+    entry.disconnected = false;
     entry.draining |= heartbeat.draining();
     entry.stalled = heartbeat.stalled();
   }
 
-  void disconnected(Address address) {
+  /**
+   * Takes the hint of a broken connection. One may be a mere reset; a second with no heartbeat in
+   * between means that dialling again was declined, so the process is gone.
+   *
+   * @return whether this was the first, and so the host should be dialled again at once
+   */
+  boolean disconnected(Address address) {
+    Entry broken = entries.get(address);
+    if (broken == null) {
+      return false;
+    }
+    boolean first = !broken.disconnected;
+    broken.disconnected = true;
+    long writtenOffAtMs = clock.nowMs() - Pace.DEAD_MS + (first ? DISCONNECTED_MS : 0);
     for (Entry entry : entries.values()) {
       if (Member.sameProcess(entry.address(), address)) {
-        entry.heardAtMs = Math.min(entry.heardAtMs, clock.nowMs() - Pace.DEAD_MS + DISCONNECTED_MS);
+        entry.heardAtMs = Math.min(entry.heardAtMs, writtenOffAtMs);
       }
     }
+    return first;
   }
 
   /** Whether at least half of so many processes are being heard. */

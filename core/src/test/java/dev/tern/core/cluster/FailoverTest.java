@@ -45,7 +45,7 @@ final class FailoverTest {
   @RepeatedTest(SEEDS)
   void aKilledNodeIsNoticedByItsBrokenConnections() {
     follower.kill();
-    world.within(500, () -> serveAll(without(nodes, follower)));
+    world.within(50, () -> serveAll(without(nodes, follower)));
     assertThat(hosts(without(nodes, follower)))
         .allMatch(host -> host.shards().size() < 260 && host.runs() <= 2);
   }
@@ -70,6 +70,23 @@ final class FailoverTest {
     world.throughout(15_000, () -> follower.shards().containsAll(kept));
     assertThat(follower.shards()).isEqualTo(kept);
     assertThat(store.elections()).isEqualTo(elections + 1);
+  }
+
+  @RepeatedTest(SEEDS)
+  void connectionsThatAreResetMoveNothing() {
+    long elections = store.elections();
+    for (int i = 0; i < 50; i++) {
+      follower.hosts.forEach(
+          host ->
+              leader.hosts.forEach(
+                  other -> {
+                    host.loop.refusedBy(other.address());
+                    other.loop.refusedBy(host.address());
+                  }));
+      world.run(250 + world.random.nextInt(200));
+    }
+    assertThat(store.fences()).isEqualTo(Limits.SHARDS);
+    assertThat(store.elections()).isEqualTo(elections);
   }
 
   @RepeatedTest(SEEDS)

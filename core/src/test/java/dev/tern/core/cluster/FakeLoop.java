@@ -72,7 +72,7 @@ final class FakeLoop implements Loop, Network {
         });
   }
 
-  private void refusedBy(Address other) {
+  void refusedBy(Address other) {
     if (!world.cut.test(other, address)) {
       post(
           world.latencyMs(other, address),
