@@ -1,5 +1,6 @@
 package dev.tern.cli;
 
+import dev.tern.cli.bench.BenchCommand;
 import dev.tern.cli.demo.DemoCommand;
 import dev.tern.local.LocalClusterException;
 import picocli.CommandLine;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       DownCommand.class,
       FaultCommand.class,
       RegionCommand.class,
+      BenchCommand.class,
       NodeCommand.class,
     })
 public final class Main {

@@ -1,0 +1,40 @@
+package dev.tern.bench.actors;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Instances;
+import dev.tern.api.Query;
+import dev.tern.api.Task;
+import dev.tern.api.TaskContext;
+import dev.tern.api.Update;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A workload's guild or lobby. */
+@Actor(Instances.MULTI)
+public class BenchMulti {
+  private Ledger ledger = new Ledger();
+
+  /** An update, or a claim of the round. */
+  @Update
+  public Stamp write(long id, int round, int bodyBytes, byte[] payload, int replyBytes, int cpuUs) {
+    return ledger.write(id, round, bodyBytes, payload, replyBytes, cpuUs);
+  }
+
+  /** A read. Its payload is carried and not used. */
+  @Query
+  public Stamp read(byte[] payload, int replyBytes, int cpuUs) {
+    return ledger.read(replyBytes, cpuUs);
+  }
+
+  /** A read that also verifies the body. */
+  @Query
+  public Stamp audit() {
+    return ledger.audit();
+  }
+
+  /** Takes the step here, and then all that follow it at once. */
+  @Task
+  public static CompletableFuture<List<Heard>> relay(TaskContext context, Step step) {
+    return Relay.take(context, step);
+  }
+}

@@ -1,0 +1,28 @@
+package dev.tern.bench.actors;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/** Bytes that do not compress. */
+public final class Noise {
+  /** Larger than any compressor's window in a store or on a wire. */
+  private static final byte[] POOL = fresh(0, 4 << 20);
+
+  private Noise() {}
+
+  /** Bytes that depend on the seed alone and repeat nothing else. */
+  static byte[] fresh(long seed, int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return bytes;
+  }
+
+  /** As {@link #fresh}, but cut from a pool, which is far cheaper. */
+  public static byte[] slice(long seed, int length) {
+    if (length >= POOL.length) {
+      return fresh(seed, length);
+    }
+    int start = Math.floorMod(Chain.term(seed), POOL.length - length);
+    return Arrays.copyOfRange(POOL, start, start + length);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tern.bench.load;
+
+import dev.tern.bench.check.Checker;
+import dev.tern.bench.check.Floors;
+import dev.tern.bench.score.Counter;
+import dev.tern.bench.score.Rulebook;
+import dev.tern.bench.score.Tally;
+import dev.tern.bench.world.World;
+import dev.tern.client.TernClient;
+import dev.tern.core.caller.CallerSettings;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** Makes one part of a run's calls, over as many lanes as its rate needs. */
+public final class Generator implements AutoCloseable {
+  /** Fewer lanes make fuller messages, but a lane must never be too busy to keep its schedule. */
+  private static final int CALLS_PER_LANE_S = 100_000;
+
+  private static final int MOST_LANES = 64;
+  private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(3);
+  private static final int REDIAL_MS = 500;
+
+  private final Stage stage;
+  private final Site site;
+  private final Checker checker;
+  private final List<Lane> lanes = new ArrayList<>();
+  private final List<Thread> diallers = new ArrayList<>();
+  private final List<TernClient> clients = new CopyOnWriteArrayList<>();
+  private volatile boolean dialling = true;
+
+  public Generator(World world, Roll roll, Part part, Site site, Checker checker) {
+    this.stage =
+        new Stage(
+            world,
+            new Rulebook(world.workload()),
+            roll,
+            new Floors(roll),
+            new Whereabouts(world),
+            new ConcurrentHashMap<>(),
+            part);
+    this.site = site;
+    this.checker = checker;
+  }
+
+  /**
+   * Connects, and has the calls start when the clock reaches 0, which must be a few seconds off.
+   *
+   * @param lanesARegion or 0 for as many as the rate needs
+   */
+  public void start(RunClock clock, int lanesARegion) {
+    Part part = stage.part();
+    for (int region = 0; region < stage.world().workload().regions().size(); region++) {
+      if (!part.regions().contains(region)) {
+        dial(region, CallerSettings.defaults(), _ -> {}, clock);
+        continue;
+      }
+      int count =
+          Math.clamp(
+              lanesARegion > 0
+                  ? lanesARegion
+                  : (long) Math.ceil(stage.world().peakRate(region) / part.of() / CALLS_PER_LANE_S),
+              1,
+              MOST_LANES);
+      for (int i = 0; i < count; i++) {
+        Lane lane =
+            new Lane(
+                stage,
+                region,
+                i * part.of() + part.index(),
+                count * part.of(),
+                clock,
+                checker.feed());
+        lanes.add(lane);
+        dial(region, lane.settings(), lane::start, clock);
+      }
+    }
+  }
+
+  /** Whether every call has been made and has had its last answer. */
+  public boolean drained() {
+    return lanes.stream().allMatch(Lane::drained);
+  }
+
+  /**
+   * A count so far, for showing progress. It is read without a lock, and may be a little behind.
+   */
+  public long peek(Counter counter, int second) {
+    return lanes.stream().mapToLong(it -> it.scorecard().tally().count(counter, second)).sum();
+  }
+
+  /**
+   * Gives up on what is still open, tells the checker the last of it, and returns a tally for each
+   * lane.
+   */
+  public List<Tally> finish() throws InterruptedException {
+    dialling = false;
+    for (Thread dialler : diallers) {
+      dialler.join();
+    }
+    lanes.forEach(Lane::stop);
+    return lanes.stream().map(it -> it.scorecard().tally()).toList();
+  }
+
+  @Override
+  public void close() {
+    dialling = false;
+    clients.forEach(TernClient::close);
+  }
+
+  /** In the background, because a region may join long after the start, or never. */
+  private void dial(
+      int region, CallerSettings settings, Consumer<TernClient> connected, RunClock clock) {
+    diallers.add(
+        Thread.ofPlatform()
+            .daemon()
+            .name("dialler")
+            .start(
+                () -> {
+                  while (dialling) {
+                    try {
+                      TernClient client = site.connect(region, settings, CONNECT_PATIENCE);
+                      clients.add(client);
+                      stage.roll().learn(region, client.mintKey());
+                      stage.gates().putIfAbsent(region, client);
+                      connected.accept(client);
+                      return;
+                    } catch (UncheckedIOException _) {
+                      try {
+                        clock.sleepUntil(clock.nowMs() + REDIAL_MS);
+                      } catch (InterruptedException _) {
+                        return;
+                      }
+                    }
+                  }
+                }));
+  }
+}

@@ -1,0 +1,32 @@
+package dev.tern.bench.load;
+
+import dev.tern.client.TernClient;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.port.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * The way into a cluster.
+ *
+ * @param seeds a region's nodes, or none while it has none
+ * @param linger the least time between two rounds of a client's sending
+ */
+public record Site(IntFunction<List<Address>> seeds, Duration linger) {
+  /** Throws {@link UncheckedIOException} if the region does not answer in time. */
+  TernClient connect(int region, CallerSettings settings, Duration patience) {
+    List<Address> nodes = seeds.apply(region);
+    if (nodes.isEmpty()) {
+      throw new UncheckedIOException(new IOException("region number " + region + " has no nodes"));
+    }
+    return TernClient.builder()
+        .seeds(nodes)
+        .settings(settings)
+        .linger(linger)
+        .connectTimeout(patience)
+        .connect();
+  }
+}

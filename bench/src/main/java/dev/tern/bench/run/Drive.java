@@ -1,0 +1,106 @@
+package dev.tern.bench.run;
+
+import dev.tern.bench.check.Checker;
+import dev.tern.bench.load.Generator;
+import dev.tern.bench.load.Part;
+import dev.tern.bench.load.Roll;
+import dev.tern.bench.load.RunClock;
+import dev.tern.bench.load.Site;
+import dev.tern.bench.score.Counter;
+import dev.tern.bench.score.Tally;
+import dev.tern.bench.workload.Fault;
+import dev.tern.bench.workload.Workload;
+import dev.tern.bench.world.World;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The timed part of a run, which is the same on one machine and on many: the phases, then the
+ * drain.
+ */
+final class Drive implements AutoCloseable {
+  private static final int CHECKER_THREADS = 4;
+  private static final int SLACK_MS = 20_000;
+  private static final int REPORT_EVERY_S = 5;
+  private static final int DRAIN_POLL_MS = 50;
+
+  private final World world;
+  private final Checker checker;
+  private final Generator generator;
+  private final Consumer<String> say;
+
+  Drive(World world, Roll roll, Part part, Site site, Checker checker, Consumer<String> say) {
+    this.world = world;
+    this.checker = checker;
+    this.generator = new Generator(world, roll, part, site, checker);
+    this.say = say;
+  }
+
+  /**
+   * A checker that remembers versions for as long as the workload's faults can hold an answer back.
+   */
+  static Checker checker(Workload workload, Roll roll, boolean seesAll) {
+    int longestFaultMs =
+        workload.faults().stream()
+            .filter(it -> !(it instanceof Fault.RegionChange))
+            .mapToInt(it -> it.endMs() - it.startMs())
+            .max()
+            .orElse(0);
+    return new Checker(
+        roll,
+        CHECKER_THREADS,
+        longestFaultMs + workload.client().longestCallMs() + SLACK_MS,
+        seesAll);
+  }
+
+  /** Returns when every call has ended or the time to drain is up. */
+  List<Tally> run(RunClock clock, int lanes) throws InterruptedException {
+    generator.start(clock, lanes);
+    int seconds = world.timeline().seconds();
+    for (int until = REPORT_EVERY_S; until < seconds; until += REPORT_EVERY_S) {
+      // A second later, so that most of the calls have had their answers.
+      clock.sleepUntil((until + 1) * 1000.0);
+      report(until - REPORT_EVERY_S, until);
+    }
+    clock.sleepUntil(world.timeline().endMs());
+    double drainedByMs = world.timeline().endMs() + world.workload().pass().drainS() * 1000;
+    while (!generator.drained() && clock.nowMs() < drainedByMs) {
+      Thread.sleep(DRAIN_POLL_MS);
+    }
+    say.accept(
+        String.format(
+            Locale.ROOT,
+            "%4.0f s  %s",
+            clock.nowMs() / 1000,
+            generator.drained()
+                ? "every call has ended"
+                : "the time to drain is up, and calls are still open"));
+    return generator.finish();
+  }
+
+  @Override
+  public void close() {
+    generator.close();
+  }
+
+  private void report(int from, int until) {
+    double offered = Math.max(1, sum(Counter.OFFERED, from, until));
+    say.accept(
+        String.format(
+            Locale.ROOT,
+            "%4d s  %-10s %,9.0f calls/s  %6.2f%% succeeded  %6.2f%% on time  %d violations",
+            until,
+            world.timeline().phaseAt(from * 1000).name(),
+            offered / (until - from),
+            100 * sum(Counter.SUCCEEDED, from, until) / offered,
+            100 * sum(Counter.ON_TIME, from, until) / offered,
+            checker.violationsSoFar()));
+  }
+
+  private double sum(Counter counter, int from, int until) {
+    return (double)
+        IntStream.range(from, until).mapToLong(second -> generator.peek(counter, second)).sum();
+  }
+}

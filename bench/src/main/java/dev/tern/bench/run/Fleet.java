@@ -1,0 +1,138 @@
+package dev.tern.bench.run;
+
+import dev.tern.bench.workload.BadWorkload;
+import dev.tern.bench.workload.Workload;
+import dev.tern.core.port.Address;
+import dev.tern.server.config.ConfigFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The servers of a run across machines, as a file lists them: one {@code REGION HOST:PORT} a line.
+ */
+public final class Fleet {
+  private static final Pattern LINE = Pattern.compile("(\\S+)\\s+(\\S+):([0-9]{1,5})");
+  private static final int LEAST_DIRECTORY_REPLICAS = 3;
+  private static final int NODES_A_GROUP = 3;
+
+  private final Workload workload;
+  private final List<Node> nodes = new ArrayList<>();
+
+  /** A server, the {@code index}th of its region. */
+  private record Node(String region, int index, String host, int port) {
+    String name() {
+      return region + "-" + (index + 1);
+    }
+
+    String address() {
+      return host + ":" + port;
+    }
+  }
+
+  public Fleet(Workload workload, Path file) throws IOException {
+    this.workload = workload;
+    for (String line : Files.readAllLines(file)) {
+      Matcher node = LINE.matcher(line.strip());
+      if (node.matches() && workload.region(node.group(1)) >= 0) {
+        nodes.add(
+            new Node(
+                node.group(1),
+                in(node.group(1)).size(),
+                node.group(2),
+                Integer.parseInt(node.group(3))));
+      } else if (!line.isBlank() && !line.startsWith("#")) {
+        throw new BadWorkload(
+            file
+                + ": \""
+                + line
+                + "\" is not REGION HOST:PORT, with a region of "
+                + workload.regions());
+      }
+    }
+    for (String region : workload.regions()) {
+      if (in(region).size() < workload.topology().zones()) {
+        throw new BadWorkload(
+            file
+                + ": give "
+                + region
+                + " a node for each of its "
+                + workload.topology().zones()
+                + " zones");
+      }
+    }
+  }
+
+  /** Writes each node's configuration into the folder, and returns a line about each. */
+  public List<String> configure(Path folder, String dataDir, Map<String, Object> settings)
+      throws IOException {
+    Files.createDirectories(folder);
+    List<String> lines = new ArrayList<>();
+    for (Node node : nodes) {
+      List<Node> neighbours = in(node.region());
+      Map<String, Object> config = new TreeMap<>();
+      config.put("name", node.name());
+      config.put("region", node.region());
+      config.put("zone", zone(node));
+      config.put("data_dir", dataDir + "/" + node.name());
+      config.put("network.host", node.host());
+      config.put("network.port", node.port());
+      config.put("network.http_port", node.port() + 1);
+      config.put(
+          "store.founders",
+          neighbours.stream()
+              .map(it -> Map.of("name", it.name(), "zone", zone(it), "address", it.address()))
+              .toList());
+      config.put("store.groups", Math.max(1, neighbours.size() / NODES_A_GROUP));
+      config.put(
+          "store.directory",
+          directory().stream().map(it -> it.region() + "/" + it.address()).toList());
+      config.putAll(settings);
+      Path file = folder.resolve(node.name() + ".toml");
+      ConfigFile.write(file, config);
+      lines.add(
+          file
+              + " "
+              + node.address()
+              + " "
+              + zone(node)
+              + (founds(node) ? "" : " (start it only when its region joins)"));
+    }
+    return lines;
+  }
+
+  List<Address> seeds(int region) {
+    return in(workload.regions().get(region)).stream()
+        .map(it -> new Address(it.region(), it.host(), it.port(), 0))
+        .toList();
+  }
+
+  /** The first node of each founding region, and more of them if those are too few. */
+  private List<Node> directory() {
+    long regions = workload.regions().size() - (long) workload.topology().absentAtStart().size();
+    return nodes.stream()
+        .filter(this::founds)
+        .sorted(Comparator.comparingInt(Node::index))
+        .limit(Math.max(regions, LEAST_DIRECTORY_REPLICAS))
+        .toList();
+  }
+
+  private boolean founds(Node node) {
+    return !workload.topology().absentAtStart().contains(node.region());
+  }
+
+  private String zone(Node node) {
+    return "zone-" + (node.index() % workload.topology().zones() + 1);
+  }
+
+  private List<Node> in(String region) {
+    return nodes.stream().filter(it -> it.region().equals(region)).toList();
+  }
+}

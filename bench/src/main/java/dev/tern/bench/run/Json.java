@@ -1,0 +1,37 @@
+package dev.tern.bench.run;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.tern.bench.report.Page;
+import dev.tern.bench.report.Report;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The files that the bench writes and reads back. */
+public final class Json {
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .build();
+
+  private Json() {}
+
+  /** Writes the report, and its page beside it. Returns where the page is. */
+  public static Path writeReport(Report report, Path file) throws IOException {
+    Files.createDirectories(file.toAbsolutePath().getParent());
+    MAPPER.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), report);
+    return Files.writeString(
+        file.resolveSibling(file.getFileName().toString().replaceFirst("\\.json$", "") + ".html"),
+        Page.of(report));
+  }
+
+  public static void write(Object value, Path file) throws IOException {
+    MAPPER.writeValue(file.toFile(), value);
+  }
+
+  public static <T> T read(Path file, Class<T> type) throws IOException {
+    return MAPPER.readValue(file.toFile(), type);
+  }
+}

@@ -1,0 +1,189 @@
+package dev.tern.bench.run;
+
+import dev.tern.bench.actors.Ledger;
+import dev.tern.bench.workload.BadWorkload;
+import dev.tern.bench.workload.Fault;
+import dev.tern.bench.workload.Kind;
+import dev.tern.bench.workload.Op;
+import dev.tern.bench.workload.Scale;
+import dev.tern.bench.workload.Workload;
+import dev.tern.bench.world.World;
+import dev.tern.local.ClusterSpec;
+import dev.tern.local.RegionSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/** Sizes a local cluster for a workload, and says whether it will fit. The estimates are rough. */
+final class Layout {
+  private static final double MIB = 1 << 20;
+  private static final double GIB = 1 << 30;
+  private static final int REPLICAS = 3;
+  private static final int CALLS_PER_LOOP_S = 60_000;
+  private static final int MOST_LOOPS = 8;
+  private static final int ACTOR_OVERHEAD_BYTES = 200;
+  private static final int GENERATOR_BYTES_AN_ACTOR = 150;
+  private static final int BACKLOG_BYTES_AN_UPDATE = 400;
+  private static final double LEAST_HEAP_MIB = 1536;
+  private static final double IDLE_NODE_BYTES = 0.4 * GIB;
+  private static final double NODE_LOG_BYTES = 0.3 * GIB;
+
+  private final Workload workload;
+  private final Scale scale;
+  private final LocalOptions options;
+
+  Layout(Workload workload, Scale scale, LocalOptions options) {
+    this.workload = workload;
+    this.scale = scale;
+    this.options = options;
+  }
+
+  /**
+   * Throws if the run will not fit the machine. It needs no world, which may be what does not fit.
+   */
+  void requireRoom(Path folder) throws IOException {
+    int nodes = IntStream.range(0, workload.regions().size()).map(this::nodes).sum();
+    double generator =
+        sum(stock -> (double) scale.count(stock.stored()) * GENERATOR_BYTES_AN_ACTOR)
+            + backlogBytes();
+    double memory =
+        1.5 * sum(stock -> scale.count(stock.live()) * actorBytes(stock))
+            + nodes * IDLE_NODE_BYTES
+            + generator;
+    double disk =
+        REPLICAS * sum(stock -> scale.count(stock.stored()) * actorBytes(stock))
+            + nodes * NODE_LOG_BYTES;
+    long available = Meter.procBytes(Path.of("/proc/meminfo"), "MemAvailable:");
+    require("memory", memory, available == 0 ? Long.MAX_VALUE : available);
+    require("disk under " + folder, disk, Files.getFileStore(folder).getUsableSpace());
+    require(
+        "heap for the generator (TERN_JAVA_OPTS=-Xmx...)",
+        generator,
+        Runtime.getRuntime().maxMemory());
+  }
+
+  ClusterSpec spec(World world) {
+    Workload.Topology topology = workload.topology();
+    ClusterSpec.Builder spec = ClusterSpec.builder();
+    for (int region = 0; region < workload.regions().size(); region++) {
+      String name = workload.regions().get(region);
+      spec.region(
+          new RegionSpec(
+              name,
+              nodes(region),
+              loops(world),
+              heapMib(),
+              topology.absentAtStart().contains(name)));
+    }
+    return spec.rttMs(
+            topology.rttMs().stream()
+                .map(row -> row.stream().mapToDouble(it -> it).toArray())
+                .toArray(double[][]::new))
+        .jitterMs(topology.jitterMs())
+        .lossPct(topology.lossPct())
+        .mbitS(scale.rate(topology.wanMbitS()))
+        .zones(topology.zones())
+        .basePort(options.basePort() > 0 ? options.basePort() : ClusterSpec.freeBasePort())
+        .jvmOptions(options.jvmOptions())
+        .apps(List.of(ClusterSpec.appOf(Ledger.class)))
+        .settings(options.settings())
+        .faultShim(true)
+        .syncDelay(Saboteur.delay(workload.storage().syncMs()))
+        .build();
+  }
+
+  /** Nodes are alike, so a region's share of the cores is its share of the nodes. */
+  private int nodes(int region) {
+    int average =
+        options.nodes() > 0 ? options.nodes() : Math.max(REPLICAS, workload.topology().zones());
+    long byShare =
+        Math.round(
+            workload.topology().serverShare().get(region) * workload.regions().size() * average);
+    return (int)
+        Math.max(Math.max(workload.topology().zones(), Math.min(average, REPLICAS)), byShare);
+  }
+
+  private int loops(World world) {
+    double busiest =
+        IntStream.range(0, workload.regions().size())
+            .mapToDouble(it -> world.peakRate(it) / nodes(it))
+            .max()
+            .orElse(0);
+    return options.loops() > 0
+        ? options.loops()
+        : Math.clamp((long) Math.ceil(busiest / CALLS_PER_LOOP_S), 1, MOST_LOOPS);
+  }
+
+  /** A host keeps actors in half its heap, and must have room for those of a node that fails. */
+  private int heapMib() {
+    double fullest =
+        IntStream.range(0, workload.regions().size())
+            .mapToDouble(
+                region ->
+                    sum(
+                            stock ->
+                                scale.count(stock.live())
+                                    * stock.homeShare().get(region)
+                                    * actorBytes(stock))
+                        / Math.max(1, nodes(region) - 1))
+            .max()
+            .orElse(0);
+    return options.heapMib() > 0
+        ? options.heapMib()
+        : (int) (LEAST_HEAP_MIB + (2 * fullest + backlogBytes() / workload.regions().size()) / MIB);
+  }
+
+  /** Tentative updates pile up for as long as the longest fault that can hold them back. */
+  private double backlogBytes() {
+    double longestS =
+        workload.faults().stream()
+            .filter(it -> it instanceof Fault.Partition || it instanceof Fault.OnNodes)
+            .mapToDouble(Fault::forS)
+            .max()
+            .orElse(0);
+    double perS =
+        workload.ops().stream()
+            .filter(op -> op.kind().multiInstance() && op.action().writes())
+            .mapToDouble(Op::ratePerS)
+            .sum();
+    return scale.rate(perS) * longestS * BACKLOG_BYTES_AN_UPDATE;
+  }
+
+  private double sum(ToDoubleFunction<Workload.Stock> each) {
+    return Arrays.stream(Kind.values()).map(workload.kinds()::of).mapToDouble(each).sum();
+  }
+
+  private static double actorBytes(Workload.Stock stock) {
+    return stock.stateBytes().mean() + ACTOR_OVERHEAD_BYTES;
+  }
+
+  private void require(String what, double neededBytes, long freeBytes) {
+    if (neededBytes > (double) freeBytes) {
+      throw new BadWorkload(
+          String.format(
+              Locale.ROOT,
+              "%s at scale %s needs about %.1f GiB of %s, and %.1f GiB are free. Lower --scale, or try anyway with --force.",
+              workload.name(),
+              scale.factor(),
+              neededBytes / GIB,
+              what,
+              freeBytes / GIB));
+    }
+  }
+
+  static String describe(List<RegionSpec> regions) {
+    RegionSpec first = regions.getFirst();
+    return "nodes by region "
+        + regions.stream().map(RegionSpec::nodes).toList()
+        + ", each with "
+        + first.loops()
+        + " loops and "
+        + first.heapMib()
+        + " MiB of heap";
+  }
+}

@@ -1,0 +1,31 @@
+package dev.tern.bench.run;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The runner's choices for a run on one machine. A number that is 0 is worked out from the
+ * workload.
+ *
+ * @param nodes in a region with an even share of the servers
+ * @param settings more keys for each node's configuration
+ * @param parent the folder in which the cluster's own is made, and deleted afterwards
+ * @param lanes generator threads for each region
+ * @param logs where to keep the nodes' logs
+ * @param force whether to run what does not seem to fit the machine
+ */
+public record LocalOptions(
+    int nodes,
+    int loops,
+    int heapMib,
+    List<String> jvmOptions,
+    Map<String, Object> settings,
+    int basePort,
+    Path parent,
+    int lanes,
+    Duration linger,
+    Optional<Path> logs,
+    boolean force) {}

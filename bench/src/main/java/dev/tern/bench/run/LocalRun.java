@@ -1,0 +1,250 @@
+package dev.tern.bench.run;
+
+import dev.tern.bench.check.Checker;
+import dev.tern.bench.load.Census;
+import dev.tern.bench.load.Part;
+import dev.tern.bench.load.Roll;
+import dev.tern.bench.load.RunClock;
+import dev.tern.bench.load.Site;
+import dev.tern.bench.report.Evidence;
+import dev.tern.bench.report.Judge;
+import dev.tern.bench.report.Report;
+import dev.tern.bench.score.Incidents;
+import dev.tern.bench.score.Rulebook;
+import dev.tern.bench.score.Tally;
+import dev.tern.bench.score.Totals;
+import dev.tern.bench.workload.Scale;
+import dev.tern.bench.workload.Workload;
+import dev.tern.bench.world.World;
+import dev.tern.core.port.Address;
+import dev.tern.local.ClusterSpec;
+import dev.tern.local.LocalCluster;
+import dev.tern.local.LocalClusterException;
+import dev.tern.local.LocalNode;
+import dev.tern.local.NodeState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Runs a workload on a fresh cluster on this machine, and leaves nothing behind. */
+public final class LocalRun {
+  private static final Duration TIME_TO_CONNECT = Duration.ofSeconds(3);
+  private static final List<String> EXHAUSTION =
+      List.of("OutOfMemoryError", "No space left on device");
+
+  private final World world;
+  private final LocalOptions options;
+  private final LocalCluster cluster;
+  private final Consumer<String> say;
+  private final Incidents incidents = Incidents.none();
+  private final List<String> notes = new ArrayList<>();
+
+  /** Every node that there has been, since one that left with its region still has a log. */
+  private final Map<String, LocalNode> everyNode = new ConcurrentHashMap<>();
+
+  private LocalRun(World world, LocalOptions options, LocalCluster cluster, Consumer<String> say) {
+    this.world = world;
+    this.options = options;
+    this.cluster = cluster;
+    this.say = say;
+  }
+
+  public static Report run(
+      Workload workload, Scale scale, LocalOptions options, Consumer<String> say)
+      throws IOException, InterruptedException {
+    Layout layout = new Layout(workload, scale, options);
+    Files.createDirectories(options.parent());
+    if (!options.force()) {
+      layout.requireRoom(options.parent());
+    }
+    World world = new World(workload, scale);
+    ClusterSpec spec = layout.spec(world);
+    LocalCluster cluster =
+        LocalCluster.create(
+            options.parent().resolve("tern-bench-" + ProcessHandle.current().pid()), spec);
+    LocalRun run = new LocalRun(world, options, cluster, say);
+    Thread onInterrupt = new Thread(run::cleanUp);
+    Runtime.getRuntime().addShutdownHook(onInterrupt);
+    try {
+      say.accept("starting in " + cluster.dir() + ": " + Layout.describe(spec.regions()));
+      run.describe(spec);
+      cluster.up();
+      return run.run();
+    } finally {
+      run.cleanUp();
+      Runtime.getRuntime().removeShutdownHook(onInterrupt);
+    }
+  }
+
+  private Report run() throws InterruptedException {
+    Roll roll = new Roll(world);
+    Part part = Part.whole(world.workload().regions().size());
+    Site site = new Site(this::seeds, options.linger());
+    Meter meter = new Meter(this::watchNodes);
+    try (Checker checker = Drive.checker(world.workload(), roll, true);
+        Drive drive = new Drive(world, roll, part, site, checker, say)) {
+      Census census = new Census(world, roll, part, site, checker, say);
+      census.load();
+      Map<String, Long> wanBefore = wanBytes();
+      List<Tally> tallies = underFaults(drive, meter);
+      Map<String, Long> wan = wanBytes();
+      wan.replaceAll((link, bytes) -> bytes - wanBefore.getOrDefault(link, 0L));
+      Optional<String> notReadBack = cutPowerAndReadBack(census);
+      watchNodes();
+      searchLogs();
+      Checker.Conclusion conclusion = checker.conclude();
+      if (notReadBack.isEmpty() && conclusion.findings().violations() == 0) {
+        conclusion.findings().add(conclusion.digest().judge());
+      }
+      Totals totals = new Totals(new Rulebook(world.workload()), tallies);
+      return Judge.report(
+          new Evidence(
+              world.scale(),
+              totals,
+              conclusion.findings(),
+              notReadBack,
+              incidents,
+              meter.usages(),
+              wan,
+              notes));
+    }
+  }
+
+  private List<Tally> underFaults(Drive drive, Meter meter) throws InterruptedException {
+    RunClock clock = RunClock.startingAt(Instant.now().plus(TIME_TO_CONNECT));
+    Saboteur saboteur = new Saboteur(world, cluster, clock, meter, incidents, say);
+    Thread metering =
+        Thread.ofPlatform()
+            .daemon()
+            .name("meter")
+            .start(
+                () -> {
+                  try {
+                    meter.run(clock, world.timeline().seconds());
+                  } catch (InterruptedException _) {
+                    // The run was abandoned.
+                  } catch (RuntimeException e) {
+                    incidents.botched().add("the servers' CPU could not be measured: " + e);
+                  }
+                });
+    try {
+      saboteur.start();
+      List<Tally> tallies = drive.run(clock, options.lanes());
+      metering.join();
+      saboteur.await();
+      return tallies;
+    } finally {
+      metering.interrupt();
+      saboteur.abandon();
+    }
+  }
+
+  /** Returns why it could not be done. */
+  private Optional<String> cutPowerAndReadBack(Census census) throws InterruptedException {
+    say.accept("cutting the power of every server");
+    List<String> names = List.copyOf(watchNodes().keySet());
+    cluster.faults().powerLoss(names);
+    try {
+      names.forEach(cluster::start);
+      cluster.awaitServing();
+      census.readBackWritten();
+      return Optional.empty();
+    } catch (LocalClusterException | UncheckedIOException e) {
+      return Optional.of("the cluster did not come back after the power cut: " + e.getMessage());
+    }
+  }
+
+  private List<Address> seeds(int region) {
+    String name = world.workload().regions().get(region);
+    return cluster.nodes().stream()
+        .filter(it -> it.region().equals(name))
+        .map(LocalNode::address)
+        .toList();
+  }
+
+  /** Returns the nodes' processes, and notes any that ended by itself. */
+  private synchronized Map<String, Long> watchNodes() {
+    Map<String, Long> pids = new HashMap<>();
+    for (LocalNode node : cluster.nodes()) {
+      LocalNode before = everyNode.put(node.name(), node);
+      pids.put(node.name(), node.pid());
+      if (node.state() == NodeState.CRASHED && !node.equals(before)) {
+        incidents.mishaps().add(node.name() + " exited by itself; --logs keeps its log");
+        say.accept(incidents.mishaps().getLast());
+      }
+    }
+    return pids;
+  }
+
+  private void searchLogs() {
+    for (LocalNode node : everyNode.values()) {
+      try (Stream<String> lines = Files.lines(node.log(), StandardCharsets.ISO_8859_1)) {
+        lines
+            .filter(line -> EXHAUSTION.stream().anyMatch(line::contains))
+            .findFirst()
+            .ifPresent(line -> incidents.mishaps().add(node.name() + " logged " + line));
+      } catch (IOException e) {
+        notes.add("the log of " + node.name() + " could not be searched: " + e);
+      }
+    }
+  }
+
+  private Map<String, Long> wanBytes() {
+    Map<String, Long> bytes = new HashMap<>();
+    cluster
+        .wanBytes()
+        .forEach((route, count) -> bytes.put(route.from() + " to " + route.to(), count));
+    return bytes;
+  }
+
+  private void describe(ClusterSpec spec) {
+    notes.add(
+        Layout.describe(spec.regions())
+            + "; all share "
+            + Runtime.getRuntime().availableProcessors()
+            + " cores and one disk with the generator");
+    if (!options.jvmOptions().isEmpty() || !options.settings().isEmpty()) {
+      notes.add("nodes were given " + options.jvmOptions() + " and " + options.settings());
+    }
+    notes.add(
+        "approximated: power loss freezes a process and undoes its unsynced writes; clock steps and isolation act inside the process");
+    if (spec.regions().size() > 1) {
+      notes.add(
+          "approximated: links are TCP relays, whose CPU is not counted, and a lost packet is a delay");
+    }
+  }
+
+  private synchronized void cleanUp() {
+    try {
+      if (options.logs().isPresent() && LocalCluster.exists(cluster.dir())) {
+        Path kept = Files.createDirectories(options.logs().get());
+        cluster.nodes().forEach(node -> everyNode.put(node.name(), node));
+        for (LocalNode node : everyNode.values()) {
+          if (Files.exists(node.log())) {
+            Files.copy(
+                node.log(),
+                kept.resolve(node.name() + ".log"),
+                StandardCopyOption.REPLACE_EXISTING);
+          }
+        }
+      }
+    } catch (IOException e) {
+      say.accept("the logs could not be kept: " + e);
+    } finally {
+      cluster.destroy();
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package dev.tern.bench.run;
+
+import dev.tern.bench.check.Digest;
+import dev.tern.bench.check.Findings;
+import dev.tern.bench.load.Part;
+import dev.tern.bench.report.Evidence;
+import dev.tern.bench.report.Judge;
+import dev.tern.bench.report.Report;
+import dev.tern.bench.report.Usage;
+import dev.tern.bench.score.Downtime;
+import dev.tern.bench.score.Incidents;
+import dev.tern.bench.score.Rulebook;
+import dev.tern.bench.score.Totals;
+import dev.tern.bench.workload.BadWorkload;
+import dev.tern.bench.workload.Fault;
+import dev.tern.bench.workload.Scale;
+import dev.tern.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/** Makes one verdict of the results of several generators. */
+public final class Merge {
+  private Merge() {}
+
+  /** Throws unless the results are of one run, and make up all of it. */
+  public static Report of(
+      Workload workload, Scale scale, List<PartResult> results, List<Usage> usages) {
+    requireWhole(workload, scale, results);
+    Findings findings = new Findings();
+    Digest digest = new Digest();
+    for (PartResult result : results) {
+      findings.add(result.findings());
+      digest.add(result.digest());
+    }
+    List<String> notes = new ArrayList<>();
+    boolean readBack = results.stream().allMatch(PartResult::readBack);
+    if (readBack) {
+      findings.add(digest.judge());
+      notes.add(
+          String.format(
+              Locale.ROOT,
+              "across generators, the order of writes was verified for %.1f%% of actors, and their number for the rest",
+              100 * digest.exactShare()));
+    }
+    notes.add(
+        "not seen: a read that is stale only by what another generator knew; whether the faults and the power cut took place; servers' exits; bytes between regions");
+    notes.add("CPU and memory were measured on " + usages.size() + " nodes");
+    Totals totals =
+        new Totals(
+            new Rulebook(workload), results.stream().flatMap(it -> it.tallies().stream()).toList());
+    Optional<String> notReadBack =
+        readBack
+            ? Optional.empty()
+            : Optional.of("not every part was read back; run read-back on each result");
+    return Judge.report(
+        new Evidence(
+            scale,
+            totals,
+            findings,
+            notReadBack,
+            presumedIncidents(workload),
+            usages,
+            Map.of(),
+            notes));
+  }
+
+  private static void requireWhole(Workload workload, Scale scale, List<PartResult> results) {
+    PartResult first = results.getFirst();
+    for (PartResult result : results) {
+      if (!result.run().equals(RemoteRun.fingerprint(workload, scale))
+          || result.startEpochMs() != first.startEpochMs()
+          || result.lanes() != first.lanes()) {
+        throw new BadWorkload(
+            "a result of "
+                + result.run()
+                + " does not belong: give every command the same file, scale, seed, lanes and start");
+      }
+    }
+    for (int region = 0; region < workload.regions().size(); region++) {
+      int here = region;
+      List<Part> parts =
+          results.stream().map(PartResult::part).filter(it -> it.regions().contains(here)).toList();
+      boolean whole =
+          !parts.isEmpty()
+              && parts.stream().allMatch(it -> it.of() == parts.size())
+              && parts.stream().map(Part::index).distinct().count() == parts.size();
+      if (!whole) {
+        throw new BadWorkload(
+            "give each part of "
+                + workload.regions().get(region)
+                + " exactly once; these results hold "
+                + parts);
+      }
+    }
+  }
+
+  /**
+   * Nobody says which node an outage hit or when it was back, so rule 6 lets off its whole region.
+   */
+  private static Incidents presumedIncidents(Workload workload) {
+    Incidents incidents = Incidents.none();
+    for (Fault fault : workload.faults()) {
+      if ((fault instanceof Fault.Outage && fault.type() != Fault.Type.ISOLATE)
+          || fault.type() == Fault.Type.REGION_LEAVE) {
+        fault
+            .regions()
+            .forEach(
+                it ->
+                    incidents
+                        .downtimes()
+                        .add(
+                            new Downtime(
+                                workload.region(it), "", fault.startMs(), fault.recoveredMs())));
+      }
+    }
+    return incidents;
+  }
+}

@@ -1,0 +1,27 @@
+package dev.tern.bench.run;
+
+import dev.tern.bench.check.Digest;
+import dev.tern.bench.check.Findings;
+import dev.tern.bench.load.Part;
+import dev.tern.bench.score.Tally;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one of several generators saw. Its size does not grow with the number of calls.
+ *
+ * @param run tells apart workloads, scales and seeds
+ * @param lanes how many threads made each region's calls, or 0 for as many as needed
+ * @param stems how each region begins the keys that it mints
+ * @param readBack whether the findings and the digest take in this part's read-back yet
+ */
+public record PartResult(
+    String run,
+    long startEpochMs,
+    Part part,
+    int lanes,
+    List<Tally> tallies,
+    Findings findings,
+    Digest digest,
+    Map<Integer, String> stems,
+    boolean readBack) {}

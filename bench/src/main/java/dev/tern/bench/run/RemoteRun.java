@@ -1,0 +1,149 @@
+package dev.tern.bench.run;
+
+import dev.tern.bench.check.Checker;
+import dev.tern.bench.load.Census;
+import dev.tern.bench.load.Part;
+import dev.tern.bench.load.Roll;
+import dev.tern.bench.load.RunClock;
+import dev.tern.bench.load.Site;
+import dev.tern.bench.report.Usage;
+import dev.tern.bench.score.Rulebook;
+import dev.tern.bench.score.Tally;
+import dev.tern.bench.score.Totals;
+import dev.tern.bench.workload.BadWorkload;
+import dev.tern.bench.workload.Scale;
+import dev.tern.bench.workload.Workload;
+import dev.tern.bench.world.World;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One generator's steps in a run on servers that something else starts, and does the faults to. */
+public final class RemoteRun {
+  private static final int TIME_TO_CONNECT_MS = 2000;
+
+  private final World world;
+  private final Roll roll;
+  private final Site site;
+  private final Consumer<String> say;
+
+  public RemoteRun(
+      Workload workload, Scale scale, Fleet fleet, Duration linger, Consumer<String> say) {
+    this.world = new World(workload, scale);
+    this.roll = new Roll(world);
+    this.site = new Site(fleet::seeds, linger);
+    this.say = say;
+  }
+
+  /**
+   * Measures the node that runs on this machine with the given configuration file, until the run
+   * ends.
+   */
+  public static Usage meter(Workload workload, Instant start, Path config)
+      throws InterruptedException {
+    String name = config.getFileName().toString();
+    Meter meter =
+        new Meter(
+            () ->
+                ProcessHandle.allProcesses()
+                    .filter(
+                        it -> isNode(List.of(it.info().arguments().orElse(new String[0])), name))
+                    .findFirst()
+                    .map(it -> Map.of(name, it.pid()))
+                    .orElse(Map.of()));
+    meter.run(RunClock.startingAt(start), Math.ceilDiv(workload.durationMs(), 1000));
+    return meter.usages().stream()
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "no 'tern node --config " + config + "' ran on this machine during the run"));
+  }
+
+  static String fingerprint(Workload workload, Scale scale) {
+    return workload.name()
+        + " at scale "
+        + scale.factor()
+        + ", #"
+        + Integer.toHexString(workload.toString().hashCode());
+  }
+
+  public void load(Part part) throws InterruptedException {
+    try (Checker checker = Drive.checker(world.workload(), roll, false)) {
+      new Census(world, roll, part, site, checker, say).load();
+      checker.conclude().findings().examples().stream()
+          .findFirst()
+          .ifPresent(
+              it -> {
+                throw new IllegalStateException(
+                    it.actor()
+                        + " is not as it was loaded ("
+                        + it.problem()
+                        + "); a run needs a cluster with empty disks");
+              });
+    }
+  }
+
+  public PartResult generate(Part part, int lanes, Instant start) throws InterruptedException {
+    boolean alone = part.isWhole(world.workload().regions().size());
+    try (Checker checker = Drive.checker(world.workload(), roll, alone);
+        Drive drive = new Drive(world, roll, part, site, checker, say)) {
+      RunClock clock = RunClock.startingAt(start);
+      if (clock.nowMs() > -TIME_TO_CONNECT_MS) {
+        throw new BadWorkload(
+            "the generator was not ready in time for the start; give a later --start");
+      }
+      List<Tally> tallies =
+          new Totals(new Rulebook(world.workload()), drive.run(clock, lanes))
+              .regions().stream().filter(it -> part.regions().contains(it.region())).toList();
+      Checker.Conclusion seen = checker.conclude();
+      return new PartResult(
+          fingerprint(world.workload(), world.scale()),
+          start.toEpochMilli(),
+          part,
+          lanes,
+          tallies,
+          seen.findings(),
+          seen.digest(),
+          roll.stems(),
+          false);
+    }
+  }
+
+  /** Returns the result with this part's actors, as they are after the power cut, added to it. */
+  public PartResult readBack(PartResult result) throws InterruptedException {
+    if (result.readBack() || !result.run().equals(fingerprint(world.workload(), world.scale()))) {
+      throw new BadWorkload(
+          "this result of "
+              + result.run()
+              + " is read back already, or is of another workload, scale or seed");
+    }
+    result.stems().forEach(roll::learn);
+    try (Checker checker = Drive.checker(world.workload(), roll, false)) {
+      new Census(world, roll, result.part(), site, checker, say).readBackAll();
+      Checker.Conclusion seen = checker.conclude();
+      seen.findings().add(result.findings());
+      seen.digest().add(result.digest());
+      return new PartResult(
+          result.run(),
+          result.startEpochMs(),
+          result.part(),
+          result.lanes(),
+          result.tallies(),
+          seen.findings(),
+          seen.digest(),
+          result.stems(),
+          true);
+    }
+  }
+
+  private static boolean isNode(List<String> arguments, String configName) {
+    return arguments.contains("-cp")
+        && !arguments.contains("bench")
+        && arguments.stream()
+            .anyMatch(it -> it.equals(configName) || it.endsWith("/" + configName));
+  }
+}

@@ -1,0 +1,149 @@
+package dev.tern.bench.score;
+
+import dev.tern.bench.workload.Fault;
+import dev.tern.bench.workload.Workload;
+import java.util.List;
+
+/**
+ * Fills in one lane's tally, on the lane's thread. Times are milliseconds from the start of the
+ * run.
+ */
+public final class Scorecard {
+  /**
+   * Lag counts against a call's deadline in any case. Beyond this, the load is no longer the
+   * file's.
+   */
+  public static final int TOLERATED_LAG_MS = 50;
+
+  private static final int MOST_REASONS = 50;
+
+  private final Rulebook rulebook;
+  private final Workload.Pass pass;
+  private final Tally tally;
+  private final long[] backlogs;
+
+  /**
+   * A client call as the service rules see it.
+   *
+   * @param limitMs within which it is on time
+   */
+  public record Entry(int op, double scheduledMs, Duty duty, float limitMs) {
+    int atMs() {
+      return (int) scheduledMs;
+    }
+  }
+
+  public Scorecard(Rulebook rulebook, int region) {
+    this.rulebook = rulebook;
+    this.pass = rulebook.workload().pass();
+    this.tally = Tally.empty(rulebook, region);
+    this.backlogs = new long[rulebook.workload().hot().size()];
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+
+  public void offered(Entry call, double lagMs) {
+    count(Counter.OFFERED, call, true);
+    count(call.duty().held, call, true);
+    count(Counter.SENT_LATE, call, lagMs > TOLERATED_LAG_MS);
+    tally.lag().record(lagMs);
+  }
+
+  /** The call had its answer; for a multi-instance write, its first. */
+  public void succeeded(Entry call, int nestedCalls, double nowMs) {
+    double tookMs = nowMs - call.scheduledMs();
+    count(Counter.SUCCEEDED, call, true);
+    tally.add(Counter.NESTED, call.atMs(), call.op(), nestedCalls);
+    count(Counter.ON_TIME, call, tookMs <= call.limitMs());
+    count(
+        call.duty().met,
+        call,
+        tookMs <= (call.duty().asksPunctuality() ? call.limitMs() : pass.refuseMs()));
+    tally.latencies().get(call.atMs() / 1000).record(tookMs);
+  }
+
+  /** Keeps the reason, with its numbers blanked so that like ones add up. */
+  public void failed(String reason) {
+    StringBuilder blanked = new StringBuilder();
+    reason
+        .chars()
+        .filter(it -> !Character.isDigit(it))
+        .limit(160)
+        .forEach(blanked::appendCodePoint);
+    boolean room =
+        tally.failures().size() < MOST_REASONS || tally.failures().containsKey(blanked.toString());
+    tally.failures().merge(room ? blanked.toString() : "other reasons", 1L, Long::sum);
+  }
+
+  /**
+   * A multi-instance write had a tentative answer.
+   *
+   * @param hot the actor's place among the hot ones, or -1
+   */
+  public void accepted(Entry call, int hot) {
+    count(Counter.TENTATIVE, call, true);
+    count(Counter.STEADY_TENTATIVE, call, call.duty() == Duty.STEADY);
+    if (hot >= 0) {
+      backlogs[hot]++;
+    }
+  }
+
+  /** A write that was accepted has its verdict, or will now never get one. */
+  public void resolved(Entry call, int hot, boolean confirmed, double acceptedMs, double nowMs) {
+    count(Counter.REJECTED, call, !confirmed);
+    count(Counter.STEADY_REJECTED, call, !confirmed && call.duty() == Duty.STEADY);
+    if (hot >= 0) {
+      backlogs[hot]--;
+    }
+    List<Fault> faults = rulebook.workload().faults();
+    for (int i = 0; i < faults.size(); i++) {
+      if (nowMs > faults.get(i).recoveredMs()
+          && faults.get(i).inForce((int) acceptedMs)
+          && rulebook.mustResolve(i)) {
+        tally.unresolved()[i]++;
+      }
+    }
+  }
+
+  /** A multi-instance write was confirmed. */
+  public void confirmed(Entry call, double nowMs) {
+    if (call.duty() == Duty.STEADY && rulebook.isCalm(call.atMs(), pass.confirmP99Ms())) {
+      count(Counter.CONFIRMS, call, true);
+      count(Counter.CONFIRMS_MET, call, nowMs - call.scheduledMs() <= pass.confirmP99Ms());
+      tally.confirmation().record(nowMs - call.scheduledMs());
+    }
+  }
+
+  /** A confirmed write was seen in every region after this long, or was given up on. */
+  public void probed(Entry call, double tookMs) {
+    count(Counter.PROBES, call, true);
+    count(Counter.PROBES_MET, call, tookMs <= pass.visibleP99Ms());
+    tally.visibility().record(tookMs);
+  }
+
+  /**
+   * An attempt at a single-instance call ended. One that was given up early says nothing of its
+   * node.
+   */
+  public void attempted(String host, int port, double tookMs, boolean answered, double nowMs) {
+    if (tookMs > pass.refuseMs()) {
+      tally.addSilence(host + ":" + port, (int) (nowMs - tookMs) / Tally.SILENCE_SLOT_MS, 1);
+    } else if (answered) {
+      tally.add(Counter.PROMPT_ATTEMPTS, (int) nowMs, 0, 1);
+    }
+  }
+
+  public void sampleBacklogs(int timeMs) {
+    for (int hot = 0; hot < backlogs.length; hot++) {
+      tally.backlogs()[hot][timeMs / 1000] = backlogs[hot];
+    }
+  }
+
+  private void count(Counter counter, Entry call, boolean happened) {
+    if (happened) {
+      tally.add(counter, call.atMs(), call.op(), 1);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.tern.bench.score;
+
+import dev.tern.bench.workload.Workload.Check;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The tallies of a whole run, one for each region, and sums over them. */
+public final class Totals {
+  private final Rulebook rulebook;
+  private final List<Tally> regions;
+
+  public Totals(Rulebook rulebook, List<Tally> parts) {
+    this.rulebook = rulebook;
+    this.regions =
+        IntStream.range(0, rulebook.workload().regions().size())
+            .mapToObj(it -> Tally.empty(rulebook, it))
+            .toList();
+    parts.forEach(part -> regions.get(part.region()).add(part));
+  }
+
+  public Rulebook rulebook() {
+    return rulebook;
+  }
+
+  public List<Tally> regions() {
+    return regions;
+  }
+
+  /** The seconds of the phases of one sort. */
+  public List<Integer> seconds(Check check) {
+    return allSeconds().stream()
+        .filter(it -> rulebook.timeline().phaseAt(it * 1000).check() == check)
+        .toList();
+  }
+
+  /** The seconds that a stretch touches. */
+  public List<Integer> seconds(int fromMs, int toMs) {
+    return IntStream.range(
+            fromMs / 1000, Math.min(rulebook.timeline().seconds(), Math.ceilDiv(toMs, 1000)))
+        .boxed()
+        .toList();
+  }
+
+  public List<Integer> allSeconds() {
+    return seconds(0, rulebook.timeline().endMs());
+  }
+
+  public long sum(Counter counter, List<Integer> seconds) {
+    return regions.stream()
+        .mapToLong(tally -> seconds.stream().mapToLong(it -> tally.count(counter, it)).sum())
+        .sum();
+  }
+
+  public Latencies latencies(List<Integer> seconds) {
+    Latencies all = new Latencies();
+    regions.forEach(tally -> seconds.forEach(it -> all.add(tally.latencies().get(it))));
+    return all;
+  }
+
+  public Latencies latencies(Function<Tally, Latencies> which) {
+    Latencies all = new Latencies();
+    regions.forEach(tally -> all.add(which.apply(tally)));
+    return all;
+  }
+
+  /** Calls that were not on time, excused or not, in seconds of the offered load. */
+  public double lostSeconds(List<Integer> seconds) {
+    long offered = sum(Counter.OFFERED, seconds);
+    return offered == 0
+        ? 0
+        : (double) (offered - sum(Counter.ON_TIME, seconds)) * seconds.size() / offered;
+  }
+}

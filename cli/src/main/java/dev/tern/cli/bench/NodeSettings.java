@@ -1,0 +1,29 @@
+package dev.tern.cli.bench;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Option;
+
+/** More keys for each node's configuration file. */
+final class NodeSettings {
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A setting for every node, such as store.memory_mib=512. May be repeated.")
+  Map<String, String> given = new LinkedHashMap<>();
+
+  /** A value is a number or a truth value if it reads as one, and otherwise text. */
+  Map<String, Object> typed() {
+    Map<String, Object> typed = new TreeMap<>();
+    given.forEach((key, text) -> typed.put(key, value(text)));
+    return typed;
+  }
+
+  private static Object value(String text) {
+    if (text.matches("-?[0-9]{1,18}")) {
+      return Long.parseLong(text);
+    }
+    return text.matches("true|false") ? Boolean.parseBoolean(text) : text;
+  }
+}
