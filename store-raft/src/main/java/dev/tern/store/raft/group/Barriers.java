@@ -29,6 +29,7 @@ final class Barriers {
   private final Queue<Waiting> waiting = new ArrayDeque<>();
   private final Map<Address, Long> confirmedRounds = new HashMap<>();
   private long sentRound;
+  private long sentMs;
   private boolean roundDue;
 
   Barriers(
@@ -53,15 +54,19 @@ final class Barriers {
       return;
     }
     waiting.add(new Waiting(sentRound + 1, term, announcedCommit.getAsLong(), callback));
-    if (!roundDue) {
-      roundDue = true;
-      wire.loop().execute(this::sendRound);
-    }
+    roundDue = true;
   }
 
   /** Repeats the question, which may have been lost. */
   void tick() {
-    if (!waiting.isEmpty() && !roundDue) {
+    if (!waiting.isEmpty() && wire.nowMs() - sentMs >= wire.tickMs()) {
+      sendRound();
+    }
+  }
+
+  /** Asks once for all the barriers that have been added. */
+  void flush() {
+    if (roundDue) {
       sendRound();
     }
   }
@@ -69,6 +74,7 @@ final class Barriers {
   private void sendRound() {
     roundDue = false;
     sentRound++;
+    sentMs = wire.nowMs();
     if (!waiting.isEmpty()) {
       for (Address member : roster.get().everyone()) {
         if (!member.equals(wire.self())) {

@@ -67,7 +67,6 @@ final class Engine {
     options.setElectionHeartbeatFactor(wire.timeoutMs() / wire.tickMs());
     options.setMaxByteCountPerRpc(Callee.SNAPSHOT_CHUNK_BYTES);
     options.setDisruptorBufferSize(QUEUE_SLOTS);
-    options.setApplyBatch(256);
     options.setMaxAppendBufferSize(32 << 20);
     options.setMaxLogsInMemoryBytes(2 * Proposals.MAX_PENDING_BYTES);
     // A window of 10 MiB in a region fits the transport's queue; distant members need a wider one.

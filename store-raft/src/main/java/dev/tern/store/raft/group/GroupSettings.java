@@ -13,6 +13,7 @@ import java.util.List;
  * @param founding whether the contacts found the group if all of them turn out to be empty
  * @param electionTimeoutMs the silence after which a leader is replaced
  * @param snapshotLogBytes how much the log grows between snapshots
+ * @param batchGapUs the least time between a leader's rounds of entries and barriers
  */
 public record GroupSettings(
     String name,
@@ -20,10 +21,12 @@ public record GroupSettings(
     List<Address> contacts,
     boolean founding,
     int electionTimeoutMs,
-    long snapshotLogBytes) {
+    long snapshotLogBytes,
+    int batchGapUs) {
   private static final int REGION_ELECTION_TIMEOUT_MS = 400;
   private static final int WIDE_AREA_ELECTION_TIMEOUT_MS = 1500;
   private static final long SNAPSHOT_LOG_BYTES = 128 << 20;
+  private static final int BATCH_GAP_US = 2000;
 
   public GroupSettings {
     if (!name.matches("[a-zA-Z][a-zA-Z0-9_-]*")) {
@@ -39,13 +42,19 @@ public record GroupSettings(
   /** One of a group's first members, on its first start or any later one, whatever its disk. */
   public static GroupSettings founding(String name, Path folder, List<Address> founders) {
     return new GroupSettings(
-        name, folder, founders, true, REGION_ELECTION_TIMEOUT_MS, SNAPSHOT_LOG_BYTES);
+        name, folder, founders, true, REGION_ELECTION_TIMEOUT_MS, SNAPSHOT_LOG_BYTES, BATCH_GAP_US);
   }
 
   /** A replica that was, or will be, added by {@link Replica#changeMembers}. */
   public static GroupSettings joining(String name, Path folder, List<Address> contacts) {
     return new GroupSettings(
-        name, folder, contacts, false, REGION_ELECTION_TIMEOUT_MS, SNAPSHOT_LOG_BYTES);
+        name,
+        folder,
+        contacts,
+        false,
+        REGION_ELECTION_TIMEOUT_MS,
+        SNAPSHOT_LOG_BYTES,
+        BATCH_GAP_US);
   }
 
   /** For members that are hundreds of milliseconds apart. */
@@ -54,10 +63,17 @@ public record GroupSettings(
   }
 
   public GroupSettings withElectionTimeoutMs(int timeoutMs) {
-    return new GroupSettings(name, folder, contacts, founding, timeoutMs, snapshotLogBytes);
+    return new GroupSettings(
+        name, folder, contacts, founding, timeoutMs, snapshotLogBytes, batchGapUs);
   }
 
   public GroupSettings withSnapshotLogBytes(long bytes) {
-    return new GroupSettings(name, folder, contacts, founding, electionTimeoutMs, bytes);
+    return new GroupSettings(
+        name, folder, contacts, founding, electionTimeoutMs, bytes, batchGapUs);
+  }
+
+  public GroupSettings withBatchGapUs(int gapUs) {
+    return new GroupSettings(
+        name, folder, contacts, founding, electionTimeoutMs, snapshotLogBytes, gapUs);
   }
 }

@@ -129,13 +129,13 @@ final class GuardedReplica implements Replica, Run.Owner {
     if (entry.length > MAX_ENTRY_BYTES) {
       refuse("an entry of " + entry.length + " bytes is too large; split it", callback);
     } else {
-      asLeader(callback, (member, term) -> member.proposals.add(entry, term, callback));
+      asLeader(callback, (member, term) -> member.propose(entry, term, callback));
     }
   }
 
   @Override
   public void barrier(Consumer<Outcome> callback) {
-    asLeader(callback, (member, term) -> member.barriers.add(term, callback));
+    asLeader(callback, (member, term) -> member.barrier(term, callback));
   }
 
   @Override

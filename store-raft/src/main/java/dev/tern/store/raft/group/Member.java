@@ -16,9 +16,10 @@ final class Member {
   final Engine engine;
   final Elections elections;
   final Leadership leadership;
-  final Proposals proposals;
+  private final Proposals proposals;
+  private final Beat beat;
   final Barriers barriers;
-  final Calls calls;
+  private final Calls calls;
   private final Wire wire;
   private final Disk disk;
   private final Admission admission;
@@ -50,12 +51,29 @@ final class Member {
     leadership = new Leadership(wire, disk, engine);
     proposals = new Proposals(wire.loop(), engine.node, elections::leader);
     barriers = new Barriers(wire, engine, applier, leadership::roster, calls::announcedCommit);
+    beat = new Beat(wire.loop(), wire.settings().batchGapUs() * 1000L, this::flush);
     snapshotAtBytes = wire.settings().snapshotLogBytes();
   }
 
   /** Blocks. Nothing else may be called before it returns. */
   void start() throws IOException {
     engine.start(verdict, calls);
+  }
+
+  void propose(byte[] entry, long term, Consumer<Outcome> callback) {
+    proposals.add(entry, term, callback);
+    beat.request();
+  }
+
+  void barrier(long term, Consumer<Outcome> callback) {
+    barriers.add(term, callback);
+    beat.request();
+  }
+
+  /** In one turn, so that each follower gets one write for both. */
+  private void flush() {
+    proposals.flush();
+    barriers.flush();
   }
 
   void receive(Envelope envelope) {

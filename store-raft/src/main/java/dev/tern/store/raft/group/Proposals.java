@@ -1,13 +1,15 @@
 package dev.tern.store.raft.group;
 
 import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import dev.tern.store.raft.group.jraft.DirectAppend;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,12 +23,13 @@ final class Proposals {
   private static final int MAX_PENDING = Engine.QUEUE_SLOTS / 2;
 
   private final Loop loop;
-  private final Node node;
+  private final NodeImpl node;
   private final Supplier<@Nullable Address> leader;
   private final Set<Proposal> pending = new LinkedHashSet<>();
+  private final List<Task> unsent = new ArrayList<>();
   private long pendingBytes;
 
-  Proposals(Loop loop, Node node, Supplier<@Nullable Address> leader) {
+  Proposals(Loop loop, NodeImpl node, Supplier<@Nullable Address> leader) {
     this.loop = loop;
     this.node = node;
     this.leader = leader;
@@ -42,10 +45,20 @@ final class Proposals {
     Proposal proposal = new Proposal(entry.length, callback);
     pending.add(proposal);
     pendingBytes += entry.length;
-    node.apply(new Task(ByteBuffer.wrap(entry), proposal, term));
+    unsent.add(new Task(ByteBuffer.wrap(entry), proposal, term));
+  }
+
+  /** Appends what has been added, as one batch. */
+  void flush() {
+    if (!unsent.isEmpty()) {
+      List<Task> batch = List.copyOf(unsent);
+      unsent.clear();
+      DirectAppend.append(node, batch);
+    }
   }
 
   void close() {
+    unsent.clear();
     for (Proposal proposal : List.copyOf(pending)) {
       loop.execute(() -> proposal.finish(new Outcome.InDoubt("the replica has closed", null)));
     }
