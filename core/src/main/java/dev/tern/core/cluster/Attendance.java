@@ -105,6 +105,19 @@ final class Attendance {
 
   private void tick() {
     clock.wind(0);
+    try {
+      attend();
+    } finally {
+      // A turn that fails must not end the heartbeats of a host that is still serving.
+      boolean searching = coordinator == null && election.liveOffice() == null;
+      tickAfter(
+          searching
+              ? SEARCH_TICK_MS
+              : coordinator != null ? COORDINATOR_TICK_MS : Pace.HEARTBEAT_MS);
+    }
+  }
+
+  private void attend() {
     if (loop.millis() - beatAtMs >= Pace.HEARTBEAT_MS - SEARCH_TICK_MS / 2) {
       beatAtMs = loop.millis();
       beat(sampleIfDue());
@@ -115,9 +128,6 @@ final class Attendance {
     } else if (election.tick(!draining)) {
       stand();
     }
-    boolean searching = coordinator == null && election.liveOffice() == null;
-    tickAfter(
-        searching ? SEARCH_TICK_MS : coordinator != null ? COORDINATOR_TICK_MS : Pace.HEARTBEAT_MS);
   }
 
   private List<Load> sampleIfDue() {

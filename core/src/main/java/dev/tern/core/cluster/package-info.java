@@ -1,6 +1,13 @@
 /**
  * Membership: which host should own each shard, here and in other regions. All of it is advice. It
  * may be wrong, doubled or absent, and the store's epochs still keep every answer right.
+ *
+ * <p>Start at {@link dev.tern.core.cluster.Membership}. Every host has an {@code Attendance}
+ * (heartbeats and the {@code Election}), {@code Holdings} (what its tenant must do) and {@code
+ * Abroad} (pings to other regions). One host is also the {@code Coordinator}, with a {@code Roll}
+ * of live hosts, a {@code Balancer} and a {@code Registrar} for the topology. The only thing
+ * written is its {@code Charter}, in the system shard, and no assignment is announced before it is
+ * there.
  */
 @NullMarked
 package dev.tern.core.cluster;
