@@ -1,0 +1,84 @@
+package dev.tern.cli.acceptance;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tern.cli.acceptance.Reply.Status;
+import dev.tern.local.LocalNode;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.Locale;
+
+/** One node's HTTP interface, used with nothing of Tern's own. */
+record HttpEntrance(LocalNode node) implements Entrance {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .build();
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  @Override
+  public Reply append(String key, String entry) {
+    return update("SingleLog/" + key + "/append", entry);
+  }
+
+  @Override
+  public Reply entries(String key) {
+    return query("SingleLog/" + key + "/entries");
+  }
+
+  @Override
+  public String name() {
+    return node.name();
+  }
+
+  Reply appendTentatively(String key, String entry) {
+    return update("MultiLog/" + key + "/append?wait=tentative", entry);
+  }
+
+  Reply view(String key, String view) {
+    return query("MultiLog/" + key + "/entries?view=" + view);
+  }
+
+  Reply receipt(String receipt) {
+    return send(HttpRequest.newBuilder(node.http().resolve("/v1/receipts/" + receipt)));
+  }
+
+  private Reply update(String path, String entry) {
+    return send(
+        actor(path)
+            .header("Idempotency-Key", entry)
+            .POST(BodyPublishers.ofString("[\"" + entry + "\"]")));
+  }
+
+  private Reply query(String path) {
+    return send(actor(path).POST(BodyPublishers.ofString("[]")));
+  }
+
+  private HttpRequest.Builder actor(String path) {
+    return HttpRequest.newBuilder(node.http().resolve("/v1/actors/" + path));
+  }
+
+  private static Reply send(HttpRequest.Builder request) {
+    try {
+      JsonNode body =
+          JSON.readTree(
+              HTTP.send(request.timeout(TIMEOUT).build(), BodyHandlers.ofString()).body());
+      JsonNode result = body.path("result");
+      return new Reply(
+          Status.valueOf(body.path("status").asText().toUpperCase(Locale.ROOT)),
+          result.asInt(),
+          result.valueStream().map(JsonNode::asText).toList(),
+          body.path(body.has("receipt") ? "receipt" : "reason").asText());
+    } catch (IOException e) {
+      return Reply.of(Status.UNANSWERED, e.toString());
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
