@@ -17,18 +17,16 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "FAULT",
     footer = "%n* needs a cluster made with 'tern up --fault-shim'.")
 final class FaultCommand extends ClusterCommand {
-  /** Does not wait for it to be ready, which may take other nodes that are yet to be started. */
   @Command(description = "Start nodes on whatever their data folders now hold.")
   void start(@Parameters(paramLabel = "NODE", arity = "1..*") List<String> nodes) {
     LocalCluster cluster = cluster();
     nodes.forEach(cluster::start);
     for (String node : nodes) {
-      cluster.awaitListening(node);
-      say(
-          node
-              + " runs as process "
-              + cluster.node(node).pid()
-              + ". 'tern status' shows when it has caught up.");
+      String standing =
+          cluster.letCatchUp(node)
+              ? "has caught up"
+              : "is not ready yet; 'tern status' shows when it is";
+      say("%s runs as process %d, and %s.".formatted(node, cluster.node(node).pid(), standing));
     }
   }
 

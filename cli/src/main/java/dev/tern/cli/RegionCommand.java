@@ -2,7 +2,9 @@ package dev.tern.cli;
 
 import dev.tern.local.LocalNode;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -22,9 +24,15 @@ final class RegionCommand extends ClusterCommand {
   @Command(
       description =
           "Move all of a region's actors to another, then stop its nodes and delete their disks.")
-  void leave(@Parameters(paramLabel = "NAME") String region) {
-    cluster().growth().leave(region, progress());
-    say(region + " has left, and its nodes are gone.");
+  void leave(
+      @Parameters(paramLabel = "NAME") String region,
+      @Option(
+              names = "--heir",
+              paramLabel = "REGION",
+              description = "Who takes its actors and receipts (default: the nearest).")
+          @Nullable String heir) {
+    cluster().growth().leave(region, heir, progress());
+    say("The nodes of " + region + " are stopped, and their disks deleted.");
   }
 
   @Command(name = "add-node", description = "Start one more node in a region.")

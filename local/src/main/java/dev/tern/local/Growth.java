@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds and removes regions and nodes. The nodes do the work and remember how far it has come, so an
@@ -57,10 +58,18 @@ public final class Growth {
    * their disks. Waits for as long as that takes, through crashes and cuts.
    */
   public void leave(String region, Consumer<String> progress) {
+    leave(region, null, progress);
+  }
+
+  /** The same, with the heir named rather than the nearest region. */
+  public void leave(String region, @Nullable String heir, Consumer<String> progress) {
     folder.change(
         ledger -> {
           ledger.requireUp();
           ledger.requireRegion(region);
+          if (heir != null) {
+            ledger.requireRegion(heir);
+          }
           if (ledger.regions().stream()
               .allMatch(other -> other.equals(region) || ledger.leaving.contains(other))) {
             throw new LocalClusterException(
@@ -75,7 +84,7 @@ public final class Growth {
           Optional<Progress> answer =
               cluster.nodes(region).stream()
                   .filter(node -> node.state() == NodeState.RUNNING)
-                  .flatMap(node -> new NodeAdmin(node).leaveRegion().stream())
+                  .flatMap(node -> new NodeAdmin(node).leaveRegion(heir).stream())
                   .findFirst();
           if (answer.isPresent() && !folder.read().leaving.contains(region)) {
             folder.change(ledger -> ledger.leaving.add(region));

@@ -16,6 +16,7 @@ import java.util.Map;
  */
 public final class LocalCluster {
   private static final Duration STOP_LIMIT = Duration.ofSeconds(60);
+  private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(20);
 
   /**
    * When all stop together there is nobody to hand over to, and nothing confirmed depends on it.
@@ -176,6 +177,22 @@ public final class LocalCluster {
   /** Waits until the node's process answers at all, which it does even without a quorum. */
   public void awaitListening(String node) {
     new Readiness(this).await(List.of(node), NodeAdmin::listens);
+  }
+
+  /**
+   * Gives a node time to catch up, unless that may depend on a neighbour that is not running.
+   *
+   * @return whether it is ready
+   */
+  public boolean letCatchUp(String node) {
+    awaitListening(node);
+    String region = node(node).region();
+    Waiting.until(
+        CATCH_UP_LIMIT,
+        () ->
+            isReady(node)
+                || nodes(region).stream().anyMatch(other -> other.state() != NodeState.RUNNING));
+    return isReady(node);
   }
 
   /** Waits until the node says that it has caught up and serves. */

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A node's probes and administration, over HTTP. A node that is silent or busy gives no answer. */
 record NodeAdmin(LocalNode node) {
@@ -24,8 +25,8 @@ record NodeAdmin(LocalNode node) {
     return status("/readyz") == HttpURLConnection.HTTP_OK;
   }
 
-  Optional<Progress> leaveRegion() {
-    return advance("/v1/admin/region/leave");
+  Optional<Progress> leaveRegion(@Nullable String heir) {
+    return advance("/v1/admin/region/leave" + (heir == null ? "" : "?heir=" + heir));
   }
 
   Optional<Progress> drain() {

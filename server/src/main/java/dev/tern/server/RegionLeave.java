@@ -1,5 +1,7 @@
 package dev.tern.server;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.directory.Topology;
@@ -33,7 +35,9 @@ record RegionLeave(HostLoop host, String name) {
           CompletableFuture.completedFuture(
               new Progress(
                   false, status.emptiedShards() + " of " + Limits.SHARDS + " shards handed over"));
-      case LEFT -> ask(host.stores()::directoryMembers).thenApply(this::afterLeaving);
+      case LEFT ->
+          ask(host.stores()::directoryMembers)
+              .thenApply(members -> afterLeaving(members, heirOf(own, status.topology())));
     };
   }
 
@@ -53,10 +57,17 @@ record RegionLeave(HostLoop host, String name) {
         .thenApply(_ -> new Progress(false, "marking the region as leaving"));
   }
 
-  private Progress afterLeaving(List<Address> directoryMembers) {
+  private Progress afterLeaving(List<Address> directoryMembers, String heir) {
     return directoryMembers.stream().anyMatch(member -> member.region().equals(name))
         ? new Progress(false, "moving the directory's replica to another region")
-        : new Progress(true, name + " has left; its nodes and disks may be destroyed");
+        : new Progress(
+            true,
+            "%s has left, and %s is its heir; its nodes and disks may be destroyed"
+                .formatted(name, heir));
+  }
+
+  private static String heirOf(Topology.Region own, Topology topology) {
+    return requireNonNull(topology.region(own.heir())).name();
   }
 
   private static <T> CompletableFuture<T> ask(Consumer<Consumer<Result<T>>> request) {

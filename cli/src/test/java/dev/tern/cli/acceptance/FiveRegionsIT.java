@@ -36,14 +36,18 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** Ownership and global sequencing, on five regions 70 to 250 ms apart. */
+@EnabledOnOs(OS.LINUX)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class FiveRegionsIT {
   private static final List<String> REGIONS =
       List.of("virginia", "oregon", "frankfurt", "singapore", "sydney");
 
-  private static final String HEIR = "virginia";
+  /** The nearest region to Sydney. */
+  private static final String HEIR = "singapore";
 
   private static TestCluster cluster;
 
@@ -55,6 +59,7 @@ class FiveRegionsIT {
         ClusterSpec.builder()
             .basePort(ClusterSpec.freeBasePort())
             .apps(List.of(ClusterSpec.appOf(Player.class)))
+            .faultShim(true)
             .settings(Map.of("store.memory_mib", 64))
             .jvmOptions(roomy ? List.of() : List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
     // Nodes are killed only in Sydney, so on a small machine only it has replicas.
@@ -261,6 +266,23 @@ class FiveRegionsIT {
   }
 
   @Test
+  void whatAHostAcceptedButNeverJournaledIsRejectedNotDropped() {
+    List<HttpEntrance> sydney = cluster.http("sydney");
+    HttpEntrance doomed = sydney.getLast();
+    try (var load = new MultiLoad(sequencedIn("frankfurt", keys("doomed", 30)))) {
+      load.callers(List.of(doomed), 50).callers(cluster.http("oregon"), 200);
+      load.awaitAllServedSince(System.nanoTime(), "sydney");
+      cluster.run("fault cut sydney");
+      // For a moment the host goes on answering from memory, while nothing reaches its store.
+      cluster.run("fault isolate " + doomed.name());
+      sleepMs(1000);
+      cluster.run("fault kill " + doomed.name());
+      cluster.run("fault heal");
+      load.assertOneOrder(region -> cluster.http(region).getFirst());
+    }
+  }
+
+  @Test
   void aConfirmedUpdateBecomesVisibleEverywhereEvenIfItsSequencerDies() {
     List<String> busy = sequencedIn("sydney", keys("busy", 30));
     List<String> idle = sequencedIn("sydney", keys("idle", 60));
@@ -429,6 +451,6 @@ class FiveRegionsIT {
         .hasMessage("interrupted");
     cluster.run("fault kill sydney-1");
     cluster.run("fault start sydney-1");
-    System.out.print(cluster.run("region leave sydney"));
+    assertThat(cluster.run("region leave sydney")).contains(HEIR + " is its heir");
   }
 }
