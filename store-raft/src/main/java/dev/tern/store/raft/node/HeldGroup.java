@@ -29,9 +29,12 @@ final class HeldGroup {
   private final TableMachine.Storage storage;
   private final Replica replica;
   private volatile @Nullable TableMachine machine;
-  private boolean changingMembers;
+
   private @Nullable Address lastSuccessor;
   private long handedOverAtMs;
+
+  /** While a change is under way, the members from before it. They are needed until it is done. */
+  private @Nullable List<Address> changingFrom;
 
   HeldGroup(
       int group,
@@ -67,7 +70,7 @@ final class HeldGroup {
   }
 
   boolean changingMembers() {
-    return changingMembers;
+    return changingFrom != null;
   }
 
   GroupView view() {
@@ -77,7 +80,8 @@ final class HeldGroup {
     } else if (self.equals(leader)) {
       leader = null;
     }
-    return new GroupView(group, replica.health().term(), leader, replica.members());
+    List<Address> members = changingFrom == null ? replica.members() : changingFrom;
+    return new GroupView(group, replica.health().term(), leader, members);
   }
 
   /**
@@ -86,12 +90,12 @@ final class HeldGroup {
   void carryOut(Plan plan, long nowMs) {
     List<Address> members = replica.members();
     if (!replica.leads()
-        || changingMembers
+        || changingMembers()
         || !Set.copyOf(members).equals(Set.copyOf(plan.view().members()))) {
       return;
     }
     if (plan.moving()) {
-      changingMembers = true;
+      changingFrom = members;
       replica.changeMembers(plan.wanted(), outcome -> changed(plan, outcome));
     } else if (plan.successor() != null && self.equals(plan.view().leader())) {
       handOver(plan.successor(), nowMs);
@@ -110,7 +114,7 @@ final class HeldGroup {
   }
 
   private void changed(Plan plan, Outcome outcome) {
-    changingMembers = false;
+    changingFrom = null;
     if (outcome instanceof Outcome.Done) {
       LOG.info("The members of {} are now {}", GroupView.nameOf(group), plan.wanted());
     } else {

@@ -193,7 +193,7 @@ public final class Steward {
                 new Plan(
                     view,
                     true,
-                    directoryPlanner.plan(view.members(), topology, loop.millis()),
+                    directoryPlanner.plan(view.leaderLast(), topology, loop.millis()),
                     null);
             directoryPlan = plan;
             group.carryOut(plan, loop.millis());

@@ -93,12 +93,15 @@ public final class RegionPlanner {
         directoryMembers.stream()
             .filter(node -> node.region().equals(region) && roster.unwanted(node))
             .toList();
-    return roster.settled() ? Optional.of(new Offer(region, usable, unwanted)) : Optional.empty();
+    return roster.settled() || !usable.isEmpty()
+        ? Optional.of(new Offer(region, usable, unwanted))
+        : Optional.empty();
   }
 
   private Optional<List<Address>> repair(Plan plan, List<Address> usable) {
     List<Address> members = plan.view().members();
-    Optional<Address> leaving = members.stream().filter(roster::unwanted).findFirst();
+    Optional<Address> leaving =
+        plan.view().leaderLast().stream().filter(roster::unwanted).findFirst();
     if (leaving.isPresent()) {
       return topUp(without(members, leaving.get()), usable, node -> true);
     }

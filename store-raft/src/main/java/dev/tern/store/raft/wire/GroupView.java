@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,11 @@ public record GroupView(int group, long term, @Nullable Address leader, List<Add
   /** The group's name in folders, logs and metrics. */
   public static String nameOf(int group) {
     return group == DIRECTORY ? "directory" : "shards-" + group;
+  }
+
+  /** The members, in the order in which to remove them so that there is one election at most. */
+  public List<Address> leaderLast() {
+    return members.stream().sorted(Comparator.comparing(member -> member.equals(leader))).toList();
   }
 
   static GroupView read(Input in) {
