@@ -79,6 +79,8 @@ final class Leadership {
     Consumer<Outcome> callback = changeCallback;
     changeCallback = null;
     formerMembers = List.of();
+    // The change may have begun and ended since the roster was last asked for.
+    rosterTerm = 0;
     if (callback != null) {
       callback.accept(outcome);
     }
