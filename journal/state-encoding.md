@@ -51,7 +51,7 @@ Kryo and Fory were not tried. Neither was Jackson's Blackbird module, which migh
 To repeat it:
 
 ```sh
-mvn -q -Dquick -pl codegen -am test-compile dependency:3.11.0:build-classpath -Dmdep.outputFile=target/classpath
+mvn -q -Dquick -pl codegen -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
 java -cp "codegen/target/test-classes:$(cat codegen/target/classpath)" org.openjdk.jmh.Main StateEncoding
 ```
 
