@@ -1,0 +1,47 @@
+package dev.tern.testkit.cluster;
+
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.cluster.RemoteRoutes;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Protocol;
+import dev.tern.testkit.world.SimProcess;
+
+/** A client process, wired as the Java client is. */
+public final class SimClient {
+  private final SimRegion region;
+  private final SimProcess process;
+  private final Routes routes;
+  private final Caller caller;
+
+  SimClient(SimRegion region, String name, CallerSettings settings) {
+    this.region = region;
+    this.process = new SimProcess(region.cluster.world, region.name(), name, SimProcess.Role.CLIENT);
+    Loop loop = process.newLoop();
+    Network network = region.cluster.internet.bind(process, new Address(region.name(), name, 0, 0));
+    this.routes = new RemoteRoutes(loop, network, region.seeds());
+    this.caller = new Caller(loop, network, routes, settings);
+    network.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
+  }
+
+  public SimRegion region() {
+    return region;
+  }
+
+  public SimProcess process() {
+    return process;
+  }
+
+  public Caller caller() {
+    return caller;
+  }
+
+  /** Whether it is running and has learned which region it is in. */
+  public boolean connected() {
+    return process.alive() && routes.region() != 0;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.tern.testkit.cluster;
+
+import dev.tern.core.Catalog;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.world.Internet;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimDirectory;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Every region of a simulated world, and what they share. */
+public final class SimCluster {
+  final World world;
+  final Links links;
+  final Internet internet;
+  final SimDirectory directory;
+  final Catalog catalog;
+  final Wiring wiring;
+
+  /** Of every host that has ever run. */
+  final List<Stats> stats = new ArrayList<>();
+
+  private final List<SimRegion> regions = new ArrayList<>();
+
+  public SimCluster(World world, Catalog catalog, Wiring wiring) {
+    this.world = world;
+    this.links = new Links(world);
+    this.internet = new Internet(world, links);
+    this.directory = new SimDirectory(world, links);
+    this.catalog = catalog;
+    this.wiring = wiring;
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public Links links() {
+    return links;
+  }
+
+  public SimDirectory directory() {
+    return directory;
+  }
+
+  /** Starts a region's nodes, which then ask to join. */
+  public SimRegion start(RegionShape shape) {
+    SimRegion region = new SimRegion(this, shape);
+    regions.add(region);
+    region.nodes().forEach(SimNode::start);
+    return region;
+  }
+
+  /** The regions that have not been destroyed. */
+  public List<SimRegion> regions() {
+    return regions.stream().filter(region -> !region.destroyed()).toList();
+  }
+
+  public List<SimNode> nodes() {
+    return regions().stream().flatMap(region -> region.nodes().stream()).toList();
+  }
+
+  /** Runs until every node is ready, and returns whether they were in time. */
+  public boolean awaitReady(long limitMs) {
+    for (long waitedMs = 0; !nodes().stream().allMatch(SimNode::ready); waitedMs += 100) {
+      if (waitedMs >= limitMs) {
+        return false;
+      }
+      world.runForMs(100);
+    }
+    return true;
+  }
+
+  /** How often an event has happened, on all hosts, dead ones included. */
+  public long count(Stats.Event event) {
+    return stats.stream().mapToLong(it -> it.count(event)).sum();
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tern.testkit.cluster;
+
+import dev.tern.core.cluster.Membership;
+import dev.tern.core.cluster.MembershipSettings;
+import dev.tern.core.directory.Directory;
+import dev.tern.core.host.Host;
+import dev.tern.core.host.HostSettings;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.store.Store;
+import dev.tern.testkit.world.Internet;
+import dev.tern.testkit.world.SimProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A node, across all its restarts. Each run is wired as the server wires a real one. */
+public final class SimNode {
+  private static final int PORT = 7000;
+
+  private record Run(Loop loop, Internet.Endpoint network, Membership membership) {}
+
+  private final SimRegion region;
+  private final SimCluster cluster;
+  private final String name;
+  private final String zone;
+  private final List<Run> loops = new ArrayList<>();
+  private SimProcess process;
+
+  SimNode(SimRegion region, String name, String zone) {
+    this.region = region;
+    this.cluster = region.cluster;
+    this.name = name;
+    this.zone = zone;
+    this.process = newProcess();
+    process.kill();
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public SimRegion region() {
+    return region;
+  }
+
+  /** Its current run, or its last. */
+  public SimProcess process() {
+    return process;
+  }
+
+  public boolean ready() {
+    return process.alive() && loops.stream().allMatch(it -> it.membership().ready());
+  }
+
+  /** Starts a new run, unless one is going or the region is gone. */
+  public void start() {
+    if (process.alive() || region.destroyed()) {
+      return;
+    }
+    process = newProcess();
+    loops.clear();
+    for (int i = 0; i < region.shape.loops(); i++) {
+      Loop loop = process.newLoop();
+      Internet.Endpoint network = cluster.internet.bind(process, address(i));
+      Store store = region.store().connect(process);
+      Directory directory = cluster.directory.connect(process, region.store());
+      Membership membership = new Membership(loop, network, store, directory, new MembershipSettings(address(i), name, zone, region.seeds()));
+      Host host =
+          new Host(loop, network, cluster.wiring.store(store, loop), cluster.wiring.directory(directory, loop), membership, cluster.catalog,
+              HostSettings.defaults(region.shape.memoryBytes()));
+      cluster.stats.add(host.stats());
+      loops.add(new Run(loop, network, membership));
+      loop.execute(() -> membership.start(host));
+    }
+  }
+
+  /** Kills the process. Its peers hear their connections break. */
+  public void crash() {
+    process.kill();
+    cluster.internet.hangUp(process);
+  }
+
+  /** Kills the process, and nobody hears of it. */
+  public void losePower() {
+    process.kill();
+  }
+
+  /** Hands its shards on and then exits, as on SIGTERM. */
+  public void stop() {
+    AtomicInteger draining = new AtomicInteger(loops.size());
+    Runnable drained =
+        () -> {
+          if (draining.decrementAndGet() == 0) {
+            crash();
+          }
+        };
+    loops.forEach(it -> it.loop().execute(() -> it.membership().drain(drained)));
+  }
+
+  /** Asks that the region leave. The request may be lost, and may be repeated. */
+  public void requestLeave(String heir) {
+    Run first = loops.getFirst();
+    first.loop().execute(() -> first.membership().requestLeave(heir, _ -> {}));
+  }
+
+  /** What each of its loops has sent since last asked. */
+  public List<Internet.Traffic> takeTraffic() {
+    return loops.stream().map(it -> it.network().takeTraffic()).toList();
+  }
+
+  Address address(int loop) {
+    return new Address(region.name(), name, PORT, loop);
+  }
+
+  private SimProcess newProcess() {
+    return new SimProcess(cluster.world, region.name(), name, SimProcess.Role.NODE);
+  }
+}

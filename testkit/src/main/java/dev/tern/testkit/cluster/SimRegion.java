@@ -1,0 +1,71 @@
+package dev.tern.testkit.cluster;
+
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.testkit.world.SimStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** One region: its store, its nodes and its clients. */
+public final class SimRegion {
+  private static final int SEEDS = 3;
+
+  final SimCluster cluster;
+  final RegionShape shape;
+  private final SimStore store;
+  private final List<SimNode> nodes = new ArrayList<>();
+  private final List<SimClient> clients = new ArrayList<>();
+
+  SimRegion(SimCluster cluster, RegionShape shape) {
+    this.cluster = cluster;
+    this.shape = shape;
+    this.store = new SimStore(cluster.world, cluster.links, shape.name(), shape.groups());
+    for (int i = 1; i <= shape.nodes(); i++) {
+      nodes.add(new SimNode(this, shape.name() + "-" + i, "zone-" + i % 3));
+    }
+  }
+
+  public String name() {
+    return shape.name();
+  }
+
+  public SimStore store() {
+    return store;
+  }
+
+  public List<SimNode> nodes() {
+    return nodes;
+  }
+
+  public SimClient connect(CallerSettings settings) {
+    SimClient client = new SimClient(this, name() + "-client-" + (clients.size() + 1), settings);
+    clients.add(client);
+    return client;
+  }
+
+  /** Its entry in the latest topology, once it has joined. */
+  public Optional<Topology.Region> entry() {
+    return cluster.directory.topology().regions().stream().filter(it -> it.name().equals(name())).findFirst();
+  }
+
+  public boolean is(Topology.Standing standing) {
+    return entry().filter(it -> it.standing() == standing).isPresent();
+  }
+
+  /** Ends its nodes and clients, and deletes its store. */
+  public void destroy() {
+    nodes.forEach(SimNode::losePower);
+    clients.forEach(client -> client.process().kill());
+    store.process().kill();
+  }
+
+  public boolean destroyed() {
+    return !store.process().alive();
+  }
+
+  List<Address> seeds() {
+    return nodes.stream().limit(SEEDS).map(node -> node.address(0)).toList();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.tern.testkit.history;
+
+import dev.tern.api.spi.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** One call by one client, and all that it heard. */
+public final class Operation {
+  private final Subject subject;
+  private final Intent intent;
+  private final String region;
+  private final long startNanos;
+  private final List<Heard> heard = new ArrayList<>(2);
+  private int attempts;
+
+  public Operation(Subject subject, Intent intent, String region, long startNanos) {
+    this.subject = subject;
+    this.intent = intent;
+    this.region = region;
+    this.startNanos = startNanos;
+  }
+
+  public Subject subject() {
+    return subject;
+  }
+
+  public Intent intent() {
+    return intent;
+  }
+
+  public String region() {
+    return region;
+  }
+
+  public long startNanos() {
+    return startNanos;
+  }
+
+  public List<Heard> heard() {
+    return heard;
+  }
+
+  /** How many attempts were sent, or 0 if a task made the call. */
+  public int attempts() {
+    return attempts;
+  }
+
+  public void countAttempt() {
+    attempts++;
+  }
+
+  /** The first answer of a kind. */
+  public Optional<Heard> heard(Class<? extends Answer> kind) {
+    for (Heard it : heard) {
+      if (kind.isInstance(it.answer())) {
+        return Optional.of(it);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Whether its listener is owed nothing more. */
+  public boolean ended() {
+    return !heard.isEmpty() && !(intent instanceof Intent.Append && heard.getLast().answer() instanceof Answer.Tentative);
+  }
+
+  @Override
+  public String toString() {
+    return "%s on %s from %s at %s ms (%d attempts), which heard %s".formatted(intent, subject, region, startNanos / 1e6, attempts, heard);
+  }
+}

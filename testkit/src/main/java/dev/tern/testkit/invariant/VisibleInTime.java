@@ -1,0 +1,56 @@
+package dev.tern.testkit.invariant;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.testkit.history.ActorHistory;
+import dev.tern.testkit.history.ActorHistory.Update;
+import dev.tern.testkit.history.Disturbance;
+import dev.tern.testkit.history.Heard;
+import dev.tern.testkit.history.History;
+import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.Operation;
+import dev.tern.testkit.history.Unanswered;
+import dev.tern.testkit.probe.Sight;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Promise 4. While all is healthy, a read anywhere shows every update confirmed 3 s before it. */
+final class VisibleInTime implements Invariant {
+  private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  @Override
+  public void check(ActorHistory actor, History history) {
+    for (Operation read : actor.operations()) {
+      if (read.intent() instanceof Intent.Read && !read.heard().isEmpty()) {
+        Heard heard = read.heard().getFirst();
+        long cutOffNanos = read.startNanos() - LIMIT_NANOS;
+        if (history.spared(cutOffNanos - RECOVERY_NANOS, heard.nanos(), _ -> true)) {
+          long version =
+              switch (heard.answer()) {
+                case Answer.Confirmed it -> it.version();
+                case Answer.Tentative it -> it.version();
+                default -> Long.MAX_VALUE;
+              };
+          requireNoneNewer(actor, read, version, cutOffNanos);
+        }
+      }
+    }
+  }
+
+  private void requireNoneNewer(ActorHistory actor, Operation read, long version, long cutOffNanos) {
+    for (Operation other : actor.operations()) {
+      for (Heard heard : other.heard()) {
+        if (heard.nanos() < cutOffNanos && heard.answer() instanceof Answer.Confirmed it) {
+          require(it.version() <= version, "%s is more than 3 s behind %s", read, other);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.tern.testkit.simulation;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A run of consecutive seeds, each on one of several threads, and the sum of their reports. */
+public final class Campaign {
+  private static final int MAX_FAILURES_KEPT = 1000;
+
+  private final List<Report> failures = new ArrayList<>();
+  private final Map<String, Long> seedsReaching = new TreeMap<>();
+  private long seeds;
+  private long failed;
+  private long virtualMs;
+  private long turns;
+
+  private Campaign() {}
+
+  /** Runs the seeds. {@code progress} gets each report as it is made, one at a time. */
+  public static Campaign run(long firstSeed, long count, int threads, Consumer<Report> progress) {
+    Campaign campaign = new Campaign();
+    AtomicLong taken = new AtomicLong();
+    Runnable work =
+        () -> {
+          for (long i = taken.getAndIncrement(); i < count; i = taken.getAndIncrement()) {
+            campaign.add(new Simulation(firstSeed + i).run(), progress);
+          }
+        };
+    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+      Stream.generate(() -> CompletableFuture.runAsync(work, pool)).limit(threads).toList().forEach(CompletableFuture::join);
+    }
+    campaign.failures.sort(Comparator.comparingLong(Report::seed));
+    return campaign;
+  }
+
+  public long seeds() {
+    return seeds;
+  }
+
+  public long failed() {
+    return failed;
+  }
+
+  /** The first thousand to fail, by seed. */
+  public List<Report> failures() {
+    return failures;
+  }
+
+  /** For each counter, the number of seeds in which it rose above zero. */
+  public Map<String, Long> seedsReaching() {
+    return seedsReaching;
+  }
+
+  public long virtualMs() {
+    return virtualMs;
+  }
+
+  public long turns() {
+    return turns;
+  }
+
+  private synchronized void add(Report report, Consumer<Report> progress) {
+    seeds++;
+    virtualMs += report.virtualMs();
+    turns += report.turns();
+    report.counters().forEach((name, count) -> seedsReaching.merge(name, Math.min(count, 1), Long::sum));
+    if (!report.passed() && failed++ < MAX_FAILURES_KEPT) {
+      failures.add(report);
+    }
+    progress.accept(report);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.tern.testkit.simulation;
+
+/** The kinds of fault that the {@link Nemesis} deals. */
+enum Fault {
+  CRASH,
+  /** A crash that no peer hears of. */
+  POWER_LOSS,
+  REGION_POWER_LOSS,
+  /** Draining, exit and restart. */
+  RESTART,
+  PAUSE,
+  CLOCK_STEP,
+  /** A node loses every other server, and keeps its clients. */
+  ISOLATE,
+  /** A node loses the other nodes but keeps the store, so that it fights its successor for shards. */
+  LOSE_PEERS,
+  /** A node loses its region's store alone. */
+  LOSE_STORE,
+  /** Traffic from one node to another stops. */
+  CUT_NODES,
+  SLOW_STORE,
+  ABSENT_STORE,
+  /** One region loses all the others. */
+  CUT_OFF_REGION,
+  /** Two regions lose each other, and the rest reach both. */
+  CUT_REGIONS,
+  CUT_ONE_WAY,
+  FLAP,
+  JOIN,
+  /** A region leaves, and is deleted once the topology says that it has left. */
+  LEAVE
+}

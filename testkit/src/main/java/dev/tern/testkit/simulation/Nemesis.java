@@ -1,0 +1,219 @@
+package dev.tern.testkit.simulation;
+
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.history.Disturbance;
+import dev.tern.testkit.history.Disturbance.Kind;
+import dev.tern.testkit.world.Links.Cut;
+import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.SimProcess.Role;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Deals faults, several at a time, for the length of a storm, and notes when each was in force. */
+final class Nemesis {
+  private static final long POLL_MS = 200;
+
+  private final World world;
+  private final SimCluster cluster;
+  private final Shape shape;
+  private final Consumer<SimRegion> onJoin;
+  private final List<Disturbance> disturbances = new ArrayList<>();
+  private final Map<String, String> heirs = new HashMap<>();
+  private final Set<SimNode> down = new HashSet<>();
+  private long stormEndsMs;
+  private boolean joined;
+  private boolean leaving;
+  private int unfinished;
+
+  Nemesis(SimCluster cluster, Shape shape, Consumer<SimRegion> onJoin) {
+    this.world = cluster.world();
+    this.cluster = cluster;
+    this.shape = shape;
+    this.onJoin = onJoin;
+  }
+
+  List<Disturbance> disturbances() {
+    return disturbances;
+  }
+
+  Map<String, String> heirs() {
+    return heirs;
+  }
+
+  /** Whether every join and leave has run to its end. */
+  boolean finished() {
+    return unfinished == 0;
+  }
+
+  /** Starts the storm. Each of its faults is undone by its end. */
+  void unleash() {
+    stormEndsMs = world.millis() + shape.stormMs();
+    if (!shape.mishaps().equals(Mishaps.NONE)) {
+      cluster.links().setMishaps(shape.mishaps());
+      during(Kind.MISHAPS, "", shape.stormMs(), () -> cluster.links().setMishaps(Mishaps.NONE));
+    }
+    if (!shape.faults().isEmpty()) {
+      dealLater();
+    }
+  }
+
+  /** Cuts the power to every node at once, and restores it. */
+  void blackout() {
+    stormEndsMs = Long.MAX_VALUE;
+    cluster.nodes().forEach(node -> takeDown(node, 500, SimNode::losePower));
+  }
+
+  private void dealLater() {
+    long gapMs = (long) (world.random().nextExponential() * shape.faultGapMs());
+    if (world.millis() + gapMs < stormEndsMs) {
+      world.after(gapMs * World.MS, this::deal);
+    }
+  }
+
+  private void deal() {
+    Fault fault = pick(List.copyOf(shape.faults()));
+    SimRegion region = pick(cluster.regions());
+    SimRegion other = pick(cluster.regions());
+    SimNode node = pick(region.nodes());
+    long ms = Math.min(Math.max(0, stormEndsMs - world.millis()), (long) Math.pow(10, world.random().nextDouble(1.7, 3.9)));
+    world.count("fault: " + fault);
+    world.trace(() -> "FAULT " + fault + " of " + node.name() + " or its region (other: " + other.name() + ") for " + ms + " ms");
+    Predicate<SimProcess> isNode = it -> it.name().equals(node.name());
+    switch (fault) {
+      case CRASH -> takeDown(node, ms, SimNode::crash);
+      case POWER_LOSS -> takeDown(node, ms, SimNode::losePower);
+      case REGION_POWER_LOSS -> region.nodes().forEach(it -> takeDown(it, ms, SimNode::losePower));
+      case RESTART -> takeDown(node, ms, SimNode::stop);
+      case PAUSE -> {
+        node.process().pause(ms);
+        during(Kind.NODE, node.name(), ms, () -> {});
+      }
+      case CLOCK_STEP -> node.process().stepWallClock(world.random().nextLong(-3_600_000, 3_600_000));
+      case ISOLATE -> cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() != Role.CLIENT));
+      case LOSE_PEERS -> cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() == Role.NODE));
+      case LOSE_STORE -> cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() == Role.STORE));
+      case CUT_NODES -> {
+        String target = pick(other.nodes()).name();
+        during(Kind.NODE, target, ms, () -> {});
+        cut(Kind.NODE, node.name(), ms, (from, to) -> isNode.test(from) && to.name().equals(target));
+      }
+      case SLOW_STORE -> {
+        long slowMs = 10L << world.random().nextInt(9);
+        region.store().slowDown(slowMs);
+        during(Kind.STORE, region.name(), ms, () -> region.store().slowDown(-slowMs));
+      }
+      case ABSENT_STORE -> cut(Kind.STORE, region.name(), ms, between(it -> it == region.store().process(), _ -> true));
+      case CUT_OFF_REGION -> cut(Kind.PARTITION, "", ms, between(in(region), in(region).negate()));
+      case CUT_REGIONS -> cut(Kind.PARTITION, "", ms, between(in(region), in(other).and(in(region).negate())));
+      case CUT_ONE_WAY -> cut(Kind.PARTITION, "", ms, (from, to) -> region != other && in(region).test(from) && in(other).test(to));
+      case FLAP -> flap(between(in(region), in(region).negate()), ms);
+      case JOIN -> join();
+      case LEAVE -> leave(region, other);
+    }
+    dealLater();
+  }
+
+  private void takeDown(SimNode node, long ms, Consumer<SimNode> how) {
+    if (down.add(node)) {
+      how.accept(node);
+      Runnable restart =
+          () -> {
+            node.crash();
+            node.start();
+            down.remove(node);
+          };
+      during(Kind.NODE, node.name(), ms, restart);
+    }
+  }
+
+  private void cut(Kind kind, String place, long ms, Cut cut) {
+    cluster.links().add(cut);
+    during(kind, place, ms, () -> cluster.links().remove(cut));
+  }
+
+  private void flap(Cut cut, long ms) {
+    long periodMs = world.random().nextLong(100, 2000);
+    for (long atMs = 0; atMs < ms; atMs += 2 * periodMs) {
+      long cutMs = Math.min(periodMs, ms - atMs);
+      world.after(atMs * World.MS, () -> cut(Kind.PARTITION, "", cutMs, cut));
+    }
+  }
+
+  private void join() {
+    if (!joined) {
+      joined = true;
+      SimRegion region = cluster.start(shape.latecomer());
+      onJoin.accept(region);
+      until(region, () -> region.destroyed() || region.nodes().stream().allMatch(SimNode::ready), () -> {});
+    }
+  }
+
+  private void leave(SimRegion region, SimRegion heir) {
+    if (leaving || region == heir || !region.is(Standing.ACTIVE) || !heir.is(Standing.ACTIVE)) {
+      return;
+    }
+    leaving = true;
+    heirs.put(region.name(), heir.name());
+    BooleanSupplier left =
+        () -> {
+          if (region.is(Standing.ACTIVE)) {
+            pick(region.nodes()).requestLeave(heir.name());
+          }
+          return region.is(Standing.LEFT);
+        };
+    Runnable delete =
+        () -> {
+          world.count("region left and was deleted");
+          world.trace(() -> "FAULT " + region.name() + " is deleted");
+          region.destroy();
+          leaving = false;
+        };
+    until(region, left, delete);
+  }
+
+  /** Notes a change of topology as a disturbance that lasts until it is done. */
+  private void until(SimRegion region, BooleanSupplier done, Runnable then) {
+    unfinished++;
+    world.after(
+        POLL_MS * World.MS,
+        () -> {
+          unfinished--;
+          disturbances.add(new Disturbance(Kind.TOPOLOGY, region.name(), world.nanos() - POLL_MS * World.MS, world.nanos()));
+          if (done.getAsBoolean()) {
+            then.run();
+            disturbances.add(new Disturbance(Kind.TOPOLOGY, region.name(), world.nanos(), world.nanos() + 2000 * World.MS));
+          } else {
+            until(region, done, then);
+          }
+        });
+  }
+
+  private void during(Kind kind, String place, long ms, Runnable undo) {
+    disturbances.add(new Disturbance(kind, place, world.nanos(), world.nanos() + ms * World.MS));
+    world.after(ms * World.MS, undo);
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(world.random().nextInt(choices.size()));
+  }
+
+  private static Predicate<SimProcess> in(SimRegion region) {
+    return process -> process.region().equals(region.name());
+  }
+
+  private static Cut between(Predicate<SimProcess> one, Predicate<SimProcess> other) {
+    return (from, to) -> (one.test(from) && other.test(to)) || (other.test(from) && one.test(to));
+  }
+}

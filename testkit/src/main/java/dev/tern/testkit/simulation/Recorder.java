@@ -1,0 +1,150 @@
+package dev.tern.testkit.simulation;
+
+import dev.tern.api.Instances;
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.port.Address;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.history.Heard;
+import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.Operation;
+import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.Unanswered;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.Sight;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Turns intents into calls on the probes, and writes down all that comes back. */
+final class Recorder {
+  /** A receipt that some client was given. */
+  record Issued(Subject subject, long tag, String region, String token) {}
+
+  private final World world;
+  private final Map<Subject, List<Operation>> operations = new LinkedHashMap<>();
+  private final IdentityHashMap<Request, Operation> byRequest = new IdentityHashMap<>();
+  private final List<Unanswered> unanswered = new ArrayList<>();
+  private final List<Issued> receipts = new ArrayList<>();
+
+  Recorder(World world) {
+    this.world = world;
+  }
+
+  Map<Subject, List<Operation>> operations() {
+    return operations;
+  }
+
+  List<Unanswered> unanswered() {
+    return unanswered;
+  }
+
+  List<Issued> receipts() {
+    return receipts;
+  }
+
+  SimClient connect(SimRegion region) {
+    return region.connect(CallerSettings.defaults().withObserver(this::attemptEnded));
+  }
+
+  Operation read(SimClient client, Subject subject, View view, UnaryOperator<Request> options) {
+    Request request = subject.multi() ? MultiProbeRef.Requests.look(subject.key()) : SingleProbeRef.Requests.look(subject.key());
+    return call(client, subject, new Intent.Read(view), options.apply(request.withView(view)));
+  }
+
+  Operation append(SimClient client, Subject subject, Intent.Append append, UnaryOperator<Request> options) {
+    return call(client, subject, append, options.apply(request(subject, append).withIfVersion(append.ifVersion())));
+  }
+
+  Operation inquire(SimClient client, Issued receipt) {
+    Operation operation = begin(client, receipt.subject(), new Intent.Inquire(receipt.tag()));
+    client.caller().inquire(receipt.token(), answer -> hear(operation, answer, sight(answer)));
+    return operation;
+  }
+
+  /** Starts a task, which is recorded as the three appends that it makes. */
+  void relay(SimClient client, long tag, String key, String single, String multi, UnaryOperator<Request> options) {
+    List<Operation> appends =
+        List.of(
+            begin(client, new Subject(Instances.SINGLE, key), Intent.Append.plain(tag)),
+            begin(client, new Subject(Instances.SINGLE, single), Intent.Append.plain(tag + 1)),
+            begin(client, new Subject(Instances.MULTI, multi), Intent.Append.plain(tag + 2)));
+    client.caller().call(options.apply(SingleProbeRef.Requests.relay(key, tag, single, multi)), answer -> relayed(appends, answer));
+  }
+
+  private void relayed(List<Operation> appends, Answer answer) {
+    for (int i = 0; i < appends.size(); i++) {
+      if (answer instanceof Answer.Confirmed(_, byte[] result, _) && result != null) {
+        Sight sight = SingleProbeType.RELAY.decode(result).get(i);
+        hear(appends.get(i), new Answer.Confirmed(sight.log().size(), null), sight);
+      } else {
+        // A task is not atomic: one that is rejected may have made some of its updates.
+        hear(appends.get(i), answer instanceof Answer.Rejected it ? new Answer.InDoubt(it.reason()) : answer, null);
+      }
+    }
+  }
+
+  private Operation call(SimClient client, Subject subject, Intent intent, Request request) {
+    Operation operation = begin(client, subject, intent);
+    byRequest.put(request, operation);
+    client.caller().call(request, answer -> hear(operation, answer, sight(answer)));
+    return operation;
+  }
+
+  private Operation begin(SimClient client, Subject subject, Intent intent) {
+    Operation operation = new Operation(subject, intent, client.region().name(), world.nanos());
+    operations.computeIfAbsent(subject, _ -> new ArrayList<>()).add(operation);
+    world.trace(() -> "CALL " + client.process() + " " + intent + " on " + subject);
+    return operation;
+  }
+
+  private void hear(Operation operation, Answer answer, @Nullable Sight sight) {
+    operation.heard().add(new Heard(world.nanos(), answer, sight));
+    world.count("answer: " + answer.getClass().getSimpleName());
+    world.trace(() -> "HEARD " + operation);
+    if (operation.intent() instanceof Intent.Append append && answer instanceof Answer.Tentative it && it.receipt() != null) {
+      receipts.add(new Issued(operation.subject(), append.tag(), operation.region(), it.receipt().token()));
+    }
+  }
+
+  private void attemptEnded(Request request, Address host, long latencyNanos, @Nullable Answer answer) {
+    Operation operation = byRequest.get(request);
+    if (operation != null) {
+      operation.countAttempt();
+      if (answer == null) {
+        unanswered.add(new Unanswered(operation, host.host(), world.nanos() - latencyNanos, latencyNanos));
+      }
+    }
+  }
+
+  private static Request request(Subject subject, Intent.Append append) {
+    String key = subject.key();
+    long tag = append.tag();
+    int padding = append.paddingBytes();
+    return switch (append.rule()) {
+      case ALWAYS -> subject.multi() ? MultiProbeRef.Requests.append(key, tag, padding) : SingleProbeRef.Requests.append(key, tag, padding);
+      case IF_EVEN -> subject.multi() ? MultiProbeRef.Requests.appendIfEven(key, tag, padding) : SingleProbeRef.Requests.appendIfEven(key, tag, padding);
+      case NEVER -> subject.multi() ? MultiProbeRef.Requests.appendAndThrow(key, tag) : SingleProbeRef.Requests.appendAndThrow(key, tag);
+    };
+  }
+
+  private static @Nullable Sight sight(Answer answer) {
+    byte[] result =
+        switch (answer) {
+          case Answer.Confirmed it -> it.result();
+          case Answer.Tentative it -> it.result();
+          default -> null;
+        };
+    return result == null ? null : SingleProbeType.LOOK.decode(result);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.tern.testkit.simulation;
+
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.world.Mishaps;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that a seed decides before the run starts. Most seeds leave most kinds of trouble out
+ * altogether: a bug that needs two of them to meet is seldom found when all the others keep getting
+ * in the way.
+ *
+ * @param latecomer a region that may join during the storm
+ * @param faultGapMs the mean time between two faults
+ */
+record Shape(List<RegionShape> regions, RegionShape latecomer, Set<Fault> faults, Mishaps mishaps, long stormMs, long faultGapMs) {
+  private static final List<String> NAMES = List.of("virginia", "frankfurt", "tokyo", "sydney", "saopaulo");
+  private static final int[] REGION_COUNTS = {1, 1, 2, 2, 2, 3, 3, 3, 3, 4, 5};
+  private static final long[] MEMORY_BYTES = {1 << 10, 8 << 10, 128 << 10, 64 << 20, 64 << 20};
+
+  static Shape draw(RandomGenerator random) {
+    List<RegionShape> regions = new ArrayList<>();
+    for (String name : NAMES.subList(0, REGION_COUNTS[random.nextInt(REGION_COUNTS.length)])) {
+      regions.add(region(name, random));
+    }
+    Set<Fault> faults = EnumSet.noneOf(Fault.class);
+    double share = random.nextDouble(0.1, 0.7);
+    for (Fault fault : Fault.values()) {
+      if (random.nextDouble() < share) {
+        faults.add(fault);
+      }
+    }
+    Mishaps mishaps =
+        random.nextInt(5) < 2
+            ? Mishaps.NONE
+            : new Mishaps(rate(random), rate(random), rate(random) / 4, rate(random) / 4, rate(random), rate(random), rate(random));
+    return new Shape(regions, region("mumbai", random), faults, mishaps, random.nextLong(3_000, 15_000), 200L << random.nextInt(4));
+  }
+
+  private static RegionShape region(String name, RandomGenerator random) {
+    int loops = random.nextInt(4) == 0 ? 2 : 1;
+    return new RegionShape(name, random.nextInt(1, 5), loops, 1 << random.nextInt(3), MEMORY_BYTES[random.nextInt(MEMORY_BYTES.length)]);
+  }
+
+  /** Zero half the time, and otherwise from one in a thousand to one in ten. */
+  private static double rate(RandomGenerator random) {
+    return random.nextBoolean() ? 0 : Math.pow(10, -random.nextDouble(1, 3));
+  }
+}

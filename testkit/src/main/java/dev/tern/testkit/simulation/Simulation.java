@@ -1,0 +1,224 @@
+package dev.tern.testkit.simulation;
+
+import static java.util.function.UnaryOperator.identity;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.Catalog;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.history.ActorHistory;
+import dev.tern.testkit.history.Heard;
+import dev.tern.testkit.history.History;
+import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.Operation;
+import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.invariant.Invariant;
+import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.probe.Sight;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One seed's run, from an empty world to its report. */
+public final class Simulation {
+  static final Catalog PROBES = new Catalog(List.of(SingleProbeType.INSTANCE, MultiProbeType.INSTANCE));
+
+  /** How long a cluster that nothing disturbs may take over anything, in virtual time. */
+  private static final long PATIENCE_MS = 60_000;
+
+  private static final long STEP_MS = 100;
+
+  /** Outlasts every message and store request that a mishap held up. */
+  private static final long AFTERMATH_MS = 6_500;
+
+  private static final long VISIBLE_MS = 3_100;
+
+  private final long seed;
+  private final World world;
+  private final Shape shape;
+  private final SimCluster cluster;
+  private final Recorder recorder;
+  private final Workload workload;
+  private final Nemesis nemesis;
+
+  public Simulation(long seed) {
+    this(seed, Wiring.DIRECT);
+  }
+
+  public Simulation(long seed, Wiring wiring) {
+    this.seed = seed;
+    this.world = new World(seed);
+    this.shape = Shape.draw(world.random());
+    this.cluster = new SimCluster(world, PROBES, wiring);
+    this.recorder = new Recorder(world);
+    this.workload = new Workload(world, recorder);
+    this.nemesis = new Nemesis(cluster, shape, workload::connect);
+  }
+
+  /** Has the run describe every message, store request, fault, call and answer. */
+  public Simulation traceTo(Consumer<String> sink) {
+    world.traceTo(sink);
+    return this;
+  }
+
+  public Report run() {
+    Throwable failure = null;
+    try {
+      world.trace(shape::toString);
+      boot();
+      storm();
+      settle();
+      check(readBack());
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      failure = e;
+    }
+    Map<String, Long> counters = new TreeMap<>(world.counters());
+    for (Stats.Event event : Stats.Event.values()) {
+      counters.put("host: " + event, cluster.count(event));
+    }
+    return new Report(seed, failure, world.digest(), world.millis(), world.turns(), counters);
+  }
+
+  private void boot() {
+    shape.regions().forEach(region -> workload.connect(cluster.start(region)));
+    awaitReady();
+  }
+
+  private void storm() {
+    workload.runUntilMs(world.millis() + 1000 + shape.stormMs());
+    world.runForMs(1000);
+    nemesis.unleash();
+    world.runForMs(shape.stormMs() + 1);
+  }
+
+  /** With the faults over, all that was begun must end, and every actor must work from everywhere. */
+  private void settle() {
+    world.trace(() -> "PHASE settle");
+    await(() -> nemesis.finished() ? List.of() : List.of("a join or leave, in " + cluster.directory().topology()));
+    awaitReady();
+    world.runForMs(AFTERMATH_MS);
+    await(this::openOperations);
+    List<Supplier<Operation>> appends = new ArrayList<>();
+    List<Supplier<Operation>> reads = new ArrayList<>();
+    for (Subject subject : recorder.operations().keySet()) {
+      SimClient writer = anyClient();
+      appends.add(() -> recorder.append(writer, subject, Intent.Append.plain(workload.nextTag()), identity()));
+      for (SimClient reader : workload.clients()) {
+        reads.add(() -> recorder.read(reader, subject, world.random().nextBoolean() ? View.CONFIRMED : View.TENTATIVE, identity()));
+      }
+    }
+    insist(appends);
+    world.runForMs(VISIBLE_MS);
+    insist(reads);
+    await(this::openOperations);
+  }
+
+  /** After a crash of everything, asks for every receipt's verdict and every actor's state. */
+  private History readBack() {
+    world.trace(() -> "PHASE read back");
+    nemesis.blackout();
+    awaitReady();
+    List<Supplier<Operation>> inquiries = new ArrayList<>();
+    for (Recorder.Issued receipt : recorder.receipts()) {
+      inquiries.add(() -> recorder.inquire(clientFor(receipt.region()), receipt));
+    }
+    insist(inquiries);
+    List<Supplier<Operation>> reads = new ArrayList<>();
+    for (Subject subject : recorder.operations().keySet()) {
+      reads.add(() -> recorder.read(anyClient(), subject, View.LATEST, identity()));
+    }
+    List<ActorHistory> actors = new ArrayList<>();
+    for (Operation read : insist(reads)) {
+      Sight last = Objects.requireNonNull(read.heard().getLast().sight(), read::toString);
+      actors.add(new ActorHistory(read.subject(), recorder.operations().get(read.subject()), last));
+    }
+    return new History(actors, nemesis.disturbances(), recorder.unanswered(), nemesis.heirs(), shape.mishaps().duplicate() > 0);
+  }
+
+  private void check(History history) {
+    checkAlarms();
+    for (Invariant invariant : Invariant.all()) {
+      history.actors().forEach(actor -> invariant.check(actor, history));
+    }
+  }
+
+  /** A host recovers from these by itself, so no client would show that they had happened. */
+  private void checkAlarms() {
+    for (Stats.Event alarm : List.of(Stats.Event.SHARD_CRASHED, Stats.Event.CHECKSUM_MISMATCH)) {
+      if (cluster.count(alarm) > 0) {
+        throw new Violation("NoAlarms", "a host counted " + alarm + "; its log has the details");
+      }
+    }
+  }
+
+  /** Makes each call again and again until it is decided, and returns the attempts that were. */
+  private List<Operation> insist(List<Supplier<Operation>> calls) {
+    List<Operation> latest = new ArrayList<>(calls.stream().map(Supplier::get).toList());
+    await(
+        () -> {
+          List<Operation> undecided = new ArrayList<>();
+          for (int i = 0; i < latest.size(); i++) {
+            Operation operation = latest.get(i);
+            if (!decided(operation)) {
+              undecided.add(operation);
+              latest.set(i, operation.ended() ? calls.get(i).get() : operation);
+            }
+          }
+          return undecided;
+        });
+    return latest;
+  }
+
+  private static boolean decided(Operation operation) {
+    List<Heard> heard = operation.heard();
+    return operation.ended()
+        && switch (heard.getLast().answer()) {
+          case Answer.Confirmed _, Answer.Invalid _ -> true;
+          case Answer.Rejected _ -> operation.intent() instanceof Intent.Inquire;
+          case Answer.Tentative _ -> operation.intent() instanceof Intent.Read;
+          case Answer.Refused _, Answer.InDoubt _ -> false;
+        };
+  }
+
+  private void awaitReady() {
+    await(() -> cluster.nodes().stream().filter(node -> !node.ready()).map(SimNode::name).toList());
+    await(() -> cluster.regions().stream().filter(region -> workload.clients().stream().noneMatch(it -> it.region() == region)).map(region -> "a client of " + region.name()).toList());
+  }
+
+  /** Progress, the one invariant that is checked as the run goes: what is awaited comes. */
+  private void await(Supplier<List<?>> awaited) {
+    long endMs = world.millis() + PATIENCE_MS;
+    for (List<?> missing = awaited.get(); !missing.isEmpty(); missing = awaited.get()) {
+      if (world.millis() >= endMs) {
+        checkAlarms();
+        throw new Violation("Progress", "a minute without faults was not enough for " + missing.getFirst());
+      }
+      world.runForMs(STEP_MS);
+    }
+  }
+
+  private List<Operation> openOperations() {
+    return recorder.operations().values().stream().flatMap(List::stream).filter(it -> !it.ended() && !nemesis.heirs().containsKey(it.region())).toList();
+  }
+
+  private SimClient anyClient() {
+    List<SimClient> clients = workload.clients();
+    return clients.get(world.random().nextInt(clients.size()));
+  }
+
+  private SimClient clientFor(String region) {
+    String heir = nemesis.heirs().get(region);
+    return heir != null ? clientFor(heir) : workload.clients().stream().filter(it -> it.region().name().equals(region)).findFirst().orElseThrow();
+  }
+}

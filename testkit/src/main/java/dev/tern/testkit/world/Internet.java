@@ -1,0 +1,276 @@
+package dev.tern.testkit.world;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every connection in the world. Messages are really encoded, and keep their order within one
+ * connection. Behind a cut, a connection either loses them or holds them until the cut heals.
+ */
+public final class Internet {
+  private static final long REDIAL_NANOS = 50 * World.MS;
+  private static final long RETRANSMIT_NANOS = 200 * World.MS;
+  private static final int MAX_HELD_MESSAGES = 500;
+
+  private final World world;
+  private final Links links;
+  private final Map<Address, Endpoint> endpoints = new HashMap<>();
+  private final List<Endpoint> running = new ArrayList<>();
+  private final Output scratch = new Output(4096);
+
+  public Internet(World world, Links links) {
+    this.world = world;
+    this.links = links;
+  }
+
+  /** Gives a loop of the process its network, and the address to it. */
+  public Endpoint bind(SimProcess process, Address address) {
+    Endpoint endpoint = new Endpoint(process, address);
+    Endpoint earlier = endpoints.put(address, endpoint);
+    if (earlier != null) {
+      hangUp(earlier.process);
+    }
+    running.add(endpoint);
+    return endpoint;
+  }
+
+  /** Does what the kernel does for a dead process: breaks its connections and declines new ones. */
+  public void hangUp(SimProcess process) {
+    for (Endpoint endpoint : running) {
+      if (endpoint.process == process) {
+        endpoint.declining = true;
+        List.copyOf(endpoint.accepted).forEach(Connection::sever);
+      }
+    }
+    running.removeIf(endpoint -> endpoint.declining);
+  }
+
+  /** One loop's network. */
+  public final class Endpoint implements Network {
+    private final SimProcess process;
+    private final Address address;
+    private final Map<Protocol, Receiver> receivers = new EnumMap<>(Protocol.class);
+    private final List<Consumer<Address>> disconnectListeners = new ArrayList<>();
+    private final Map<Address, Peer> dialers = new HashMap<>();
+    private final List<Connection> accepted = new ArrayList<>();
+    private final Set<Address> sentTo = new HashSet<>();
+    private boolean declining;
+    private long messagesSent;
+    private long bytesSent;
+
+    private Endpoint(SimProcess process, Address address) {
+      this.process = process;
+      this.address = address;
+    }
+
+    @Override
+    public Peer peer(Address other) {
+      return dialers.computeIfAbsent(other, _ -> new Dialer(this, other));
+    }
+
+    @Override
+    public void listen(Protocol protocol, Receiver receiver) {
+      receivers.put(protocol, receiver);
+    }
+
+    @Override
+    public void onDisconnect(Consumer<Address> listener) {
+      disconnectListeners.add(listener);
+    }
+
+    /** What this loop has sent since it was last asked. */
+    public Traffic takeTraffic() {
+      Traffic traffic = new Traffic(messagesSent, bytesSent, sentTo.size());
+      messagesSent = 0;
+      bytesSent = 0;
+      sentTo.clear();
+      return traffic;
+    }
+  }
+
+  /** Messages and bytes sent, and to how many different loops. */
+  public record Traffic(long messages, long bytes, int peers) {}
+
+  private final class Dialer implements Peer {
+    final Endpoint from;
+    final Address to;
+    @Nullable Connection connection;
+    long downUntilNanos;
+
+    Dialer(Endpoint from, Address to) {
+      this.from = from;
+      this.to = to;
+    }
+
+    @Override
+    public boolean send(Message message) {
+      if (connection == null) {
+        Endpoint target = endpoints.get(to);
+        if (target == null || world.nanos() < downUntilNanos) {
+          return false;
+        }
+        connection = new Connection(this, target);
+        if (target.declining) {
+          connection.sever();
+        }
+      }
+      connection.outward.send(message);
+      return true;
+    }
+
+    void disconnected(boolean declined) {
+      connection = null;
+      downUntilNanos = declined ? world.nanos() + REDIAL_NANOS : 0;
+      from.disconnectListeners.forEach(listener -> listener.accept(to));
+    }
+  }
+
+  private final class Connection {
+    final Dialer dialer;
+    final Endpoint target;
+    final Direction outward;
+    final Direction inward;
+    final long distanceNanos;
+    final boolean holdsBehindCuts = world.random().nextBoolean();
+    boolean broken;
+
+    Connection(Dialer dialer, Endpoint target) {
+      this.dialer = dialer;
+      this.target = target;
+      this.outward = new Direction(this, dialer.from, target);
+      this.inward = new Direction(this, target, dialer.from);
+      this.distanceNanos = links.distanceNanos(dialer.from.process, target.process);
+      target.accepted.add(this);
+    }
+
+    void sever() {
+      if (!broken) {
+        broken = true;
+        target.accepted.remove(this);
+        world.trace(() -> "connection " + dialer.from.address + " -> " + target.address + " breaks");
+        tellDialer();
+      }
+    }
+
+    private void tellDialer() {
+      SimProcess process = dialer.from.process;
+      if (links.passes(target.process, process)) {
+        process.at(world.nanos() + links.delayNanos(distanceNanos), () -> dialer.disconnected(target.declining));
+      } else {
+        process.at(world.nanos() + RETRANSMIT_NANOS, this::tellDialer);
+      }
+    }
+  }
+
+  private record Packet(Protocol protocol, byte[] bytes) {}
+
+  private final class Direction implements Peer {
+    final Connection connection;
+    final Endpoint from;
+    final Endpoint to;
+    final Queue<Packet> held = new ArrayDeque<>(0);
+    long lastSentNanos = -1;
+    long lastArrivalNanos;
+
+    Direction(Connection connection, Endpoint from, Endpoint to) {
+      this.connection = connection;
+      this.from = from;
+      this.to = to;
+    }
+
+    @Override
+    public boolean send(Message message) {
+      if (connection.broken) {
+        return false;
+      }
+      message.write(scratch.truncate(0));
+      Packet packet = new Packet(message.protocol(), scratch.toBytes());
+      world.digest(Arrays.hashCode(packet.bytes));
+      world.trace(() -> from.address + " -> " + to.address + (links.passes(from.process, to.process) ? " " : " (cut) ") + message);
+      from.messagesSent++;
+      from.bytesSent += packet.bytes.length;
+      from.sentTo.add(to.address);
+      if (held.isEmpty() && links.passes(from.process, to.process)) {
+        transmit(packet);
+      } else if (connection.holdsBehindCuts && held.size() < MAX_HELD_MESSAGES) {
+        held.add(packet);
+        if (held.size() == 1) {
+          world.after(RETRANSMIT_NANOS, this::retransmit);
+        }
+      }
+      return true;
+    }
+
+    private void retransmit() {
+      if (links.passes(from.process, to.process)) {
+        world.count("network: held messages delivered after a cut");
+        held.forEach(this::transmit);
+        held.clear();
+      } else if (from.process.alive() && !connection.broken) {
+        world.after(RETRANSMIT_NANOS, this::retransmit);
+      }
+    }
+
+    private void transmit(Packet packet) {
+      // The messages of one turn travel together, as they do in a real write.
+      if (world.nanos() != lastSentNanos) {
+        lastSentNanos = world.nanos();
+        lastArrivalNanos = Math.max(lastArrivalNanos, world.nanos() + links.delayNanos(connection.distanceNanos));
+      }
+      Mishaps mishaps = from.process == to.process ? Mishaps.NONE : links.mishaps();
+      if (befalls(mishaps.stall(), "network: stalled")) {
+        lastArrivalNanos += world.random().nextLong(1000 * World.MS);
+      }
+      if (befalls(mishaps.reset(), "network: connection reset")) {
+        connection.sever();
+        if (world.random().nextBoolean()) {
+          return;
+        }
+        lastArrivalNanos += world.random().nextLong(1000 * World.MS);
+      }
+      if (befalls(mishaps.drop(), "network: dropped")) {
+        return;
+      }
+      to.process.at(lastArrivalNanos, () -> deliver(packet));
+      if (befalls(mishaps.duplicate(), "network: duplicated")) {
+        to.process.at(lastArrivalNanos + world.random().nextLong(1000 * World.MS), () -> deliver(packet));
+      }
+    }
+
+    private boolean befalls(double probability, String mishap) {
+      if (!world.chance(probability)) {
+        return false;
+      }
+      world.count(mishap);
+      world.trace(() -> "  " + mishap);
+      return true;
+    }
+
+    private void deliver(Packet packet) {
+      Network.Receiver receiver = to.receivers.get(packet.protocol);
+      if (receiver != null) {
+        byte[] lent = packet.bytes.clone();
+        receiver.receive(this == connection.outward ? connection.inward : connection.outward, new Input(lent));
+        // The bytes are valid only during the call. A receiver that kept them now holds rubbish.
+        Arrays.fill(lent, (byte) 0xDB);
+      }
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.tern.testkit.world;
+
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** What a region's store holds, and the rules by which it changes. Every request is instant. */
+final class ShardTables {
+  private static final class Table {
+    final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+    long assignment = Long.MIN_VALUE;
+    long epoch;
+    long sequence;
+  }
+
+  private final Table[] tables = new Table[Store.SYSTEM_SHARD + 1];
+  private final int groups;
+
+  ShardTables(int groups) {
+    this.groups = groups;
+    Arrays.setAll(tables, _ -> new Table());
+  }
+
+  Result<Long> fence(int shard, long assignment) {
+    Table table = tables[shard];
+    if (assignment < table.assignment) {
+      return new Result.Ok<>(Store.DECLINED);
+    }
+    table.assignment = assignment;
+    table.sequence = 0;
+    return new Result.Ok<>(++table.epoch);
+  }
+
+  Result<int[]> commit(int group, Commit commit) {
+    Applier applier = new Applier(group);
+    commit.accept(applier);
+    return applier.early ? new Result.Failed<>("a batch came before its turn") : new Result.Ok<>(applier.stale.build().toArray());
+  }
+
+  Result<Optional<byte[]>> read(Store.Mark mark, byte[] key) {
+    if (!covers(mark)) {
+      return new Result.Failed<>("the shard is not at the mark");
+    }
+    return new Result.Ok<>(Optional.ofNullable(tables[mark.shard()].entries.get(key)).map(byte[]::clone));
+  }
+
+  Result<Store.Page> scan(Store.Mark mark, byte[] from, byte[] to, int maxBytes) {
+    if (!covers(mark)) {
+      return new Result.Failed<>("the shard is not at the mark");
+    }
+    List<Store.Entry> page = new ArrayList<>();
+    long bytes = 0;
+    for (Map.Entry<byte[], byte[]> entry : tables[mark.shard()].entries.tailMap(from, true).entrySet()) {
+      if (Arrays.compareUnsigned(entry.getKey(), to) >= 0) {
+        break;
+      }
+      page.add(new Store.Entry(entry.getKey().clone(), entry.getValue().clone()));
+      bytes += entry.getKey().length + entry.getValue().length;
+      if (bytes >= maxBytes) {
+        return new Result.Ok<>(new Store.Page(page, true));
+      }
+    }
+    return new Result.Ok<>(new Store.Page(page, false));
+  }
+
+  private boolean covers(Store.Mark mark) {
+    Table table = tables[mark.shard()];
+    return table.epoch == mark.epoch() && table.sequence >= mark.sequence();
+  }
+
+  private final class Applier implements Commit.Visitor {
+    final int group;
+    final IntStream.Builder stale = IntStream.builder();
+    Table table = tables[0];
+    boolean early;
+
+    Applier(int group) {
+      this.group = group;
+    }
+
+    @Override
+    public boolean batch(int shard, long epoch, long sequence) {
+      if (Store.groupOf(shard, groups) != group) {
+        throw new IllegalArgumentException("shard " + shard + " is not in group " + group);
+      }
+      table = tables[shard];
+      if (epoch != table.epoch) {
+        stale.add(shard);
+        return false;
+      }
+      early |= sequence > table.sequence + 1;
+      if (sequence != table.sequence + 1) {
+        return false;
+      }
+      table.sequence = sequence;
+      return true;
+    }
+
+    @Override
+    public void write(Commit.Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+      byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
+      byte[] value = Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength);
+      switch (operation) {
+        case PUT -> table.entries.put(key, value);
+        case APPEND -> table.entries.merge(key, value, Applier::concatenate);
+        case DELETE -> table.entries.remove(key);
+      }
+    }
+
+    private static byte[] concatenate(byte[] head, byte[] tail) {
+      byte[] whole = Arrays.copyOf(head, head.length + tail.length);
+      System.arraycopy(tail, 0, whole, head.length, tail.length);
+      return whole;
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package dev.tern.testkit.world;
+
+import dev.tern.core.port.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** One run of one process. A restart is a new process of the same name. */
+public final class SimProcess {
+  /** What a process is there for. Faults tell them apart. */
+  public enum Role {
+    NODE,
+    CLIENT,
+    STORE
+  }
+
+  private static final long WALL_ORIGIN_MS = 1_800_000_000_000L;
+  private static final long MAX_TIMER_LAG_NANOS = 200_000;
+
+  private final World world;
+  private final String region;
+  private final String name;
+  private final Role role;
+  private final long originNanos;
+  private List<World.Event> overdue = new ArrayList<>();
+  private long wallStepMs;
+  private boolean dead;
+  private int pauses;
+
+  public SimProcess(World world, String region, String name, Role role) {
+    this.world = world;
+    this.region = region;
+    this.name = name;
+    this.role = role;
+    // As with System.nanoTime, the origin is anywhere, so code that takes 0 for "never" is caught.
+    this.originNanos = world.random().nextLong(-1L << 50, 1L << 50);
+  }
+
+  public String region() {
+    return region;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Role role() {
+    return role;
+  }
+
+  public boolean alive() {
+    return !dead;
+  }
+
+  /** Ends the process with no word to anyone. {@link Internet#hangUp} tells its peers. */
+  public void kill() {
+    dead = true;
+    overdue.clear();
+  }
+
+  /** Freezes the process for a while. Its timers and messages wait, and its clocks run on. */
+  public void pause(long ms) {
+    pauses++;
+    world.after(ms * World.MS, this::resume);
+  }
+
+  public void stepWallClock(long ms) {
+    wallStepMs += ms;
+  }
+
+  public Loop newLoop() {
+    return new SimLoop(world.random().split());
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  void at(long nanos, Runnable task) {
+    world.schedule(this, nanos, task);
+  }
+
+  boolean admits(World.Event event) {
+    if (pauses > 0 && !dead) {
+      overdue.add(event);
+    }
+    return pauses == 0 && !dead;
+  }
+
+  private void resume() {
+    if (--pauses == 0) {
+      List<World.Event> missed = overdue;
+      overdue = new ArrayList<>();
+      missed.forEach(world::run);
+    }
+  }
+
+  private final class SimLoop implements Loop {
+    private final RandomGenerator random;
+
+    SimLoop(RandomGenerator random) {
+      this.random = random;
+    }
+
+    @Override
+    public long nanos() {
+      return originNanos + world.nanos();
+    }
+
+    @Override
+    public long wallMs() {
+      return WALL_ORIGIN_MS + world.millis() + wallStepMs;
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      at(world.nanos(), task);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      long lagNanos = 1 + world.random().nextLong(MAX_TIMER_LAG_NANOS);
+      return world.schedule(SimProcess.this, world.nanos() + Math.max(0, delayNanos) + lagNanos, task);
+    }
+  }
+}

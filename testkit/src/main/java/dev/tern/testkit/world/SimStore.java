@@ -1,0 +1,94 @@
+package dev.tern.testkit.world;
+
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A region's store, in memory. It can be slow or absent, and never loses what it applied. */
+public final class SimStore {
+  private static final long SYNC_NANOS = 500_000;
+
+  private final World world;
+  private final Links links;
+  private final SimProcess process;
+  private final ShardTables tables;
+  private final int groups;
+  private long slowNanos;
+
+  public SimStore(World world, Links links, String region, int groups) {
+    this.world = world;
+    this.links = links;
+    this.process = new SimProcess(world, region, region + "-store", SimProcess.Role.STORE);
+    this.tables = new ShardTables(groups);
+    this.groups = groups;
+  }
+
+  /** Stands for all its replicas. Cut it off to make the store absent; kill it to destroy it. */
+  public SimProcess process() {
+    return process;
+  }
+
+  /** Adds to the time that a durable write takes. A negative amount takes it back. */
+  public void slowDown(long ms) {
+    slowNanos += ms * World.MS / 2;
+  }
+
+  /** The store as one loop of the process sees it. */
+  public Store connect(SimProcess caller) {
+    return new Adapter(new Errands(world, links, caller, this), new Errands(world, links, caller, this));
+  }
+
+  boolean reachableFrom(SimProcess caller) {
+    return process.alive() && links.passes(caller, process);
+  }
+
+  /** Reads travel apart from writes, so that they do not queue behind a slow disk. */
+  private final class Adapter implements Store {
+    private final Errands writes;
+    private final Errands reads;
+
+    Adapter(Errands writes, Errands reads) {
+      this.writes = writes;
+      this.reads = reads;
+    }
+
+    @Override
+    public int groups() {
+      return groups;
+    }
+
+    @Override
+    public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
+      writes.run(() -> "fence shard " + shard + " on " + assignment, SYNC_NANOS + slowNanos, () -> tables.fence(shard, assignment), done);
+    }
+
+    @Override
+    public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
+      Commit sent = new Commit(commit.bytes().clone());
+      world.digest(Arrays.hashCode(sent.bytes()));
+      writes.run(() -> "commit" + Describe.commit(sent), SYNC_NANOS + slowNanos, () -> tables.commit(group, sent), done);
+    }
+
+    @Override
+    public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
+      Commit sent = new Commit(commit.bytes().clone());
+      reads.run(() -> "check" + Describe.commit(sent), 0, () -> tables.commit(group, sent), done);
+    }
+
+    @Override
+    public void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
+      byte[] sent = key.clone();
+      reads.run(() -> "read " + mark + " " + Describe.key(sent), 0, () -> tables.read(mark, sent), done);
+    }
+
+    @Override
+    public void scan(Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done) {
+      byte[] sentFrom = from.clone();
+      byte[] sentTo = to.clone();
+      reads.run(() -> "scan " + mark + " " + Describe.key(sentFrom), 0, () -> tables.scan(mark, sentFrom, sentTo, maxBytes), done);
+    }
+  }
+}
