@@ -1,0 +1,228 @@
+package dev.tern.testkit.caller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Limits;
+import dev.tern.core.call.CallMessage.Call;
+import dev.tern.core.call.CallMessage.Inquiry;
+import dev.tern.core.call.CallMessage.Reply;
+import dev.tern.core.call.CallMessage.Track;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.SingleProbeRef;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class CallerTest {
+  private static final Request READ = SingleProbeRef.Requests.look("a");
+  private static final Request UPDATE = SingleProbeRef.Requests.append("a", 1, 0);
+  private static final Request MULTI_UPDATE = MultiProbeRef.Requests.append("m", 1, 0);
+  private static final Answer CONFIRMED = new Answer.Confirmed(1, null);
+  private static final Answer TENTATIVE = new Answer.Tentative(0, null, null, 1, 1, 0, null);
+  private static final Answer OVERLOADED = new Answer.Refused(Answer.Cause.OVERLOADED, "busy");
+  private static final Answer NOT_OWNER = new Answer.Refused(Answer.Cause.NOT_OWNER, "moved");
+  private static final Answer LOST = new Answer.Rejected("lost", true);
+
+  private Stage stage = new Stage(CallerSettings.defaults());
+
+  @Test
+  void aCallOnASilentHostFollowsItsShardAtOnceUnderTheSameId() {
+    List<Answer> answers = stage.call(UPDATE);
+    stage.world.runForMs(400);
+    assertThat(stage.doubts).isPositive();
+
+    stage.moveTo(stage.second);
+    stage.second.reply(0, CONFIRMED);
+
+    assertThat(stage.second.calls().getFirst().id()).isEqualTo(stage.first.calls().getFirst().id());
+    assertThat(answers).containsExactly(CONFIRMED);
+  }
+
+  @Test
+  void anUpdateThatWasOnlyEverRefusedEndsRefused() {
+    stage.first.alwaysAnswer(OVERLOADED);
+    List<Answer> answers = stage.call(UPDATE);
+    stage.world.runForMs(2000);
+
+    assertThat(answers).containsExactly(OVERLOADED);
+    assertThat(stage.first.calls()).hasSize(4);
+  }
+
+  @Test
+  void oneUnansweredAttemptLeavesAnUpdateInDoubtButAReadRefused() {
+    List<Answer> update = stage.call(UPDATE);
+    List<Answer> read = stage.call(READ);
+    stage.second.alwaysAnswer(OVERLOADED);
+    stage.moveTo(stage.second);
+    stage.world.runForMs(2000);
+
+    assertThat(update).singleElement().isInstanceOf(Answer.InDoubt.class);
+    assertThat(read).containsExactly(OVERLOADED);
+  }
+
+  @Test
+  void aBrokenConnectionLeavesAnUpdateInDoubt() {
+    List<Answer> answers = stage.call(UPDATE);
+    stage.first.process.kill();
+    stage.internet.hangUp(stage.first.process);
+    stage.world.runForMs(2000);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
+  }
+
+  @Test
+  void followingAShardIsPacedAndCountsAsNoRetry() {
+    stage = new Stage(CallerSettings.defaults().withRetries(2000, 0, 0, false));
+    stage.first.alwaysAnswer(NOT_OWNER);
+    List<Answer> answers = stage.call(UPDATE);
+    stage.world.runForMs(1500);
+    stage.moveTo(stage.second);
+    stage.second.reply(0, CONFIRMED);
+
+    assertThat(stage.first.calls()).hasSizeBetween(3, 12);
+    assertThat(answers).containsExactly(CONFIRMED);
+  }
+
+  @Test
+  void overloadIsNotMultipliedByRetries() {
+    stage.first.alwaysAnswer(OVERLOADED);
+    for (int i = 0; i < 5000; i++) {
+      stage.call(READ);
+    }
+    stage.world.runForMs(2000);
+
+    assertThat(stage.first.calls()).hasSizeBetween(5000, 5650);
+  }
+
+  @Test
+  void numbersAreConsecutiveAndTheFloorWaitsForTheOldestVerdict() {
+    stage.first.alwaysAnswer(TENTATIVE);
+    stage.call(MULTI_UPDATE);
+    stage.call(MULTI_UPDATE);
+    stage.first.verdict(stage.first.calls().get(1), CONFIRMED);
+    stage.call(MULTI_UPDATE);
+    stage.first.verdict(stage.first.calls().get(0), CONFIRMED);
+    stage.call(MULTI_UPDATE);
+    stage.first.verdict(stage.first.calls().get(2), CONFIRMED);
+    stage.first.verdict(stage.first.calls().get(3), CONFIRMED);
+    stage.call(MULTI_UPDATE);
+
+    assertThat(stage.first.calls()).extracting(call -> call.id().sequence()).containsExactly(1L, 2L, 3L, 4L, 5L);
+    assertThat(stage.first.calls()).extracting(Call::floor).containsExactly(1L, 1L, 1L, 3L, 5L);
+  }
+
+  @Test
+  void aNewOwnerIsAskedForAllVerdictsInOneMessageAndTentativeUpdatesAreNotResent() {
+    List<Answer> answers = stage.call(MULTI_UPDATE);
+    stage.call(MULTI_UPDATE);
+    stage.call(MULTI_UPDATE);
+    stage.first.reply(0, TENTATIVE);
+    stage.first.reply(2, TENTATIVE);
+    stage.moveTo(stage.second);
+    Call oldest = stage.first.calls().getFirst();
+
+    assertThat(stage.second.calls()).extracting(call -> call.id().sequence()).containsExactly(2L);
+    assertThat(stage.second.received(Track.class)).containsExactly(new Track(oldest.actor(), oldest.id().client(), 1, 3, List.of(2L)));
+
+    stage.world.runForMs(3_600_000);
+    stage.second.verdict(oldest, CONFIRMED);
+    stage.second.verdict(oldest, CONFIRMED);
+    assertThat(stage.second.received(Track.class)).hasSizeBetween(800, 1000);
+    assertThat(answers).hasSize(2).endsWith(CONFIRMED);
+  }
+
+  @Test
+  void aVerdictMayOvertakeItsTentativeAnswer() {
+    List<Answer> numbered = stage.call(MULTI_UPDATE);
+    List<Answer> named = stage.call(MULTI_UPDATE.withIdempotencyKey("key"));
+    for (int call = 0; call < 2; call++) {
+      stage.first.verdict(stage.first.calls().get(call), CONFIRMED);
+      stage.first.reply(call, TENTATIVE);
+    }
+
+    assertThat(numbered).containsExactly(CONFIRMED);
+    assertThat(named).containsExactly(CONFIRMED);
+    assertThat(stage.caller.tentative()).isZero();
+  }
+
+  @Test
+  void anOverdueNamedUpdateIsAskedAfterByItsReceipt() {
+    List<Answer> answers = stage.call(MULTI_UPDATE.withIdempotencyKey("key"));
+    stage.first.reply(0, TENTATIVE);
+    stage.world.runForMs(1100);
+    Inquiry inquiry = stage.first.received(Inquiry.class).getFirst();
+    stage.first.say(new Reply(inquiry.ticket(), LOST, 0));
+
+    assertThat(answers).containsExactly(((Answer.Tentative) TENTATIVE).withReceipt(inquiry.receipt()), LOST);
+  }
+
+  @Test
+  void callOnceGivesTheTentativeAnswerAtItsDeadlineAndThenForgetsTheUpdate() {
+    stage.first.alwaysAnswer(TENTATIVE);
+    List<Answer> answers = new ArrayList<>();
+    stage.caller.callOnce(MULTI_UPDATE, true, answers::add);
+    stage.world.runForMs(1800);
+    assertThat(answers).isEmpty();
+
+    stage.world.runForMs(200);
+    stage.first.verdict(stage.first.calls().getFirst(), CONFIRMED);
+    assertThat(answers).singleElement().isInstanceOf(Answer.Tentative.class);
+    assertThat(stage.caller.tentative()).isZero();
+  }
+
+  @Test
+  void aLostUpdateIsResubmittedUnderANewIdIfAsked() {
+    stage = new Stage(CallerSettings.defaults().withResubmitsLost(true));
+    stage.first.alwaysAnswer(TENTATIVE);
+    List<Answer> answers = stage.call(MULTI_UPDATE);
+    stage.first.verdict(stage.first.calls().get(0), LOST);
+    stage.world.runForMs(2);
+    stage.first.verdict(stage.first.calls().get(1), CONFIRMED);
+
+    assertThat(stage.first.calls()).extracting(Call::id).doesNotHaveDuplicates();
+    assertThat(answers).hasSize(3).doesNotContain(LOST).endsWith(CONFIRMED);
+  }
+
+  @Test
+  void manyOpenUpdatesEachGetTheirOwnVerdict() {
+    stage.first.alwaysAnswer(TENTATIVE);
+    long[] versions = new long[20_000];
+    for (int i = 0; i < versions.length; i++) {
+      int index = i;
+      stage.caller.call(MULTI_UPDATE, answer -> versions[index] = answer instanceof Answer.Confirmed it ? it.version() : -1);
+    }
+    stage.world.runForMs(5);
+    for (Call call : stage.first.calls()) {
+      stage.first.verdict(call, new Answer.Confirmed(call.id().sequence(), null));
+    }
+
+    assertThat(versions).isSorted().doesNotHaveDuplicates().startsWith(1);
+    assertThat(stage.first.received(Track.class)).isEmpty();
+  }
+
+  @Test
+  void callsBeyondTheBoundsAreNeverSent() {
+    stage = new Stage(CallerSettings.defaults().withBounds(1, 1));
+    List<Answer> tooLarge = stage.call(SingleProbeRef.Requests.look("k".repeat(Limits.KEY_BYTES + 1)));
+    stage.call(READ);
+    List<Answer> tooMany = stage.call(READ);
+
+    assertThat(tooLarge).singleElement().isInstanceOf(Answer.Invalid.class);
+    assertThat(tooMany).singleElement().isInstanceOf(Answer.Refused.class);
+    assertThat(stage.first.calls()).hasSize(1);
+  }
+
+  @Test
+  void closingAnswersEveryOpenCall() {
+    List<Answer> tentative = stage.call(MULTI_UPDATE);
+    stage.first.reply(0, TENTATIVE);
+    List<Answer> unanswered = stage.call(UPDATE);
+    stage.caller.close();
+
+    assertThat(tentative).hasSize(2).last().isInstanceOf(Answer.InDoubt.class);
+    assertThat(unanswered).singleElement().isInstanceOf(Answer.InDoubt.class);
+  }
+}

@@ -1,0 +1,159 @@
+package dev.tern.testkit.invariant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Instances;
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.testkit.history.ActorHistory;
+import dev.tern.testkit.history.Heard;
+import dev.tern.testkit.history.History;
+import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.Operation;
+import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.Unanswered;
+import dev.tern.testkit.probe.Sight;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Starts from a sound history of two confirmed updates, and spoils it in one way at a time. */
+final class InvariantTest {
+  private static final long MS = 1_000_000;
+  private static final Subject SUBJECT = new Subject(Instances.MULTI, "m");
+  private static final Answer REFUSED = new Answer.Refused(Answer.Cause.REGION_UNREACHABLE, "no");
+
+  private final List<Operation> operations = new ArrayList<>();
+  private final List<Unanswered> unanswered = new ArrayList<>();
+  private long nowNanos;
+
+  @BeforeEach
+  void confirmTwoUpdates() {
+    decide(1, tentative(0, 1, 1L), confirmed(1L));
+    decide(2, tentative(1, 2, 1L, 2L), confirmed(1L, 2L));
+  }
+
+  @Test
+  void theSoundHistoryPasses() {
+    assertThat(broken(1L, 2L)).isEqualTo("nothing");
+  }
+
+  @Test
+  void aRepeatedUpdate() {
+    assertThat(broken(1L, 2L, 2L)).isEqualTo("ExactlyOnce");
+  }
+
+  @Test
+  void aLostOrReorderedUpdate() {
+    assertThat(broken(1L)).isEqualTo("OneOrder");
+    assertThat(broken(2L, 1L)).isEqualTo("OneOrder");
+  }
+
+  @Test
+  void aRefusedUpdateThatWasApplied() {
+    call("east", Intent.Append.plain(3), new Heard(0, REFUSED, null));
+    assertThat(broken(1L, 2L, 3L)).isEqualTo("DeclinedIsNeverApplied");
+  }
+
+  @Test
+  void aReceiptThatChangesItsMind() {
+    call("west", new Intent.Inquire(2), new Heard(0, new Answer.Rejected("lost", true), null));
+    assertThat(broken(1L, 2L)).isEqualTo("DeclinedIsNeverApplied");
+  }
+
+  @Test
+  void aStaleLatestRead() {
+    call("east", new Intent.Read(View.LATEST), confirmed(1L));
+    assertThat(broken(1L, 2L)).isEqualTo("Linearizable");
+  }
+
+  @Test
+  void aRejectionWithoutGrounds() {
+    call("east", new Intent.Append(3, Intent.Rule.ALWAYS, 2, 0), new Heard(0, new Answer.Rejected("stale", false), null));
+    assertThat(broken(1L, 2L)).isEqualTo("Linearizable");
+  }
+
+  @Test
+  void aViewWithAnotherRegionsTentativeUpdate() {
+    call("east", new Intent.Read(View.TENTATIVE), tentative(1, 2, 1L, 2L));
+    assertThat(broken(1L, 2L)).isEqualTo("TentativeViews");
+  }
+
+  @Test
+  void aViewThatReordersItsOwnRegionsUpdates() {
+    call("west", new Intent.Read(View.TENTATIVE), tentative(0, 2, 2L, 1L));
+    assertThat(broken(1L, 2L)).isEqualTo("TentativeViews");
+  }
+
+  @Test
+  void aViewThatOmitsItsOwnRegionsUpdate() {
+    call("west", new Intent.Read(View.TENTATIVE), tentative(0, 2, 2L));
+    assertThat(broken(1L, 2L)).isEqualTo("TentativeViews");
+  }
+
+  @Test
+  void aDroppedReceipt() {
+    call("west", Intent.Append.plain(3), tentative(2, 3, 1L, 2L, 3L));
+    assertThat(broken(1L, 2L)).isEqualTo("ReceiptsResolve");
+  }
+
+  @Test
+  void aHealthyNodeThatNeverAnswers() {
+    unanswered.add(new Unanswered(operations.getFirst(), "west-1", 0, 1900 * MS));
+    assertThat(broken(1L, 2L)).isEqualTo("AnsweredInTime");
+  }
+
+  @Test
+  void aCopyThatMayLagButNotForThreeSeconds() {
+    call("east", new Intent.Read(View.CONFIRMED), confirmed(1L));
+    assertThat(broken(1L, 2L)).isEqualTo("nothing");
+
+    nowNanos += 3000 * MS;
+    call("east", new Intent.Read(View.CONFIRMED), confirmed(1L));
+    assertThat(broken(1L, 2L)).isEqualTo("VisibleInTime");
+  }
+
+  @Test
+  void aHealthyRegionThatRefusesAViewOfItsOwnCopy() {
+    call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
+    assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
+  }
+
+  private void decide(long tag, Heard tentative, Heard verdict) {
+    call("west", Intent.Append.plain(tag), tentative, verdict);
+    call("west", new Intent.Inquire(tag), verdict);
+  }
+
+  private void call(String region, Intent intent, Heard... answers) {
+    nowNanos += MS;
+    Operation operation = new Operation(SUBJECT, intent, region, nowNanos);
+    operation.countAttempt();
+    for (Heard heard : answers) {
+      nowNanos += MS;
+      operation.heard().add(new Heard(nowNanos, heard.answer(), heard.sight()));
+    }
+    operations.add(operation);
+  }
+
+  private static Heard confirmed(Long... log) {
+    return new Heard(0, new Answer.Confirmed(log.length, null), new Sight(List.of(log), 0));
+  }
+
+  private static Heard tentative(long version, long position, Long... log) {
+    return new Heard(0, new Answer.Tentative(version, null, null, 1, position, 0, null), new Sight(List.of(log), 0));
+  }
+
+  /** The first invariant to object, if this is what was read back. */
+  private String broken(Long... order) {
+    ActorHistory actor = new ActorHistory(SUBJECT, operations, new Sight(List.of(order), 0));
+    History history = new History(List.of(actor), List.of(), unanswered, Map.of(), false);
+    try {
+      Invariant.all().forEach(invariant -> invariant.check(actor, history));
+      return "nothing";
+    } catch (Violation violation) {
+      return violation.invariant();
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.tern.testkit.simulation;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import dev.tern.testkit.cluster.Wiring;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Classic mistakes, each made by a decorator between a host and its port. */
+enum PlantedBug implements Wiring {
+  /** A host never learns that its commit had a stale epoch. */
+  NO_FENCE {
+    @Override
+    public Store store(Store store, Loop loop) {
+      return new ForwardingStore(store) {
+        @Override
+        public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
+          super.commit(group, commit, result -> done.accept(result instanceof Result.Ok ? NONE_STALE : result));
+        }
+      };
+    }
+  },
+
+  /** Replies leave while their commit is still in the host's memory. */
+  REPLY_BEFORE_COMMIT {
+    @Override
+    public Store store(Store store, Loop loop) {
+      return new ForwardingStore(store) {
+        @Override
+        public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
+          loop.execute(() -> done.accept(NONE_STALE));
+          loop.scheduleMs(20, () -> insist(group, commit));
+        }
+
+        private void insist(int group, Commit commit) {
+          super.commit(
+              group,
+              commit,
+              result -> {
+                if (result instanceof Result.Failed) {
+                  loop.scheduleMs(20, () -> insist(group, commit));
+                }
+              });
+        }
+      };
+    }
+  },
+
+  /** Reads leave without asking the store whether the epoch still stands. */
+  READ_WITHOUT_CHECK {
+    @Override
+    public Store store(Store store, Loop loop) {
+      return new ForwardingStore(store) {
+        @Override
+        public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
+          loop.execute(() -> done.accept(NONE_STALE));
+        }
+      };
+    }
+  },
+
+  /** A region that cannot reach the directory takes the actor anyway. */
+  DOUBTFUL_CLAIM {
+    @Override
+    public Directory directory(Directory directory, Loop loop) {
+      return new Directory() {
+        @Override
+        public void claim(ActorId actor, int region, Consumer<Result<Location>> done) {
+          directory.claim(actor, region, result -> done.accept(result instanceof Result.Ok ? result : new Result.Ok<>(new Location(region, 1))));
+        }
+
+        @Override
+        public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
+          directory.lookUp(actor, done);
+        }
+
+        @Override
+        public void follow(ActorId actor, Location location) {
+          directory.follow(actor, location);
+        }
+
+        @Override
+        public void topology(Consumer<Result<Topology>> done) {
+          directory.topology(done);
+        }
+
+        @Override
+        public void propose(Topology next, Consumer<Result<Topology>> done) {
+          directory.propose(next, done);
+        }
+      };
+    }
+  };
+
+  private static final Result<int[]> NONE_STALE = new Result.Ok<>(new int[0]);
+
+  private static class ForwardingStore implements Store {
+    private final Store store;
+
+    ForwardingStore(Store store) {
+      this.store = store;
+    }
+
+    @Override
+    public int groups() {
+      return store.groups();
+    }
+
+    @Override
+    public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
+      store.fence(shard, assignment, done);
+    }
+
+    @Override
+    public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
+      store.commit(group, commit, done);
+    }
+
+    @Override
+    public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
+      store.check(group, commit, done);
+    }
+
+    @Override
+    public void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
+      store.read(mark, key, done);
+    }
+
+    @Override
+    public void scan(Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done) {
+      store.scan(mark, from, to, maxBytes, done);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.testkit.invariant.Violation;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A simulator that passes proves something only if it can be made to fail. */
+final class PlantedBugTest {
+  private static final int MAX_SEEDS = 1000;
+
+  @ParameterizedTest
+  @CsvSource({"NO_FENCE, OneOrder", "REPLY_BEFORE_COMMIT, OneOrder", "READ_WITHOUT_CHECK, Linearizable", "DOUBTFUL_CLAIM, OneOrder"})
+  void isCaught(PlantedBug bug, String invariant) {
+    OptionalLong caught =
+        LongStream.rangeClosed(1, MAX_SEEDS)
+            .filter(seed -> new Simulation(seed, bug).run().failure() instanceof Violation it && it.invariant().equals(invariant))
+            .findFirst();
+
+    assertThat(caught).as("a seed in which %s breaks %s", bug, invariant).isPresent();
+    assertThat(new Simulation(caught.getAsLong()).run().failure()).as("the same seed without the bug").isNull();
+    System.out.printf("%s is first caught by seed %d%n", bug, caught.getAsLong());
+  }
+}
