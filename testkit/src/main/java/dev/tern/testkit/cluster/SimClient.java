@@ -20,7 +20,8 @@ public final class SimClient {
 
   SimClient(SimRegion region, String name, CallerSettings settings) {
     this.region = region;
-    this.process = new SimProcess(region.cluster.world, region.name(), name, SimProcess.Role.CLIENT);
+    this.process =
+        new SimProcess(region.cluster.world, region.name(), name, SimProcess.Role.CLIENT);
     Loop loop = process.newLoop();
     Network network = region.cluster.internet.bind(process, new Address(region.name(), name, 0, 0));
     this.routes = new RemoteRoutes(loop, network, region.seeds());

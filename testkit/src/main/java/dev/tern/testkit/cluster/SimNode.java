@@ -65,9 +65,21 @@ public final class SimNode {
       Internet.Endpoint network = cluster.internet.bind(process, address(i));
       Store store = region.store().connect(process);
       Directory directory = cluster.directory.connect(process, region.store());
-      Membership membership = new Membership(loop, network, store, directory, new MembershipSettings(address(i), name, zone, region.seeds()));
+      Membership membership =
+          new Membership(
+              loop,
+              network,
+              store,
+              directory,
+              new MembershipSettings(address(i), name, zone, region.seeds()));
       Host host =
-          new Host(loop, network, cluster.wiring.store(store, loop), cluster.wiring.directory(directory, loop), membership, cluster.catalog,
+          new Host(
+              loop,
+              network,
+              cluster.wiring.store(store, loop),
+              cluster.wiring.directory(directory, loop),
+              membership,
+              cluster.catalog,
               HostSettings.defaults(region.shape.memoryBytes()));
       cluster.stats.add(host.stats());
       loops.add(new Run(loop, network, membership));

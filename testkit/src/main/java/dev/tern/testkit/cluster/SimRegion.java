@@ -47,7 +47,9 @@ public final class SimRegion {
 
   /** Its entry in the latest topology, once it has joined. */
   public Optional<Topology.Region> entry() {
-    return cluster.directory.topology().regions().stream().filter(it -> it.name().equals(name())).findFirst();
+    return cluster.directory.topology().regions().stream()
+        .filter(it -> it.name().equals(name()))
+        .findFirst();
   }
 
   public boolean is(Topology.Standing standing) {

@@ -1,5 +1,6 @@
 /**
- * Regions of simulated nodes and clients. Each node runs the hosts and the membership that ship, over the simulated ports.
+ * Regions of simulated nodes and clients. Each node runs the hosts and the membership that ship,
+ * over the simulated ports.
  */
 @NullMarked
 package dev.tern.testkit.cluster;

@@ -17,7 +17,8 @@ public final class ActorHistory {
 
     /** Whether the cluster saw it exactly once, so that it has one place in its region's order. */
     public boolean sentOnce() {
-      return first().attempts() == 1 && operations.stream().filter(it -> it.intent() instanceof Intent.Append).count() == 1;
+      return first().attempts() == 1
+          && operations.stream().filter(it -> it.intent() instanceof Intent.Append).count() == 1;
     }
   }
 
@@ -33,7 +34,11 @@ public final class ActorHistory {
     this.last = last;
     for (Operation operation : operations) {
       switch (operation.intent()) {
-        case Intent.Append it -> updates.computeIfAbsent(it.tag(), _ -> new Update(it, new ArrayList<>())).operations().add(operation);
+        case Intent.Append it ->
+            updates
+                .computeIfAbsent(it.tag(), _ -> new Update(it, new ArrayList<>()))
+                .operations()
+                .add(operation);
         case Intent.Inquire it -> updates.get(it.tag()).operations().add(operation);
         case Intent.Read _ -> {}
       }

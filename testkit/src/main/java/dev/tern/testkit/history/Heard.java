@@ -11,7 +11,14 @@ public record Heard(long nanos, Answer answer, @Nullable Sight sight) {
     String what =
         switch (answer) {
           case Answer.Confirmed it -> "Confirmed[version=" + it.version() + "]";
-          case Answer.Tentative it -> "Tentative[version=" + it.version() + ", epoch=" + it.epoch() + ", position=" + it.position() + "]";
+          case Answer.Tentative it ->
+              "Tentative[version="
+                  + it.version()
+                  + ", epoch="
+                  + it.epoch()
+                  + ", position="
+                  + it.position()
+                  + "]";
           default -> answer.toString();
         };
     return what + " at " + nanos / 1e6 + " ms" + (sight == null ? "" : " showing " + sight.log());

@@ -12,7 +12,11 @@ import java.util.function.Predicate;
  *     although its twin was refused.
  */
 public record History(
-    List<ActorHistory> actors, List<Disturbance> disturbances, List<Unanswered> unanswered, Map<String, String> heirs, boolean duplicating) {
+    List<ActorHistory> actors,
+    List<Disturbance> disturbances,
+    List<Unanswered> unanswered,
+    Map<String, String> heirs,
+    boolean duplicating) {
 
   /** Whether none of the disturbances that matter was in force at any time in the span. */
   public boolean spared(long fromNanos, long toNanos, Predicate<Disturbance> matters) {

@@ -62,11 +62,14 @@ public final class Operation {
 
   /** Whether its listener is owed nothing more. */
   public boolean ended() {
-    return !heard.isEmpty() && !(intent instanceof Intent.Append && heard.getLast().answer() instanceof Answer.Tentative);
+    return !heard.isEmpty()
+        && !(intent instanceof Intent.Append
+            && heard.getLast().answer() instanceof Answer.Tentative);
   }
 
   @Override
   public String toString() {
-    return "%s on %s from %s at %s ms (%d attempts), which heard %s".formatted(intent, subject, region, startNanos / 1e6, attempts, heard);
+    return "%s on %s from %s at %s ms (%d attempts), which heard %s"
+        .formatted(intent, subject, region, startNanos / 1e6, attempts, heard);
   }
 }

@@ -1,5 +1,6 @@
 /**
- * What clients asked and heard during a run, and when faults were in force. It holds nothing from inside a host.
+ * What clients asked and heard during a run, and when faults were in force. It holds nothing from
+ * inside a host.
  */
 @NullMarked
 package dev.tern.testkit.history;

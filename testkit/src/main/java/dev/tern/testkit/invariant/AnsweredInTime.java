@@ -1,28 +1,15 @@
 package dev.tern.testkit.invariant;
 
-import dev.tern.api.View;
-import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
-import dev.tern.testkit.history.ActorHistory.Update;
 import dev.tern.testkit.history.Disturbance;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
-import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.Operation;
 import dev.tern.testkit.history.Unanswered;
-import dev.tern.testkit.probe.Sight;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Promise 2's limit. A call hears something within 2 s. That alone could be the client's doing, so a
- * node that is running and within reach must itself answer each attempt, whatever else is broken.
+ * Promise 2's limit. A call hears something within 2 s. That alone could be the client's doing, so
+ * a node that is running and within reach must itself answer each attempt, whatever else is broken.
  */
 final class AnsweredInTime implements Invariant {
   private static final long CALL_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -38,11 +25,18 @@ final class AnsweredInTime implements Invariant {
       require(inTime, "%s was not answered within 2 s", operation);
     }
     for (Unanswered it : history.unanswered()) {
-      if (it.operation().subject().equals(actor.subject()) && it.waitedNanos() > ATTEMPT_LIMIT_NANOS) {
+      if (it.operation().subject().equals(actor.subject())
+          && it.waitedNanos() > ATTEMPT_LIMIT_NANOS) {
         // Mishaps outlast their span, by as long as they held messages up.
         boolean excused =
-            !history.spared(it.sentNanos(), it.sentNanos() + it.waitedNanos(), fault -> fault.place().equals(it.node()))
-                || !history.spared(0, it.sentNanos() + it.waitedNanos(), fault -> fault.kind() == Disturbance.Kind.MISHAPS);
+            !history.spared(
+                    it.sentNanos(),
+                    it.sentNanos() + it.waitedNanos(),
+                    fault -> fault.place().equals(it.node()))
+                || !history.spared(
+                    0,
+                    it.sentNanos() + it.waitedNanos(),
+                    fault -> fault.kind() == Disturbance.Kind.MISHAPS);
         require(excused, "%s was healthy and never answered %s", it.node(), it.operation());
       }
     }

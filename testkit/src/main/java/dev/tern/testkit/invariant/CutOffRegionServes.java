@@ -3,21 +3,13 @@ package dev.tern.testkit.invariant;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
-import dev.tern.testkit.history.ActorHistory.Update;
 import dev.tern.testkit.history.Disturbance;
 import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.Operation;
-import dev.tern.testkit.history.Unanswered;
-import dev.tern.testkit.probe.Sight;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -37,18 +29,22 @@ final class CutOffRegionServes implements Invariant {
     for (Operation operation : actor.operations()) {
       if (isLocal(operation.intent()) && !operation.heard().isEmpty()) {
         Heard heard = operation.heard().getFirst();
-        if (operation.startNanos() > usedSinceNanos.getOrDefault(operation.region(), Long.MAX_VALUE) && healthy(operation, heard, history)) {
+        if (operation.startNanos() > usedSinceNanos.getOrDefault(operation.region(), Long.MAX_VALUE)
+            && healthy(operation, heard, history)) {
           require(served(heard.answer()), "%s found its region healthy", operation);
         }
         if (operation.intent() instanceof Intent.Append) {
-          operation.heard(Answer.Confirmed.class).ifPresent(it -> usedSinceNanos.merge(operation.region(), it.nanos(), Math::min));
+          operation
+              .heard(Answer.Confirmed.class)
+              .ifPresent(it -> usedSinceNanos.merge(operation.region(), it.nanos(), Math::min));
         }
       }
     }
   }
 
   private static boolean isLocal(Intent intent) {
-    return intent instanceof Intent.Append || (intent instanceof Intent.Read(View view) && view != View.LATEST);
+    return intent instanceof Intent.Append
+        || (intent instanceof Intent.Read(View view) && view != View.LATEST);
   }
 
   private static boolean healthy(Operation operation, Heard heard, History history) {

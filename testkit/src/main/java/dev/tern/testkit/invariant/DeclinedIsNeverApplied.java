@@ -1,24 +1,10 @@
 package dev.tern.testkit.invariant;
 
-import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.ActorHistory.Update;
-import dev.tern.testkit.history.Disturbance;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
-import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.Operation;
-import dev.tern.testkit.history.Unanswered;
-import dev.tern.testkit.probe.Sight;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /** An update that anyone heard rejected, or that every sender heard refused, is not applied. */
 final class DeclinedIsNeverApplied implements Invariant {
@@ -28,10 +14,18 @@ final class DeclinedIsNeverApplied implements Invariant {
       Update update = actor.updates().get(tag);
       boolean alwaysRefused = true;
       for (Operation operation : update.operations()) {
-        require(operation.heard(Answer.Rejected.class).isEmpty(), "%s was applied as version %d", operation, actor.versionOf(tag));
+        require(
+            operation.heard(Answer.Rejected.class).isEmpty(),
+            "%s was applied as version %d",
+            operation,
+            actor.versionOf(tag));
         alwaysRefused &= operation.heard(Answer.Refused.class).isPresent();
       }
-      require(!alwaysRefused || history.duplicating(), "%s was applied as version %d", update, actor.versionOf(tag));
+      require(
+          !alwaysRefused || history.duplicating(),
+          "%s was applied as version %d",
+          update,
+          actor.versionOf(tag));
     }
     for (Operation operation : actor.operations()) {
       require(operation.heard(Answer.Invalid.class).isEmpty(), "%s is a valid call", operation);

@@ -4,21 +4,12 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.ActorHistory.Update;
-import dev.tern.testkit.history.Disturbance;
 import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.Operation;
-import dev.tern.testkit.history.Unanswered;
-import dev.tern.testkit.probe.Sight;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Promise 2. Each call on a single-instance actor, and each update and latest read of a
@@ -35,14 +26,25 @@ final class Linearizable implements Invariant {
       for (Heard heard : operation.heard()) {
         if (heard.answer() instanceof Answer.Confirmed it) {
           seen.add(new Seen(heard.nanos(), it.version(), operation));
-          require(it.version() <= newestPossible(actor, heard.nanos()), "%s saw an update that had not been sent", operation);
+          require(
+              it.version() <= newestPossible(actor, heard.nanos()),
+              "%s saw an update that had not been sent",
+              operation);
         }
       }
     }
     for (Operation operation : actor.operations()) {
-      if (operation.intent() instanceof Intent.Read(View view) && (view == View.LATEST || !actor.subject().multi())) {
-        operation.heard(Answer.Confirmed.class).ifPresent(heard -> requireNoOlder(operation, ((Answer.Confirmed) heard.answer()).version(), seen));
-        require(operation.heard(Answer.Tentative.class).isEmpty(), "%s asked for the latest state", operation);
+      if (operation.intent() instanceof Intent.Read(View view)
+          && (view == View.LATEST || !actor.subject().multi())) {
+        operation
+            .heard(Answer.Confirmed.class)
+            .ifPresent(
+                heard ->
+                    requireNoOlder(operation, ((Answer.Confirmed) heard.answer()).version(), seen));
+        require(
+            operation.heard(Answer.Tentative.class).isEmpty(),
+            "%s asked for the latest state",
+            operation);
       }
     }
     for (Update update : actor.updates().values()) {
@@ -63,23 +65,35 @@ final class Linearizable implements Invariant {
   private void requireNoOlder(Operation operation, long version, List<Seen> seen) {
     for (Seen it : seen) {
       if (it.nanos() < operation.startNanos() && it.version() > version) {
-        require(false, "%s ran on version %d, although it began after %s", operation, version, it.by());
+        require(
+            false, "%s ran on version %d, although it began after %s", operation, version, it.by());
       }
     }
   }
 
-  /** A rejection needs a version, current at some time during the call, on which the update fails. */
+  /**
+   * A rejection needs a version, current at some time during the call, on which the update fails.
+   */
   private void requireGrounds(Update update, long newest, List<Seen> seen) {
-    long version = seen.stream().filter(it -> it.nanos() < update.first().startNanos()).mapToLong(Seen::version).max().orElse(0);
+    long version =
+        seen.stream()
+            .filter(it -> it.nanos() < update.first().startNanos())
+            .mapToLong(Seen::version)
+            .max()
+            .orElse(0);
     while (version <= newest && update.append().appliesAt(version)) {
       version++;
     }
-    require(version <= newest, "%s was rejected, although it applies on every version it can have met", update);
+    require(
+        version <= newest,
+        "%s was rejected, although it applies on every version it can have met",
+        update);
   }
 
   private static long newestPossible(ActorHistory actor, long nanos) {
     int version = 0;
-    while (version < actor.order().size() && actor.updates().get(actor.order().get(version)).first().startNanos() < nanos) {
+    while (version < actor.order().size()
+        && actor.updates().get(actor.order().get(version)).first().startNanos() < nanos) {
       version++;
     }
     return version;

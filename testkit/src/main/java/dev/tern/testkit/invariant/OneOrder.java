@@ -1,24 +1,14 @@
 package dev.tern.testkit.invariant;
 
-import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
-import dev.tern.testkit.history.ActorHistory.Update;
-import dev.tern.testkit.history.Disturbance;
 import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.Operation;
-import dev.tern.testkit.history.Unanswered;
 import dev.tern.testkit.probe.Sight;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Promises 1 and 3. Every confirmed answer, in any region, shows a prefix of the one order that was
@@ -27,15 +17,23 @@ import java.util.concurrent.TimeUnit;
 final class OneOrder implements Invariant {
   @Override
   public void check(ActorHistory actor, History history) {
-    Map<Long, Long> digests = new HashMap<>(Map.of((long) actor.order().size(), actor.last().digest()));
+    Map<Long, Long> digests =
+        new HashMap<>(Map.of((long) actor.order().size(), actor.last().digest()));
     for (Operation operation : actor.operations()) {
       for (Heard heard : operation.heard()) {
         if (heard.answer() instanceof Answer.Confirmed confirmed) {
           checkVersion(actor, operation, confirmed.version());
           Sight sight = heard.sight();
           if (sight != null) {
-            require(sight.log().equals(actor.order().subList(0, (int) confirmed.version())), "%s is no prefix of %s", operation, actor.order());
-            require(digests.computeIfAbsent(confirmed.version(), _ -> sight.digest()) == sight.digest(), "%s saw a state unlike another of its version", operation);
+            require(
+                sight.log().equals(actor.order().subList(0, (int) confirmed.version())),
+                "%s is no prefix of %s",
+                operation,
+                actor.order());
+            require(
+                digests.computeIfAbsent(confirmed.version(), _ -> sight.digest()) == sight.digest(),
+                "%s saw a state unlike another of its version",
+                operation);
           }
         }
       }

@@ -1,24 +1,11 @@
 package dev.tern.testkit.invariant;
 
-import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.ActorHistory.Update;
-import dev.tern.testkit.history.Disturbance;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.Operation;
-import dev.tern.testkit.history.Unanswered;
-import dev.tern.testkit.probe.Sight;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Promise 5. Whoever heard "tentative" goes on to hear one verdict, unless the region left and took
@@ -31,18 +18,27 @@ final class ReceiptsResolve implements Invariant {
     for (Update update : actor.updates().values()) {
       boolean hasReceipt = false;
       for (Operation operation : update.operations()) {
-        boolean tentative = operation.intent() instanceof Intent.Append && operation.heard(Answer.Tentative.class).isPresent();
+        boolean tentative =
+            operation.intent() instanceof Intent.Append
+                && operation.heard(Answer.Tentative.class).isPresent();
         hasReceipt |= tentative;
         require(operation.heard().size() <= (tentative ? 2 : 1), "%s heard too much", operation);
-        require(!tentative || decided(operation) || history.heirs().containsKey(operation.region()), "%s never got its verdict", operation);
+        require(
+            !tentative || decided(operation) || history.heirs().containsKey(operation.region()),
+            "%s never got its verdict",
+            operation);
       }
       require(
-          !hasReceipt || update.operations().stream().anyMatch(it -> it.intent() instanceof Intent.Inquire && decided(it)),
-          "the receipt of %s never gave a verdict", update);
+          !hasReceipt
+              || update.operations().stream()
+                  .anyMatch(it -> it.intent() instanceof Intent.Inquire && decided(it)),
+          "the receipt of %s never gave a verdict",
+          update);
     }
   }
 
   private static boolean decided(Operation operation) {
-    return operation.heard(Answer.Confirmed.class).isPresent() || operation.heard(Answer.Rejected.class).isPresent();
+    return operation.heard(Answer.Confirmed.class).isPresent()
+        || operation.heard(Answer.Rejected.class).isPresent();
   }
 }

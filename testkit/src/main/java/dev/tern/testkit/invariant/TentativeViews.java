@@ -4,22 +4,17 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.ActorHistory.Update;
-import dev.tern.testkit.history.Disturbance;
 import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.Operation;
-import dev.tern.testkit.history.Unanswered;
 import dev.tern.testkit.probe.Sight;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Promise 3. A tentative view is a prefix of the confirmed order plus its own region's tentative
@@ -38,8 +33,11 @@ final class TentativeViews implements Invariant {
     Map<Long, Place> places = new LinkedHashMap<>();
     for (Update update : actor.updates().values()) {
       for (Heard heard : update.first().heard()) {
-        if (update.sentOnce() && heard.answer() instanceof Answer.Tentative it && heard.sight() != null) {
-          places.put(update.append().tag(), new Place(update, it.epoch(), it.position(), heard.nanos()));
+        if (update.sentOnce()
+            && heard.answer() instanceof Answer.Tentative it
+            && heard.sight() != null) {
+          places.put(
+              update.append().tag(), new Place(update, it.epoch(), it.position(), heard.nanos()));
         }
       }
     }
@@ -49,7 +47,10 @@ final class TentativeViews implements Invariant {
         Sight sight = heard.sight();
         if (heard.answer() instanceof Answer.Tentative view && sight != null) {
           require(actor.subject().multi(), "%s is a call on a single-instance actor", operation);
-          require(!operation.intent().equals(new Intent.Read(View.CONFIRMED)), "%s asked for confirmed state", operation);
+          require(
+              !operation.intent().equals(new Intent.Read(View.CONFIRMED)),
+              "%s asked for confirmed state",
+              operation);
           List<Long> suffix = suffix(actor, operation, view, sight.log());
           checkOwn(actor, history, operation, suffix);
           checkSubmissionOrder(operation, view, suffix, places);
@@ -59,14 +60,21 @@ final class TentativeViews implements Invariant {
     }
   }
 
-  private List<Long> suffix(ActorHistory actor, Operation viewer, Answer.Tentative view, List<Long> log) {
+  private List<Long> suffix(
+      ActorHistory actor, Operation viewer, Answer.Tentative view, List<Long> log) {
     int version = (int) view.version();
     require(
-        version <= Math.min(log.size(), actor.order().size()) && log.subList(0, version).equals(actor.order().subList(0, version)),
-        "%s does not rest on a prefix of %s", viewer, actor.order());
+        version <= Math.min(log.size(), actor.order().size())
+            && log.subList(0, version).equals(actor.order().subList(0, version)),
+        "%s does not rest on a prefix of %s",
+        viewer,
+        actor.order());
     require(new HashSet<>(log).size() == log.size(), "%s shows an update twice", viewer);
     if (viewer.intent() instanceof Intent.Append it) {
-      require(log.size() > version && log.getLast() == it.tag(), "%s does not end with its own update", viewer);
+      require(
+          log.size() > version && log.getLast() == it.tag(),
+          "%s does not end with its own update",
+          viewer);
     }
     return log.subList(version, log.size());
   }
@@ -74,23 +82,39 @@ final class TentativeViews implements Invariant {
   private void checkOwn(ActorHistory actor, History history, Operation viewer, List<Long> suffix) {
     for (long tag : suffix) {
       Update update = actor.updates().get(tag);
-      require(update != null && history.answersFor(viewer.region(), update.first().region()), "%s shows the foreign tentative update %s", viewer, update);
+      require(
+          update != null && history.answersFor(viewer.region(), update.first().region()),
+          "%s shows the foreign tentative update %s",
+          viewer,
+          update);
     }
   }
 
-  private void checkSubmissionOrder(Operation viewer, Answer.Tentative view, List<Long> suffix, Map<Long, Place> places) {
+  private void checkSubmissionOrder(
+      Operation viewer, Answer.Tentative view, List<Long> suffix, Map<Long, Place> places) {
     long previous = 0;
     for (long tag : suffix) {
       Place place = places.get(tag);
       if (place != null && place.region().equals(viewer.region())) {
-        require(place.position() > previous && place.position() <= view.position(), "%s shows %s out of order", viewer, place);
+        require(
+            place.position() > previous && place.position() <= view.position(),
+            "%s shows %s out of order",
+            viewer,
+            place);
         previous = place.position();
       }
     }
   }
 
-  /** A host that has been replaced may not know it yet, so a view owes only what its epoch follows. */
-  private void checkComplete(ActorHistory actor, Operation viewer, Answer.Tentative view, List<Long> log, Map<Long, Place> places) {
+  /**
+   * A host that has been replaced may not know it yet, so a view owes only what its epoch follows.
+   */
+  private void checkComplete(
+      ActorHistory actor,
+      Operation viewer,
+      Answer.Tentative view,
+      List<Long> log,
+      Map<Long, Place> places) {
     Set<Long> shown = new HashSet<>(log);
     for (Place place : places.values()) {
       Intent.Append append = place.update().append();
@@ -98,9 +122,11 @@ final class TentativeViews implements Invariant {
           place.region().equals(viewer.region())
               && place.epoch() <= view.epoch()
               && place.heardNanos() < viewer.startNanos()
-              && append.appliesAt(0) && append.appliesAt(1)
+              && append.appliesAt(0)
+              && append.appliesAt(1)
               && actor.versionOf(append.tag()) > 0;
-      require(!owed || shown.contains(append.tag()), "%s lacks its region's earlier %s", viewer, place);
+      require(
+          !owed || shown.contains(append.tag()), "%s lacks its region's earlier %s", viewer, place);
     }
   }
 
@@ -110,7 +136,11 @@ final class TentativeViews implements Invariant {
       Place place = places.get(tag);
       Place previous = place == null ? null : previousOfRegion.put(place.region(), place);
       if (previous != null) {
-        require(previous.epoch() <= place.epoch() && previous.position() < place.position(), "%s was confirmed before %s", previous, place);
+        require(
+            previous.epoch() <= place.epoch() && previous.position() < place.position(),
+            "%s was confirmed before %s",
+            previous,
+            place);
       }
     }
   }

@@ -1,23 +1,11 @@
 package dev.tern.testkit.invariant;
 
-import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
-import dev.tern.testkit.history.ActorHistory.Update;
-import dev.tern.testkit.history.Disturbance;
 import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.Operation;
-import dev.tern.testkit.history.Unanswered;
-import dev.tern.testkit.probe.Sight;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Promise 4. While all is healthy, a read anywhere shows every update confirmed 3 s before it. */
@@ -44,7 +32,8 @@ final class VisibleInTime implements Invariant {
     }
   }
 
-  private void requireNoneNewer(ActorHistory actor, Operation read, long version, long cutOffNanos) {
+  private void requireNoneNewer(
+      ActorHistory actor, Operation read, long version, long cutOffNanos) {
     for (Operation other : actor.operations()) {
       for (Heard heard : other.heard()) {
         if (heard.nanos() < cutOffNanos && heard.answer() instanceof Answer.Confirmed it) {

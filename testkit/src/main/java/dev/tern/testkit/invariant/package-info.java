@@ -1,5 +1,6 @@
 /**
- * The promises, one class each. An invariant reads a finished history and nothing else, and shares no code with the protocols that it judges.
+ * The promises, one class each. An invariant reads a finished history and nothing else, and shares
+ * no code with the protocols that it judges.
  */
 @NullMarked
 package dev.tern.testkit.invariant;

@@ -32,7 +32,9 @@ final class Ledger {
 
   Sight appendAndThrow(Context context, long tag) {
     append(context, tag, 0);
-    throw tag % 2 == 0 ? new Rejected("declined after a change") : new IllegalStateException("failed after a change");
+    throw tag % 2 == 0
+        ? new Rejected("declined after a change")
+        : new IllegalStateException("failed after a change");
   }
 
   Sight sight() {

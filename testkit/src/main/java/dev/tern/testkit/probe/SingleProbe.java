@@ -36,15 +36,20 @@ public class SingleProbe {
     return ledger.sight();
   }
 
-  /** Appends {@code tag} here, and then the next two tags to another single probe and a multi probe. */
+  /**
+   * Appends {@code tag} here, and then the next two tags to another single probe and a multi probe.
+   */
   @Task
-  public static CompletableFuture<List<Sight>> relay(TaskContext context, long tag, String single, String multi) {
+  public static CompletableFuture<List<Sight>> relay(
+      TaskContext context, long tag, String single, String multi) {
     return SingleProbeRef.of(context, context.key())
         .append(tag, 0)
         .thenCompose(
             own ->
                 SingleProbeRef.of(context, single)
                     .append(tag + 1, 0)
-                    .thenCombine(MultiProbeRef.of(context, multi).append(tag + 2, 0), (second, third) -> List.of(own, second, third)));
+                    .thenCombine(
+                        MultiProbeRef.of(context, multi).append(tag + 2, 0),
+                        (second, third) -> List.of(own, second, third)));
   }
 }

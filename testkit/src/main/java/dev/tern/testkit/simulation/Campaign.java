@@ -36,7 +36,10 @@ public final class Campaign {
           }
         };
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-      Stream.generate(() -> CompletableFuture.runAsync(work, pool)).limit(threads).toList().forEach(CompletableFuture::join);
+      Stream.generate(() -> CompletableFuture.runAsync(work, pool))
+          .limit(threads)
+          .toList()
+          .forEach(CompletableFuture::join);
     }
     campaign.failures.sort(Comparator.comparingLong(Report::seed));
     return campaign;
@@ -72,7 +75,9 @@ public final class Campaign {
     seeds++;
     virtualMs += report.virtualMs();
     turns += report.turns();
-    report.counters().forEach((name, count) -> seedsReaching.merge(name, Math.min(count, 1), Long::sum));
+    report
+        .counters()
+        .forEach((name, count) -> seedsReaching.merge(name, Math.min(count, 1), Long::sum));
     if (!report.passed() && failed++ < MAX_FAILURES_KEPT) {
       failures.add(report);
     }

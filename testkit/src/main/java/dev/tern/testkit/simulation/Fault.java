@@ -12,7 +12,9 @@ enum Fault {
   CLOCK_STEP,
   /** A node loses every other server, and keeps its clients. */
   ISOLATE,
-  /** A node loses the other nodes but keeps the store, so that it fights its successor for shards. */
+  /**
+   * A node loses the other nodes but keeps the store, so that it fights its successor for shards.
+   */
   LOSE_PEERS,
   /** A node loses its region's store alone. */
   LOSE_STORE,

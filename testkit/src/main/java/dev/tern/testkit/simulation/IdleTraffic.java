@@ -10,11 +10,16 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 
 /**
- * What the nodes of a cluster send to one another when nobody calls. Store requests are not counted.
+ * What the nodes of a cluster send to one another when nobody calls. Store requests are not
+ * counted.
  *
  * @param peers how many different hosts a node sent to
  */
-public record IdleTraffic(int nodes, LongSummaryStatistics messagesPerS, LongSummaryStatistics bytesPerS, LongSummaryStatistics peers) {
+public record IdleTraffic(
+    int nodes,
+    LongSummaryStatistics messagesPerS,
+    LongSummaryStatistics bytesPerS,
+    LongSummaryStatistics peers) {
   private static final int REGIONS = 5;
   private static final long START_WITHIN_MS = 120_000;
   private static final long SETTLE_MS = 60_000;
@@ -25,7 +30,9 @@ public record IdleTraffic(int nodes, LongSummaryStatistics messagesPerS, LongSum
     World world = new World(seed);
     SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
     for (int region = 1; region <= REGIONS; region++) {
-      cluster.start(new RegionShape("region" + region, nodesPerRegion, 1, Math.ceilDiv(nodesPerRegion, 12), 1 << 20));
+      cluster.start(
+          new RegionShape(
+              "region" + region, nodesPerRegion, 1, Math.ceilDiv(nodesPerRegion, 12), 1 << 20));
     }
     if (!cluster.awaitReady(START_WITHIN_MS)) {
       throw new Violation("Progress", "the nodes were not all ready within two minutes");
@@ -33,7 +40,8 @@ public record IdleTraffic(int nodes, LongSummaryStatistics messagesPerS, LongSum
     world.runForMs(SETTLE_MS);
     cluster.nodes().forEach(node -> node.takeTraffic());
     world.runForMs(WATCH_S * 1000);
-    List<Traffic> traffic = cluster.nodes().stream().flatMap(node -> node.takeTraffic().stream()).toList();
+    List<Traffic> traffic =
+        cluster.nodes().stream().flatMap(node -> node.takeTraffic().stream()).toList();
     return new IdleTraffic(
         traffic.size(),
         traffic.stream().mapToLong(it -> it.messages() / WATCH_S).summaryStatistics(),
@@ -43,7 +51,8 @@ public record IdleTraffic(int nodes, LongSummaryStatistics messagesPerS, LongSum
 
   @Override
   public String toString() {
-    return "%d idle nodes. Each sends %s messages/s and %s bytes/s, to %s peers.".formatted(nodes, range(messagesPerS), range(bytesPerS), range(peers));
+    return "%d idle nodes. Each sends %s messages/s and %s bytes/s, to %s peers."
+        .formatted(nodes, range(messagesPerS), range(bytesPerS), range(peers));
   }
 
   private static String range(LongSummaryStatistics values) {

@@ -87,9 +87,22 @@ final class Nemesis {
     SimRegion region = pick(cluster.regions());
     SimRegion other = pick(cluster.regions());
     SimNode node = pick(region.nodes());
-    long ms = Math.min(Math.max(0, stormEndsMs - world.millis()), (long) Math.pow(10, world.random().nextDouble(1.7, 3.9)));
+    long ms =
+        Math.min(
+            Math.max(0, stormEndsMs - world.millis()),
+            (long) Math.pow(10, world.random().nextDouble(1.7, 3.9)));
     world.count("fault: " + fault);
-    world.trace(() -> "FAULT " + fault + " of " + node.name() + " or its region (other: " + other.name() + ") for " + ms + " ms");
+    world.trace(
+        () ->
+            "FAULT "
+                + fault
+                + " of "
+                + node.name()
+                + " or its region (other: "
+                + other.name()
+                + ") for "
+                + ms
+                + " ms");
     Predicate<SimProcess> isNode = it -> it.name().equals(node.name());
     switch (fault) {
       case CRASH -> takeDown(node, ms, SimNode::crash);
@@ -100,24 +113,43 @@ final class Nemesis {
         node.process().pause(ms);
         during(Kind.NODE, node.name(), ms, () -> {});
       }
-      case CLOCK_STEP -> node.process().stepWallClock(world.random().nextLong(-3_600_000, 3_600_000));
-      case ISOLATE -> cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() != Role.CLIENT));
-      case LOSE_PEERS -> cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() == Role.NODE));
-      case LOSE_STORE -> cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() == Role.STORE));
+      case CLOCK_STEP ->
+          node.process().stepWallClock(world.random().nextLong(-3_600_000, 3_600_000));
+      case ISOLATE ->
+          cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() != Role.CLIENT));
+      case LOSE_PEERS ->
+          cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() == Role.NODE));
+      case LOSE_STORE ->
+          cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() == Role.STORE));
       case CUT_NODES -> {
         String target = pick(other.nodes()).name();
         during(Kind.NODE, target, ms, () -> {});
-        cut(Kind.NODE, node.name(), ms, (from, to) -> isNode.test(from) && to.name().equals(target));
+        cut(
+            Kind.NODE,
+            node.name(),
+            ms,
+            (from, to) -> isNode.test(from) && to.name().equals(target));
       }
       case SLOW_STORE -> {
         long slowMs = 10L << world.random().nextInt(9);
         region.store().slowDown(slowMs);
         during(Kind.STORE, region.name(), ms, () -> region.store().slowDown(-slowMs));
       }
-      case ABSENT_STORE -> cut(Kind.STORE, region.name(), ms, between(it -> it == region.store().process(), _ -> true));
+      case ABSENT_STORE ->
+          cut(
+              Kind.STORE,
+              region.name(),
+              ms,
+              between(it -> it == region.store().process(), _ -> true));
       case CUT_OFF_REGION -> cut(Kind.PARTITION, "", ms, between(in(region), in(region).negate()));
-      case CUT_REGIONS -> cut(Kind.PARTITION, "", ms, between(in(region), in(other).and(in(region).negate())));
-      case CUT_ONE_WAY -> cut(Kind.PARTITION, "", ms, (from, to) -> region != other && in(region).test(from) && in(other).test(to));
+      case CUT_REGIONS ->
+          cut(Kind.PARTITION, "", ms, between(in(region), in(other).and(in(region).negate())));
+      case CUT_ONE_WAY ->
+          cut(
+              Kind.PARTITION,
+              "",
+              ms,
+              (from, to) -> region != other && in(region).test(from) && in(other).test(to));
       case FLAP -> flap(between(in(region), in(region).negate()), ms);
       case JOIN -> join();
       case LEAVE -> leave(region, other);
@@ -156,7 +188,10 @@ final class Nemesis {
       joined = true;
       SimRegion region = cluster.start(shape.latecomer());
       onJoin.accept(region);
-      until(region, () -> region.destroyed() || region.nodes().stream().allMatch(SimNode::ready), () -> {});
+      until(
+          region,
+          () -> region.destroyed() || region.nodes().stream().allMatch(SimNode::ready),
+          () -> {});
     }
   }
 
@@ -190,10 +225,14 @@ final class Nemesis {
         POLL_MS * World.MS,
         () -> {
           unfinished--;
-          disturbances.add(new Disturbance(Kind.TOPOLOGY, region.name(), world.nanos() - POLL_MS * World.MS, world.nanos()));
+          disturbances.add(
+              new Disturbance(
+                  Kind.TOPOLOGY, region.name(), world.nanos() - POLL_MS * World.MS, world.nanos()));
           if (done.getAsBoolean()) {
             then.run();
-            disturbances.add(new Disturbance(Kind.TOPOLOGY, region.name(), world.nanos(), world.nanos() + 2000 * World.MS));
+            disturbances.add(
+                new Disturbance(
+                    Kind.TOPOLOGY, region.name(), world.nanos(), world.nanos() + 2000 * World.MS));
           } else {
             until(region, done, then);
           }

@@ -58,12 +58,20 @@ final class Recorder {
   }
 
   Operation read(SimClient client, Subject subject, View view, UnaryOperator<Request> options) {
-    Request request = subject.multi() ? MultiProbeRef.Requests.look(subject.key()) : SingleProbeRef.Requests.look(subject.key());
+    Request request =
+        subject.multi()
+            ? MultiProbeRef.Requests.look(subject.key())
+            : SingleProbeRef.Requests.look(subject.key());
     return call(client, subject, new Intent.Read(view), options.apply(request.withView(view)));
   }
 
-  Operation append(SimClient client, Subject subject, Intent.Append append, UnaryOperator<Request> options) {
-    return call(client, subject, append, options.apply(request(subject, append).withIfVersion(append.ifVersion())));
+  Operation append(
+      SimClient client, Subject subject, Intent.Append append, UnaryOperator<Request> options) {
+    return call(
+        client,
+        subject,
+        append,
+        options.apply(request(subject, append).withIfVersion(append.ifVersion())));
   }
 
   Operation inquire(SimClient client, Issued receipt) {
@@ -73,13 +81,23 @@ final class Recorder {
   }
 
   /** Starts a task, which is recorded as the three appends that it makes. */
-  void relay(SimClient client, long tag, String key, String single, String multi, UnaryOperator<Request> options) {
+  void relay(
+      SimClient client,
+      long tag,
+      String key,
+      String single,
+      String multi,
+      UnaryOperator<Request> options) {
     List<Operation> appends =
         List.of(
             begin(client, new Subject(Instances.SINGLE, key), Intent.Append.plain(tag)),
             begin(client, new Subject(Instances.SINGLE, single), Intent.Append.plain(tag + 1)),
             begin(client, new Subject(Instances.MULTI, multi), Intent.Append.plain(tag + 2)));
-    client.caller().call(options.apply(SingleProbeRef.Requests.relay(key, tag, single, multi)), answer -> relayed(appends, answer));
+    client
+        .caller()
+        .call(
+            options.apply(SingleProbeRef.Requests.relay(key, tag, single, multi)),
+            answer -> relayed(appends, answer));
   }
 
   private void relayed(List<Operation> appends, Answer answer) {
@@ -89,7 +107,10 @@ final class Recorder {
         hear(appends.get(i), new Answer.Confirmed(sight.log().size(), null), sight);
       } else {
         // A task is not atomic: one that is rejected may have made some of its updates.
-        hear(appends.get(i), answer instanceof Answer.Rejected it ? new Answer.InDoubt(it.reason()) : answer, null);
+        hear(
+            appends.get(i),
+            answer instanceof Answer.Rejected it ? new Answer.InDoubt(it.reason()) : answer,
+            null);
       }
     }
   }
@@ -112,17 +133,22 @@ final class Recorder {
     operation.heard().add(new Heard(world.nanos(), answer, sight));
     world.count("answer: " + answer.getClass().getSimpleName());
     world.trace(() -> "HEARD " + operation);
-    if (operation.intent() instanceof Intent.Append append && answer instanceof Answer.Tentative it && it.receipt() != null) {
-      receipts.add(new Issued(operation.subject(), append.tag(), operation.region(), it.receipt().token()));
+    if (operation.intent() instanceof Intent.Append append
+        && answer instanceof Answer.Tentative it
+        && it.receipt() != null) {
+      receipts.add(
+          new Issued(operation.subject(), append.tag(), operation.region(), it.receipt().token()));
     }
   }
 
-  private void attemptEnded(Request request, Address host, long latencyNanos, @Nullable Answer answer) {
+  private void attemptEnded(
+      Request request, Address host, long latencyNanos, @Nullable Answer answer) {
     Operation operation = byRequest.get(request);
     if (operation != null) {
       operation.countAttempt();
       if (answer == null) {
-        unanswered.add(new Unanswered(operation, host.host(), world.nanos() - latencyNanos, latencyNanos));
+        unanswered.add(
+            new Unanswered(operation, host.host(), world.nanos() - latencyNanos, latencyNanos));
       }
     }
   }
@@ -132,9 +158,18 @@ final class Recorder {
     long tag = append.tag();
     int padding = append.paddingBytes();
     return switch (append.rule()) {
-      case ALWAYS -> subject.multi() ? MultiProbeRef.Requests.append(key, tag, padding) : SingleProbeRef.Requests.append(key, tag, padding);
-      case IF_EVEN -> subject.multi() ? MultiProbeRef.Requests.appendIfEven(key, tag, padding) : SingleProbeRef.Requests.appendIfEven(key, tag, padding);
-      case NEVER -> subject.multi() ? MultiProbeRef.Requests.appendAndThrow(key, tag) : SingleProbeRef.Requests.appendAndThrow(key, tag);
+      case ALWAYS ->
+          subject.multi()
+              ? MultiProbeRef.Requests.append(key, tag, padding)
+              : SingleProbeRef.Requests.append(key, tag, padding);
+      case IF_EVEN ->
+          subject.multi()
+              ? MultiProbeRef.Requests.appendIfEven(key, tag, padding)
+              : SingleProbeRef.Requests.appendIfEven(key, tag, padding);
+      case NEVER ->
+          subject.multi()
+              ? MultiProbeRef.Requests.appendAndThrow(key, tag)
+              : SingleProbeRef.Requests.appendAndThrow(key, tag);
     };
   }
 

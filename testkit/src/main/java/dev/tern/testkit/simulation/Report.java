@@ -10,7 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param digest equal for two runs only if they did the very same things at the same times
  * @param counters how often each fault was dealt and each notable branch reached
  */
-public record Report(long seed, @Nullable Throwable failure, long digest, long virtualMs, long turns, Map<String, Long> counters) {
+public record Report(
+    long seed,
+    @Nullable Throwable failure,
+    long digest,
+    long virtualMs,
+    long turns,
+    Map<String, Long> counters) {
   public boolean passed() {
     return failure == null;
   }

@@ -16,8 +16,15 @@ import java.util.random.RandomGenerator;
  * @param latecomer a region that may join during the storm
  * @param faultGapMs the mean time between two faults
  */
-record Shape(List<RegionShape> regions, RegionShape latecomer, Set<Fault> faults, Mishaps mishaps, long stormMs, long faultGapMs) {
-  private static final List<String> NAMES = List.of("virginia", "frankfurt", "tokyo", "sydney", "saopaulo");
+record Shape(
+    List<RegionShape> regions,
+    RegionShape latecomer,
+    Set<Fault> faults,
+    Mishaps mishaps,
+    long stormMs,
+    long faultGapMs) {
+  private static final List<String> NAMES =
+      List.of("virginia", "frankfurt", "tokyo", "sydney", "saopaulo");
   private static final int[] REGION_COUNTS = {1, 1, 2, 2, 2, 3, 3, 3, 3, 4, 5};
   private static final long[] MEMORY_BYTES = {1 << 10, 8 << 10, 128 << 10, 64 << 20, 64 << 20};
 
@@ -36,13 +43,31 @@ record Shape(List<RegionShape> regions, RegionShape latecomer, Set<Fault> faults
     Mishaps mishaps =
         random.nextInt(5) < 2
             ? Mishaps.NONE
-            : new Mishaps(rate(random), rate(random), rate(random) / 4, rate(random) / 4, rate(random), rate(random), rate(random));
-    return new Shape(regions, region("mumbai", random), faults, mishaps, random.nextLong(3_000, 15_000), 200L << random.nextInt(4));
+            : new Mishaps(
+                rate(random),
+                rate(random),
+                rate(random) / 4,
+                rate(random) / 4,
+                rate(random),
+                rate(random),
+                rate(random));
+    return new Shape(
+        regions,
+        region("mumbai", random),
+        faults,
+        mishaps,
+        random.nextLong(3_000, 15_000),
+        200L << random.nextInt(4));
   }
 
   private static RegionShape region(String name, RandomGenerator random) {
     int loops = random.nextInt(4) == 0 ? 2 : 1;
-    return new RegionShape(name, random.nextInt(1, 5), loops, 1 << random.nextInt(3), MEMORY_BYTES[random.nextInt(MEMORY_BYTES.length)]);
+    return new RegionShape(
+        name,
+        random.nextInt(1, 5),
+        loops,
+        1 << random.nextInt(3),
+        MEMORY_BYTES[random.nextInt(MEMORY_BYTES.length)]);
   }
 
   /** Zero half the time, and otherwise from one in a thousand to one in ten. */

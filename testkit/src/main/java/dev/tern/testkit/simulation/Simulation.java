@@ -32,7 +32,8 @@ import java.util.function.Supplier;
 
 /** One seed's run, from an empty world to its report. */
 public final class Simulation {
-  static final Catalog PROBES = new Catalog(List.of(SingleProbeType.INSTANCE, MultiProbeType.INSTANCE));
+  static final Catalog PROBES =
+      new Catalog(List.of(SingleProbeType.INSTANCE, MultiProbeType.INSTANCE));
 
   /** How long a cluster that nothing disturbs may take over anything, in virtual time. */
   private static final long PATIENCE_MS = 60_000;
@@ -102,10 +103,16 @@ public final class Simulation {
     world.runForMs(shape.stormMs() + 1);
   }
 
-  /** With the faults over, all that was begun must end, and every actor must work from everywhere. */
+  /**
+   * With the faults over, all that was begun must end, and every actor must work from everywhere.
+   */
   private void settle() {
     world.trace(() -> "PHASE settle");
-    await(() -> nemesis.finished() ? List.of() : List.of("a join or leave, in " + cluster.directory().topology()));
+    await(
+        () ->
+            nemesis.finished()
+                ? List.of()
+                : List.of("a join or leave, in " + cluster.directory().topology()));
     awaitReady();
     world.runForMs(AFTERMATH_MS);
     await(this::openOperations);
@@ -113,9 +120,18 @@ public final class Simulation {
     List<Supplier<Operation>> reads = new ArrayList<>();
     for (Subject subject : recorder.operations().keySet()) {
       SimClient writer = anyClient();
-      appends.add(() -> recorder.append(writer, subject, Intent.Append.plain(workload.nextTag()), identity()));
+      appends.add(
+          () ->
+              recorder.append(
+                  writer, subject, Intent.Append.plain(workload.nextTag()), identity()));
       for (SimClient reader : workload.clients()) {
-        reads.add(() -> recorder.read(reader, subject, world.random().nextBoolean() ? View.CONFIRMED : View.TENTATIVE, identity()));
+        reads.add(
+            () ->
+                recorder.read(
+                    reader,
+                    subject,
+                    world.random().nextBoolean() ? View.CONFIRMED : View.TENTATIVE,
+                    identity()));
       }
     }
     insist(appends);
@@ -143,7 +159,12 @@ public final class Simulation {
       Sight last = Objects.requireNonNull(read.heard().getLast().sight(), read::toString);
       actors.add(new ActorHistory(read.subject(), recorder.operations().get(read.subject()), last));
     }
-    return new History(actors, nemesis.disturbances(), recorder.unanswered(), nemesis.heirs(), shape.mishaps().duplicate() > 0);
+    return new History(
+        actors,
+        nemesis.disturbances(),
+        recorder.unanswered(),
+        nemesis.heirs(),
+        shape.mishaps().duplicate() > 0);
   }
 
   private void check(History history) {
@@ -193,7 +214,13 @@ public final class Simulation {
 
   private void awaitReady() {
     await(() -> cluster.nodes().stream().filter(node -> !node.ready()).map(SimNode::name).toList());
-    await(() -> cluster.regions().stream().filter(region -> workload.clients().stream().noneMatch(it -> it.region() == region)).map(region -> "a client of " + region.name()).toList());
+    await(
+        () ->
+            cluster.regions().stream()
+                .filter(
+                    region -> workload.clients().stream().noneMatch(it -> it.region() == region))
+                .map(region -> "a client of " + region.name())
+                .toList());
   }
 
   /** Progress, the one invariant that is checked as the run goes: what is awaited comes. */
@@ -202,14 +229,18 @@ public final class Simulation {
     for (List<?> missing = awaited.get(); !missing.isEmpty(); missing = awaited.get()) {
       if (world.millis() >= endMs) {
         checkAlarms();
-        throw new Violation("Progress", "a minute without faults was not enough for " + missing.getFirst());
+        throw new Violation(
+            "Progress", "a minute without faults was not enough for " + missing.getFirst());
       }
       world.runForMs(STEP_MS);
     }
   }
 
   private List<Operation> openOperations() {
-    return recorder.operations().values().stream().flatMap(List::stream).filter(it -> !it.ended() && !nemesis.heirs().containsKey(it.region())).toList();
+    return recorder.operations().values().stream()
+        .flatMap(List::stream)
+        .filter(it -> !it.ended() && !nemesis.heirs().containsKey(it.region()))
+        .toList();
   }
 
   private SimClient anyClient() {
@@ -219,6 +250,11 @@ public final class Simulation {
 
   private SimClient clientFor(String region) {
     String heir = nemesis.heirs().get(region);
-    return heir != null ? clientFor(heir) : workload.clients().stream().filter(it -> it.region().name().equals(region)).findFirst().orElseThrow();
+    return heir != null
+        ? clientFor(heir)
+        : workload.clients().stream()
+            .filter(it -> it.region().name().equals(region))
+            .findFirst()
+            .orElseThrow();
   }
 }

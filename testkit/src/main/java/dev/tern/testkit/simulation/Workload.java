@@ -55,7 +55,9 @@ final class Workload {
     this.crowded = world.random().nextBoolean();
     addSteps(6, this::append);
     addSteps(4, this::read);
-    for (Consumer<SimClient> step : List.<Consumer<SimClient>>of(this::burst, this::repeat, this::relay, this::inquire, this::race, this::mint)) {
+    for (Consumer<SimClient> step :
+        List.<Consumer<SimClient>>of(
+            this::burst, this::repeat, this::relay, this::inquire, this::race, this::mint)) {
       addSteps(world.random().nextInt(2), step);
     }
     for (Instances instances : Instances.values()) {
@@ -109,10 +111,19 @@ final class Workload {
     int draw = world.random().nextInt(10);
     Rule rule = draw == 0 ? Rule.NEVER : draw == 1 ? Rule.IF_EVEN : Rule.ALWAYS;
     long ifVersion = draw == 2 ? latestHeard(subject) : Request.ANY_VERSION;
-    int padding = world.chance(paddedShare) ? PADDING_BYTES[world.random().nextInt(PADDING_BYTES.length)] : 0;
+    int padding =
+        world.chance(paddedShare) ? PADDING_BYTES[world.random().nextInt(PADDING_BYTES.length)] : 0;
     Intent.Append append = new Intent.Append(nextTag(), rule, ifVersion, padding);
     if (world.chance(namedShare)) {
-      callNamed(client, subject.multi(), by -> recorder.append(by, subject, append, it -> maybeMove(subject).apply(it).withIdempotencyKey("call-" + append.tag())));
+      callNamed(
+          client,
+          subject.multi(),
+          by ->
+              recorder.append(
+                  by,
+                  subject,
+                  append,
+                  it -> maybeMove(subject).apply(it).withIdempotencyKey("call-" + append.tag())));
     } else {
       recorder.append(client, subject, append, maybeMove(subject));
     }
@@ -132,7 +143,12 @@ final class Workload {
     String single = pick(Instances.SINGLE).key();
     String multi = pick(Instances.MULTI).key();
     if (world.chance(namedShare)) {
-      callNamed(client, true, by -> recorder.relay(by, tag, key, single, multi, it -> it.withIdempotencyKey("task-" + tag)));
+      callNamed(
+          client,
+          true,
+          by ->
+              recorder.relay(
+                  by, tag, key, single, multi, it -> it.withIdempotencyKey("task-" + tag)));
     } else {
       recorder.relay(client, tag, key, single, multi, UnaryOperator.identity());
     }
@@ -145,14 +161,20 @@ final class Workload {
   }
 
   private void repeat(SimClient client) {
-    List<Named> allowed = named.stream().filter(it -> !it.regional() || it.region().equals(client.region().name())).toList();
+    List<Named> allowed =
+        named.stream()
+            .filter(it -> !it.regional() || it.region().equals(client.region().name()))
+            .toList();
     if (!allowed.isEmpty()) {
       (world.random().nextBoolean() ? allowed.getLast() : pick(allowed)).call().accept(client);
     }
   }
 
   private void inquire(SimClient client) {
-    List<Recorder.Issued> own = recorder.receipts().stream().filter(it -> it.region().equals(client.region().name())).toList();
+    List<Recorder.Issued> own =
+        recorder.receipts().stream()
+            .filter(it -> it.region().equals(client.region().name()))
+            .toList();
     if (!own.isEmpty()) {
       recorder.inquire(client, world.random().nextBoolean() ? own.getLast() : pick(own));
     }
@@ -170,14 +192,20 @@ final class Workload {
 
   private void mint(SimClient client) {
     if (subjects.size() < MAX_SUBJECTS && world.chance(0.3)) {
-      subjects.add(new Subject(world.chance(0.25) ? Instances.MULTI : Instances.SINGLE, client.caller().mintKey()));
+      subjects.add(
+          new Subject(
+              world.chance(0.25) ? Instances.MULTI : Instances.SINGLE, client.caller().mintKey()));
     }
     append(client, subjects.getLast());
   }
 
-  /** In a crowded run all plain names fall in four shards, so that actors share batches and outboxes. */
+  /**
+   * In a crowded run all plain names fall in four shards, so that actors share batches and
+   * outboxes.
+   */
   private Subject newSubject(Instances instances) {
-    int type = instances == Instances.MULTI ? MultiProbeType.INSTANCE.id() : SingleProbeType.INSTANCE.id();
+    int type =
+        instances == Instances.MULTI ? MultiProbeType.INSTANCE.id() : SingleProbeType.INSTANCE.id();
     String key;
     do {
       lastName += world.random().nextInt(1, 100);
@@ -191,14 +219,19 @@ final class Workload {
     long version = 0;
     for (Operation operation : recorder.operations().getOrDefault(subject, List.of())) {
       for (Heard heard : operation.heard()) {
-        version = heard.answer() instanceof Answer.Confirmed it ? Math.max(version, it.version()) : version;
+        version =
+            heard.answer() instanceof Answer.Confirmed it
+                ? Math.max(version, it.version())
+                : version;
       }
     }
     return version;
   }
 
   private UnaryOperator<Request> maybeMove(Subject subject) {
-    return !subject.multi() && world.chance(moveShare) ? Request::withMoveHere : UnaryOperator.identity();
+    return !subject.multi() && world.chance(moveShare)
+        ? Request::withMoveHere
+        : UnaryOperator.identity();
   }
 
   private void addSteps(int weight, Consumer<SimClient> step) {

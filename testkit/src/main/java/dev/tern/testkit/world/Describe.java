@@ -16,13 +16,28 @@ final class Describe {
         new Commit.Visitor() {
           @Override
           public boolean batch(int shard, long epoch, long sequence) {
-            text.append(" [shard ").append(shard).append(" e").append(epoch).append(" #").append(sequence).append(']');
+            text.append(" [shard ")
+                .append(shard)
+                .append(" e")
+                .append(epoch)
+                .append(" #")
+                .append(sequence)
+                .append(']');
             return true;
           }
 
           @Override
-          public void write(Commit.Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
-            text.append(' ').append(operation).append(' ').append(key(Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength)));
+          public void write(
+              Commit.Operation operation,
+              byte[] bytes,
+              int keyAt,
+              int keyLength,
+              int valueAt,
+              int valueLength) {
+            text.append(' ')
+                .append(operation)
+                .append(' ')
+                .append(key(Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength)));
             text.append('(').append(valueLength).append(')');
           }
         });
@@ -40,9 +55,12 @@ final class Describe {
   static String result(Result<?> result) {
     return switch (result) {
       case Result.Failed<?> failed -> "failed: " + failed.reason();
-      case Result.Ok<?>(int[] stale) -> stale.length == 0 ? "ok" : "stale " + Arrays.toString(stale);
-      case Result.Ok<?>(Optional<?> value) -> value.orElse(null) instanceof byte[] bytes ? bytes.length + " bytes" : "nothing";
-      case Result.Ok<?>(Store.Page page) -> page.entries().stream().map(entry -> key(entry.key())).toList().toString();
+      case Result.Ok<?>(int[] stale) ->
+          stale.length == 0 ? "ok" : "stale " + Arrays.toString(stale);
+      case Result.Ok<?>(Optional<?> value) ->
+          value.orElse(null) instanceof byte[] bytes ? bytes.length + " bytes" : "nothing";
+      case Result.Ok<?>(Store.Page page) ->
+          page.entries().stream().map(entry -> key(entry.key())).toList().toString();
       case Result.Ok<?> ok -> String.valueOf(ok.value());
     };
   }

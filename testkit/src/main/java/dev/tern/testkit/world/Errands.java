@@ -25,8 +25,12 @@ final class Errands {
     this.store = store;
   }
 
-  /** Carries out a request, which spends about {@code workNanos} before its effect and as long after. */
-  <T> void run(Supplier<String> what, long workNanos, Supplier<Result<T>> effect, Consumer<Result<T>> done) {
+  /**
+   * Carries out a request, which spends about {@code workNanos} before its effect and as long
+   * after.
+   */
+  <T> void run(
+      Supplier<String> what, long workNanos, Supplier<Result<T>> effect, Consumer<Result<T>> done) {
     long timeoutAtNanos = world.nanos() + TIMEOUT_NANOS;
     Mishaps mishaps = links.mishaps();
     if (!store.reachableFrom(caller) || world.chance(mishaps.storeFails())) {
@@ -40,7 +44,9 @@ final class Errands {
     long arrivalNanos = lastArrivalNanos;
     if (arrivalNanos >= timeoutAtNanos || world.chance(mishaps.storeLandsLate())) {
       fail("store: request lands after its failure", what, done);
-      world.after(arrivalNanos - world.nanos() + world.random().nextLong(5000 * World.MS), () -> apply(what, effect));
+      world.after(
+          arrivalNanos - world.nanos() + world.random().nextLong(5000 * World.MS),
+          () -> apply(what, effect));
       return;
     }
     boolean hidden = world.chance(mishaps.storeHidesSuccess());
@@ -60,7 +66,10 @@ final class Errands {
   <T> void fail(String mishap, Supplier<String> what, Consumer<Result<T>> done) {
     world.count(mishap);
     world.trace(() -> caller + " " + mishap + ": " + what.get());
-    long waitNanos = world.random().nextLong(World.MS, world.random().nextBoolean() ? 20 * World.MS : TIMEOUT_NANOS);
+    long waitNanos =
+        world
+            .random()
+            .nextLong(World.MS, world.random().nextBoolean() ? 20 * World.MS : TIMEOUT_NANOS);
     caller.at(world.nanos() + waitNanos, () -> done.accept(new Result.Failed<>(mishap)));
   }
 

@@ -164,7 +164,8 @@ public final class Internet {
       if (!broken) {
         broken = true;
         target.accepted.remove(this);
-        world.trace(() -> "connection " + dialer.from.address + " -> " + target.address + " breaks");
+        world.trace(
+            () -> "connection " + dialer.from.address + " -> " + target.address + " breaks");
         tellDialer();
       }
     }
@@ -172,7 +173,9 @@ public final class Internet {
     private void tellDialer() {
       SimProcess process = dialer.from.process;
       if (links.passes(target.process, process)) {
-        process.at(world.nanos() + links.delayNanos(distanceNanos), () -> dialer.disconnected(target.declining));
+        process.at(
+            world.nanos() + links.delayNanos(distanceNanos),
+            () -> dialer.disconnected(target.declining));
       } else {
         process.at(world.nanos() + RETRANSMIT_NANOS, this::tellDialer);
       }
@@ -203,7 +206,13 @@ public final class Internet {
       message.write(scratch.truncate(0));
       Packet packet = new Packet(message.protocol(), scratch.toBytes());
       world.digest(Arrays.hashCode(packet.bytes));
-      world.trace(() -> from.address + " -> " + to.address + (links.passes(from.process, to.process) ? " " : " (cut) ") + message);
+      world.trace(
+          () ->
+              from.address
+                  + " -> "
+                  + to.address
+                  + (links.passes(from.process, to.process) ? " " : " (cut) ")
+                  + message);
       from.messagesSent++;
       from.bytesSent += packet.bytes.length;
       from.sentTo.add(to.address);
@@ -232,7 +241,8 @@ public final class Internet {
       // The messages of one turn travel together, as they do in a real write.
       if (world.nanos() != lastSentNanos) {
         lastSentNanos = world.nanos();
-        lastArrivalNanos = Math.max(lastArrivalNanos, world.nanos() + links.delayNanos(connection.distanceNanos));
+        lastArrivalNanos =
+            Math.max(lastArrivalNanos, world.nanos() + links.delayNanos(connection.distanceNanos));
       }
       Mishaps mishaps = from.process == to.process ? Mishaps.NONE : links.mishaps();
       if (befalls(mishaps.stall(), "network: stalled")) {
@@ -250,7 +260,8 @@ public final class Internet {
       }
       to.process.at(lastArrivalNanos, () -> deliver(packet));
       if (befalls(mishaps.duplicate(), "network: duplicated")) {
-        to.process.at(lastArrivalNanos + world.random().nextLong(1000 * World.MS), () -> deliver(packet));
+        to.process.at(
+            lastArrivalNanos + world.random().nextLong(1000 * World.MS), () -> deliver(packet));
       }
     }
 
@@ -267,7 +278,8 @@ public final class Internet {
       Network.Receiver receiver = to.receivers.get(packet.protocol);
       if (receiver != null) {
         byte[] lent = packet.bytes.clone();
-        receiver.receive(this == connection.outward ? connection.inward : connection.outward, new Input(lent));
+        receiver.receive(
+            this == connection.outward ? connection.inward : connection.outward, new Input(lent));
         // The bytes are valid only during the call. A receiver that kept them now holds rubbish.
         Arrays.fill(lent, (byte) 0xDB);
       }

@@ -68,7 +68,9 @@ public final class Links {
     }
     return oneWayNanos
         .computeIfAbsent(order < 0 ? from.region() : to.region(), _ -> new HashMap<>())
-        .computeIfAbsent(order < 0 ? to.region() : from.region(), _ -> world.random().nextLong(35 * World.MS, 125 * World.MS));
+        .computeIfAbsent(
+            order < 0 ? to.region() : from.region(),
+            _ -> world.random().nextLong(35 * World.MS, 125 * World.MS));
   }
 
   /** A distance with its jitter. */

@@ -3,13 +3,20 @@ package dev.tern.testkit.world;
 /**
  * How often small things go wrong. Each is a probability for one message or store request.
  *
- * @param reset a connection breaks; what it still carried is lost, or arrives behind its successor's
+ * @param reset a connection breaks; what it still carried is lost, or arrives behind its
+ *     successor's
  * @param stall a message, and all behind it, is held up for as much as a second
  * @param storeFails a request fails and has no effect
  * @param storeHidesSuccess a request takes effect and reports failure
  * @param storeLandsLate a request reports failure and takes effect seconds later
  */
 public record Mishaps(
-    double drop, double duplicate, double reset, double stall, double storeFails, double storeHidesSuccess, double storeLandsLate) {
+    double drop,
+    double duplicate,
+    double reset,
+    double stall,
+    double storeFails,
+    double storeHidesSuccess,
+    double storeLandsLate) {
   public static final Mishaps NONE = new Mishaps(0, 0, 0, 0, 0, 0, 0);
 }

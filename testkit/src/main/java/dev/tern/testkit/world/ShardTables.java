@@ -42,14 +42,17 @@ final class ShardTables {
   Result<int[]> commit(int group, Commit commit) {
     Applier applier = new Applier(group);
     commit.accept(applier);
-    return applier.early ? new Result.Failed<>("a batch came before its turn") : new Result.Ok<>(applier.stale.build().toArray());
+    return applier.early
+        ? new Result.Failed<>("a batch came before its turn")
+        : new Result.Ok<>(applier.stale.build().toArray());
   }
 
   Result<Optional<byte[]>> read(Store.Mark mark, byte[] key) {
     if (!covers(mark)) {
       return new Result.Failed<>("the shard is not at the mark");
     }
-    return new Result.Ok<>(Optional.ofNullable(tables[mark.shard()].entries.get(key)).map(byte[]::clone));
+    return new Result.Ok<>(
+        Optional.ofNullable(tables[mark.shard()].entries.get(key)).map(byte[]::clone));
   }
 
   Result<Store.Page> scan(Store.Mark mark, byte[] from, byte[] to, int maxBytes) {
@@ -58,7 +61,8 @@ final class ShardTables {
     }
     List<Store.Entry> page = new ArrayList<>();
     long bytes = 0;
-    for (Map.Entry<byte[], byte[]> entry : tables[mark.shard()].entries.tailMap(from, true).entrySet()) {
+    for (Map.Entry<byte[], byte[]> entry :
+        tables[mark.shard()].entries.tailMap(from, true).entrySet()) {
       if (Arrays.compareUnsigned(entry.getKey(), to) >= 0) {
         break;
       }
@@ -105,7 +109,13 @@ final class ShardTables {
     }
 
     @Override
-    public void write(Commit.Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+    public void write(
+        Commit.Operation operation,
+        byte[] bytes,
+        int keyAt,
+        int keyLength,
+        int valueAt,
+        int valueLength) {
       byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
       byte[] value = Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength);
       switch (operation) {

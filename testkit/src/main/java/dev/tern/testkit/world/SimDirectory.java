@@ -50,9 +50,14 @@ public final class SimDirectory {
   /** The one-way time in which the replica reaches a majority, or -1 if it reaches none. */
   private long majorityNanos(SimStore replica) {
     SimProcess from = replica.process();
-    List<SimProcess> members = syncedNanos.keySet().stream().map(SimStore::process).filter(SimProcess::alive).toList();
+    List<SimProcess> members =
+        syncedNanos.keySet().stream().map(SimStore::process).filter(SimProcess::alive).toList();
     long[] distances =
-        members.stream().filter(member -> links.passesBothWays(from, member)).mapToLong(member -> links.distanceNanos(from, member)).sorted().toArray();
+        members.stream()
+            .filter(member -> links.passesBothWays(from, member))
+            .mapToLong(member -> links.distanceNanos(from, member))
+            .sorted()
+            .toArray();
     return distances.length > members.size() / 2 ? distances[members.size() / 2] : -1;
   }
 
@@ -61,7 +66,9 @@ public final class SimDirectory {
     if (majorityNanos(replica) >= 0) {
       syncedNanos.put(replica, world.nanos());
     }
-    return Math.min(syncedNanos.getOrDefault(replica, 0L), world.nanos() - world.random().nextLong(MAX_LAG_NANOS));
+    return Math.min(
+        syncedNanos.getOrDefault(replica, 0L),
+        world.nanos() - world.random().nextLong(MAX_LAG_NANOS));
   }
 
   private Location location(ActorId actor, long nanos) {
@@ -70,7 +77,9 @@ public final class SimDirectory {
 
   private Location raise(ActorId actor, Location location) {
     if (location.generation() > location(actor, Long.MAX_VALUE).generation()) {
-      locations.computeIfAbsent(actor, _ -> new ArrayList<>()).add(new Since<>(world.nanos(), location));
+      locations
+          .computeIfAbsent(actor, _ -> new ArrayList<>())
+          .add(new Since<>(world.nanos(), location));
     }
     return location(actor, Long.MAX_VALUE);
   }
@@ -109,7 +118,8 @@ public final class SimDirectory {
 
     @Override
     public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
-      hints.run(() -> "look up " + actor, 0, () -> new Result.Ok<>(location(actor, sync(replica))), done);
+      hints.run(
+          () -> "look up " + actor, 0, () -> new Result.Ok<>(location(actor, sync(replica))), done);
     }
 
     @Override
@@ -119,7 +129,11 @@ public final class SimDirectory {
 
     @Override
     public void topology(Consumer<Result<Topology>> done) {
-      hints.run(() -> "topology", 0, () -> new Result.Ok<>(asOf(topologies, sync(replica), Topology.EMPTY)), done);
+      hints.run(
+          () -> "topology",
+          0,
+          () -> new Result.Ok<>(asOf(topologies, sync(replica), Topology.EMPTY)),
+          done);
     }
 
     @Override

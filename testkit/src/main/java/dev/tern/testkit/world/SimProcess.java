@@ -126,7 +126,8 @@ public final class SimProcess {
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
       long lagNanos = 1 + world.random().nextLong(MAX_TIMER_LAG_NANOS);
-      return world.schedule(SimProcess.this, world.nanos() + Math.max(0, delayNanos) + lagNanos, task);
+      return world.schedule(
+          SimProcess.this, world.nanos() + Math.max(0, delayNanos) + lagNanos, task);
     }
   }
 }

@@ -38,7 +38,8 @@ public final class SimStore {
 
   /** The store as one loop of the process sees it. */
   public Store connect(SimProcess caller) {
-    return new Adapter(new Errands(world, links, caller, this), new Errands(world, links, caller, this));
+    return new Adapter(
+        new Errands(world, links, caller, this), new Errands(world, links, caller, this));
   }
 
   boolean reachableFrom(SimProcess caller) {
@@ -62,14 +63,22 @@ public final class SimStore {
 
     @Override
     public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
-      writes.run(() -> "fence shard " + shard + " on " + assignment, SYNC_NANOS + slowNanos, () -> tables.fence(shard, assignment), done);
+      writes.run(
+          () -> "fence shard " + shard + " on " + assignment,
+          SYNC_NANOS + slowNanos,
+          () -> tables.fence(shard, assignment),
+          done);
     }
 
     @Override
     public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
       Commit sent = new Commit(commit.bytes().clone());
       world.digest(Arrays.hashCode(sent.bytes()));
-      writes.run(() -> "commit" + Describe.commit(sent), SYNC_NANOS + slowNanos, () -> tables.commit(group, sent), done);
+      writes.run(
+          () -> "commit" + Describe.commit(sent),
+          SYNC_NANOS + slowNanos,
+          () -> tables.commit(group, sent),
+          done);
     }
 
     @Override
@@ -81,14 +90,19 @@ public final class SimStore {
     @Override
     public void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
       byte[] sent = key.clone();
-      reads.run(() -> "read " + mark + " " + Describe.key(sent), 0, () -> tables.read(mark, sent), done);
+      reads.run(
+          () -> "read " + mark + " " + Describe.key(sent), 0, () -> tables.read(mark, sent), done);
     }
 
     @Override
     public void scan(Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done) {
       byte[] sentFrom = from.clone();
       byte[] sentTo = to.clone();
-      reads.run(() -> "scan " + mark + " " + Describe.key(sentFrom), 0, () -> tables.scan(mark, sentFrom, sentTo, maxBytes), done);
+      reads.run(
+          () -> "scan " + mark + " " + Describe.key(sentFrom),
+          0,
+          () -> tables.scan(mark, sentFrom, sentTo, maxBytes),
+          done);
     }
   }
 }

@@ -39,7 +39,9 @@ public final class World {
 
     @Override
     public int compareTo(Event other) {
-      return atNanos != other.atNanos ? Long.compare(atNanos, other.atNanos) : Long.compare(order, other.order);
+      return atNanos != other.atNanos
+          ? Long.compare(atNanos, other.atNanos)
+          : Long.compare(order, other.order);
     }
   }
 
@@ -105,7 +107,9 @@ public final class World {
     return counters;
   }
 
-  /** Sends a line for each message, store request and fault to the sink. It changes nothing else. */
+  /**
+   * Sends a line for each message, store request and fault to the sink. It changes nothing else.
+   */
   public void traceTo(Consumer<String> sink) {
     trace = sink;
   }

@@ -110,7 +110,9 @@ final class CallerTest {
     stage.first.verdict(stage.first.calls().get(3), CONFIRMED);
     stage.call(MULTI_UPDATE);
 
-    assertThat(stage.first.calls()).extracting(call -> call.id().sequence()).containsExactly(1L, 2L, 3L, 4L, 5L);
+    assertThat(stage.first.calls())
+        .extracting(call -> call.id().sequence())
+        .containsExactly(1L, 2L, 3L, 4L, 5L);
     assertThat(stage.first.calls()).extracting(Call::floor).containsExactly(1L, 1L, 1L, 3L, 5L);
   }
 
@@ -125,7 +127,8 @@ final class CallerTest {
     Call oldest = stage.first.calls().getFirst();
 
     assertThat(stage.second.calls()).extracting(call -> call.id().sequence()).containsExactly(2L);
-    assertThat(stage.second.received(Track.class)).containsExactly(new Track(oldest.actor(), oldest.id().client(), 1, 3, List.of(2L)));
+    assertThat(stage.second.received(Track.class))
+        .containsExactly(new Track(oldest.actor(), oldest.id().client(), 1, 3, List.of(2L)));
 
     stage.world.runForMs(3_600_000);
     stage.second.verdict(oldest, CONFIRMED);
@@ -156,7 +159,8 @@ final class CallerTest {
     Inquiry inquiry = stage.first.received(Inquiry.class).getFirst();
     stage.first.say(new Reply(inquiry.ticket(), LOST, 0));
 
-    assertThat(answers).containsExactly(((Answer.Tentative) TENTATIVE).withReceipt(inquiry.receipt()), LOST);
+    assertThat(answers)
+        .containsExactly(((Answer.Tentative) TENTATIVE).withReceipt(inquiry.receipt()), LOST);
   }
 
   @Test
@@ -192,7 +196,9 @@ final class CallerTest {
     long[] versions = new long[20_000];
     for (int i = 0; i < versions.length; i++) {
       int index = i;
-      stage.caller.call(MULTI_UPDATE, answer -> versions[index] = answer instanceof Answer.Confirmed it ? it.version() : -1);
+      stage.caller.call(
+          MULTI_UPDATE,
+          answer -> versions[index] = answer instanceof Answer.Confirmed it ? it.version() : -1);
     }
     stage.world.runForMs(5);
     for (Call call : stage.first.calls()) {
@@ -206,7 +212,8 @@ final class CallerTest {
   @Test
   void callsBeyondTheBoundsAreNeverSent() {
     stage = new Stage(CallerSettings.defaults().withBounds(1, 1));
-    List<Answer> tooLarge = stage.call(SingleProbeRef.Requests.look("k".repeat(Limits.KEY_BYTES + 1)));
+    List<Answer> tooLarge =
+        stage.call(SingleProbeRef.Requests.look("k".repeat(Limits.KEY_BYTES + 1)));
     stage.call(READ);
     List<Answer> tooMany = stage.call(READ);
 

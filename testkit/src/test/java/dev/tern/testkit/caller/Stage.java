@@ -88,7 +88,9 @@ final class Stage implements Routes {
     ScriptedHost(String name) {
       address = new Address("here", name, 1, 0);
       process = new SimProcess(world, "here", name, SimProcess.Role.NODE);
-      internet.bind(process, address).listen(Protocol.CALL, (from, message) -> receive(from, CallMessage.read(message)));
+      internet
+          .bind(process, address)
+          .listen(Protocol.CALL, (from, message) -> receive(from, CallMessage.read(message)));
     }
 
     <T extends CallMessage> List<T> received(Class<T> kind) {

@@ -71,7 +71,10 @@ final class InvariantTest {
 
   @Test
   void aRejectionWithoutGrounds() {
-    call("east", new Intent.Append(3, Intent.Rule.ALWAYS, 2, 0), new Heard(0, new Answer.Rejected("stale", false), null));
+    call(
+        "east",
+        new Intent.Append(3, Intent.Rule.ALWAYS, 2, 0),
+        new Heard(0, new Answer.Rejected("stale", false), null));
     assertThat(broken(1L, 2L)).isEqualTo("Linearizable");
   }
 
@@ -142,7 +145,10 @@ final class InvariantTest {
   }
 
   private static Heard tentative(long version, long position, Long... log) {
-    return new Heard(0, new Answer.Tentative(version, null, null, 1, position, 0, null), new Sight(List.of(log), 0));
+    return new Heard(
+        0,
+        new Answer.Tentative(version, null, null, 1, position, 0, null),
+        new Sight(List.of(log), 0));
   }
 
   /** The first invariant to object, if this is what was read back. */

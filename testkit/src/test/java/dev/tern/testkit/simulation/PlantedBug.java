@@ -21,7 +21,10 @@ enum PlantedBug implements Wiring {
       return new ForwardingStore(store) {
         @Override
         public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
-          super.commit(group, commit, result -> done.accept(result instanceof Result.Ok ? NONE_STALE : result));
+          super.commit(
+              group,
+              commit,
+              result -> done.accept(result instanceof Result.Ok ? NONE_STALE : result));
         }
       };
     }
@@ -72,7 +75,14 @@ enum PlantedBug implements Wiring {
       return new Directory() {
         @Override
         public void claim(ActorId actor, int region, Consumer<Result<Location>> done) {
-          directory.claim(actor, region, result -> done.accept(result instanceof Result.Ok ? result : new Result.Ok<>(new Location(region, 1))));
+          directory.claim(
+              actor,
+              region,
+              result ->
+                  done.accept(
+                      result instanceof Result.Ok
+                          ? result
+                          : new Result.Ok<>(new Location(region, 1))));
         }
 
         @Override

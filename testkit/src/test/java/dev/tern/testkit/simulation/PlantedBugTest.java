@@ -13,15 +13,25 @@ final class PlantedBugTest {
   private static final int MAX_SEEDS = 1000;
 
   @ParameterizedTest
-  @CsvSource({"NO_FENCE, OneOrder", "REPLY_BEFORE_COMMIT, OneOrder", "READ_WITHOUT_CHECK, Linearizable", "DOUBTFUL_CLAIM, OneOrder"})
+  @CsvSource({
+    "NO_FENCE, OneOrder",
+    "REPLY_BEFORE_COMMIT, OneOrder",
+    "READ_WITHOUT_CHECK, Linearizable",
+    "DOUBTFUL_CLAIM, OneOrder"
+  })
   void isCaught(PlantedBug bug, String invariant) {
     OptionalLong caught =
         LongStream.rangeClosed(1, MAX_SEEDS)
-            .filter(seed -> new Simulation(seed, bug).run().failure() instanceof Violation it && it.invariant().equals(invariant))
+            .filter(
+                seed ->
+                    new Simulation(seed, bug).run().failure() instanceof Violation it
+                        && it.invariant().equals(invariant))
             .findFirst();
 
     assertThat(caught).as("a seed in which %s breaks %s", bug, invariant).isPresent();
-    assertThat(new Simulation(caught.getAsLong()).run().failure()).as("the same seed without the bug").isNull();
+    assertThat(new Simulation(caught.getAsLong()).run().failure())
+        .as("the same seed without the bug")
+        .isNull();
     System.out.printf("%s is first caught by seed %d%n", bug, caught.getAsLong());
   }
 }
