@@ -23,6 +23,7 @@ public interface Invariant {
   /** Throws a {@link Violation} if the actor's history breaks this invariant. */
   void check(ActorHistory actor, History history);
 
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not worth a dependency.
   default void require(boolean holds, String evidence, Object... details) {
     if (!holds) {
       throw new Violation(getClass().getSimpleName(), evidence.formatted(details));
