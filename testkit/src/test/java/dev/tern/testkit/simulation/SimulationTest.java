@@ -1,0 +1,47 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SimulationTest {
+  private static final int SEEDS = 500;
+
+  /** Alarms, which no sound run raises, and branches that the probes are too small to reach. */
+  private static final List<String> UNREACHED = List.of("host: SHARD_CRASHED", "host: CHECKSUM_MISMATCH", "host: STATE_TOO_LARGE");
+
+  @Test
+  void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {
+    Campaign campaign = Campaign.run(1, SEEDS, Math.min(8, Runtime.getRuntime().availableProcessors()), _ -> {});
+
+    assertThat(campaign.failures()).extracting(it -> "./tern sim --seed " + it.seed() + " shows " + it.failure()).isEmpty();
+    assertThat(campaign.seedsReaching()).containsKey("region left and was deleted");
+    assertThat(campaign.seedsReaching().keySet()).filteredOn(name -> campaign.seedsReaching().get(name) == 0).isSubsetOf(UNREACHED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void aSeedReplaysExactlyWhetherTracedOrNot(long seed) {
+    List<String> trace = new ArrayList<>();
+    Report traced = new Simulation(seed).traceTo(trace::add).run();
+
+    assertThat(trace).isNotEmpty();
+    assertThat(new Simulation(seed).run()).isEqualTo(traced);
+    assertThat(new Simulation(seed + 1).run().digest()).isNotEqualTo(traced.digest());
+  }
+
+  @Test
+  void anIdleNodeAmongAThousandSendsLittleMoreThanOneAmongAHundred() {
+    IdleTraffic hundred = IdleTraffic.measure(1, 20);
+    IdleTraffic thousand = IdleTraffic.measure(1, 200);
+    System.out.println(hundred + "\n" + thousand);
+
+    assertThat(thousand.nodes()).isEqualTo(1000);
+    assertThat(thousand.messagesPerS().getAverage()).isLessThan(2 * hundred.messagesPerS().getAverage());
+    assertThat(thousand.peers().getAverage()).isLessThan(2 * hundred.peers().getAverage());
+  }
+}
