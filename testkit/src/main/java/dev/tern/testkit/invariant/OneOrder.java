@@ -22,7 +22,7 @@ final class OneOrder implements Invariant {
     for (Operation operation : actor.operations()) {
       for (Heard heard : operation.heard()) {
         if (heard.answer() instanceof Answer.Confirmed confirmed) {
-          checkVersion(actor, operation, confirmed.version());
+          checkVersion(actor, operation, confirmed);
           Sight sight = heard.sight();
           if (sight != null) {
             require(
@@ -40,7 +40,8 @@ final class OneOrder implements Invariant {
     }
   }
 
-  private void checkVersion(ActorHistory actor, Operation operation, long version) {
+  private void checkVersion(ActorHistory actor, Operation operation, Answer.Confirmed answer) {
+ long version = answer.version();
     require(version <= actor.order().size(), "%s was lost from %s", operation, actor.order());
     long applied =
         switch (operation.intent()) {
@@ -48,6 +49,8 @@ final class OneOrder implements Invariant {
           case Intent.Inquire it -> actor.versionOf(it.tag());
           case Intent.Read _ -> version;
         };
-    require(applied == version, "%s is at version %d of %s", operation, applied, actor.order());
+    // Once its client has taken the result, a receipt names only some version that has the update.
+    boolean loose = operation.intent() instanceof Intent.Inquire && answer.result() == null;
+    require(loose ? applied > 0 && applied <= version : applied == version, "%s is at version %d of %s", operation, applied, actor.order());
   }
 }
