@@ -13,6 +13,7 @@ public final class Operation {
   private final long startNanos;
   private final List<Heard> heard = new ArrayList<>(2);
   private int attempts;
+private boolean byTask;
 
   public Operation(Subject subject, Intent intent, String region, long startNanos) {
     this.subject = subject;
@@ -46,7 +47,12 @@ public final class Operation {
     return attempts;
   }
 
-  public void countAttempt() {
+  /** Whether a task made the call, so that what it heard is the task's answer. */
+public boolean byTask() { return byTask; }
+
+public void markByTask() { byTask = true; }
+
+public void countAttempt() {
     attempts++;
   }
 

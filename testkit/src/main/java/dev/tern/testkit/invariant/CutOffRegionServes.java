@@ -27,7 +27,7 @@ final class CutOffRegionServes implements Invariant {
     }
     Map<String, Long> usedSinceNanos = new HashMap<>();
     for (Operation operation : actor.operations()) {
-      if (isLocal(operation.intent()) && !operation.heard().isEmpty()) {
+      if (isLocal(operation.intent()) && !operation.byTask() && !operation.heard().isEmpty()) {
         Heard heard = operation.heard().getFirst();
         if (operation.startNanos() > usedSinceNanos.getOrDefault(operation.region(), Long.MAX_VALUE)
             && healthy(operation, heard, history)) {

@@ -115,13 +115,19 @@ final class TentativeViews implements Invariant {
       Answer.Tentative view,
       List<Long> log,
       Map<Long, Place> places) {
-    Set<Long> shown = new HashSet<>(log);
+    // A repeat or an inquiry is given the first answer again, which is as old as the first call.
+long sinceNanos = switch (viewer.intent()) {
+ case Intent.Append it -> actor.updates().get(it.tag()).first().startNanos();
+ case Intent.Inquire it -> actor.updates().get(it.tag()).first().startNanos();
+ case Intent.Read _ -> viewer.startNanos();
+};
+Set<Long> shown = new HashSet<>(log);
     for (Place place : places.values()) {
       Intent.Append append = place.update().append();
       boolean owed =
           place.region().equals(viewer.region())
               && place.epoch() <= view.epoch()
-              && place.heardNanos() < viewer.startNanos()
+              && place.heardNanos() < sinceNanos
               && append.appliesAt(0)
               && append.appliesAt(1)
               && actor.versionOf(append.tag()) > 0;

@@ -93,10 +93,8 @@ final class Recorder {
             begin(client, new Subject(Instances.SINGLE, key), Intent.Append.plain(tag)),
             begin(client, new Subject(Instances.SINGLE, single), Intent.Append.plain(tag + 1)),
             begin(client, new Subject(Instances.MULTI, multi), Intent.Append.plain(tag + 2)));
-    client
-        .caller()
-        .call(
-            options.apply(SingleProbeRef.Requests.relay(key, tag, single, multi)),
+    appends.forEach(Operation::markByTask);
+client.caller().call(options.apply(SingleProbeRef.Requests.relay(key, tag, single, multi)),
             answer -> relayed(appends, answer));
   }
 
