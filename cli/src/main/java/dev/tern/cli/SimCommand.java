@@ -18,7 +18,9 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code tern sim}. */
-@Command(name = "sim", description = "Runs the deterministic simulation. Exits 0 only if no promise broke.")
+@Command(
+    name = "sim",
+    description = "Runs the deterministic simulation. Exits 0 only if no promise broke.")
 final class SimCommand implements Callable<Integer> {
   private static final int DEFAULT_SEEDS = 200;
   private static final int FAILURES_SHOWN = 20;
@@ -26,22 +28,36 @@ final class SimCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
-  @Option(names = "--seed", paramLabel = "N", description = "The first seed. Default: a random one.")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "The first seed. Default: a random one.")
   private @Nullable Long seed;
 
-  @Option(names = "--seeds", paramLabel = "COUNT", description = "How many seeds to run. Default: 1 with --seed, otherwise " + DEFAULT_SEEDS + ".")
+  @Option(
+      names = "--seeds",
+      paramLabel = "COUNT",
+      description =
+          "How many seeds to run. Default: 1 with --seed, otherwise " + DEFAULT_SEEDS + ".")
   private @Nullable Long seeds;
 
   @Option(names = "--threads", description = "How many seeds run at once. Default: one a core.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
-  @Option(names = "--trace", description = "Prints every message, store request, fault, call and answer of one seed.")
+  @Option(
+      names = "--trace",
+      description = "Prints every message, store request, fault, call and answer of one seed.")
   private boolean trace;
 
-  @Option(names = "--counters", description = "Prints how many seeds reached each fault and branch.")
+  @Option(
+      names = "--counters",
+      description = "Prints how many seeds reached each fault and branch.")
   private boolean counters;
 
-  @Option(names = "--idle-nodes", paramLabel = "COUNT", description = "Instead, measures what so many idle nodes in five regions send.")
+  @Option(
+      names = "--idle-nodes",
+      paramLabel = "COUNT",
+      description = "Instead, measures what so many idle nodes in five regions send.")
   private int idleNodes;
 
   private long done;
@@ -53,10 +69,13 @@ final class SimCommand implements Callable<Integer> {
     long first = seed != null ? seed : ThreadLocalRandom.current().nextLong(1L << 40);
     long count = seeds != null ? seeds : seed != null ? 1 : DEFAULT_SEEDS;
     if (count < 1 || threads < 1 || (trace && count > 1)) {
-      throw new ParameterException(spec.commandLine(), "give at least one seed and one thread, and with --trace just one --seed");
+      throw new ParameterException(
+          spec.commandLine(),
+          "give at least one seed and one thread, and with --trace just one --seed");
     }
     if (LoggerFactory.getLogger("dev.tern.core") instanceof ch.qos.logback.classic.Logger hosts) {
-      hosts.setLevel(count == 1 ? ch.qos.logback.classic.Level.ERROR : ch.qos.logback.classic.Level.OFF);
+      hosts.setLevel(
+          count == 1 ? ch.qos.logback.classic.Level.ERROR : ch.qos.logback.classic.Level.OFF);
     }
     if (idleNodes > 0) {
       out().println(IdleTraffic.measure(first, Math.ceilDiv(idleNodes, 5)));
@@ -78,8 +97,14 @@ final class SimCommand implements Callable<Integer> {
     if (counters) {
       campaign.seedsReaching().forEach((name, reached) -> out().printf("%9d  %s%n", reached, name));
     }
-    out().printf("%d of %d seeds passed: %.1f hours of cluster time and %,d turns, in %.1f s.%n",
-        count - campaign.failed(), count, campaign.virtualMs() / 3.6e6, campaign.turns(), (System.nanoTime() - startNanos) / 1e9);
+    out()
+        .printf(
+            "%d of %d seeds passed: %.1f hours of cluster time and %,d turns, in %.1f s.%n",
+            count - campaign.failed(),
+            count,
+            campaign.virtualMs() / 3.6e6,
+            campaign.turns(),
+            (System.nanoTime() - startNanos) / 1e9);
     return campaign.failed() == 0;
   }
 
@@ -97,7 +122,10 @@ final class SimCommand implements Callable<Integer> {
 
   private void describe(Report report) {
     Throwable failure = report.failure();
-    out().printf("Seed %d %s, with digest %016x.%n", report.seed(), report.passed() ? "passed" : "FAILED", report.digest());
+    out()
+        .printf(
+            "Seed %d %s, with digest %016x.%n",
+            report.seed(), report.passed() ? "passed" : "FAILED", report.digest());
     if (failure != null) {
       if (failure instanceof Violation) {
         out().println("  " + failure.getMessage());

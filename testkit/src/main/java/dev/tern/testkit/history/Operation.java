@@ -13,7 +13,7 @@ public final class Operation {
   private final long startNanos;
   private final List<Heard> heard = new ArrayList<>(2);
   private int attempts;
-private boolean byTask;
+  private boolean byTask;
 
   public Operation(Subject subject, Intent intent, String region, long startNanos) {
     this.subject = subject;
@@ -48,11 +48,15 @@ private boolean byTask;
   }
 
   /** Whether a task made the call, so that what it heard is the task's answer. */
-public boolean byTask() { return byTask; }
+  public boolean byTask() {
+    return byTask;
+  }
 
-public void markByTask() { byTask = true; }
+  public void markByTask() {
+    byTask = true;
+  }
 
-public void countAttempt() {
+  public void countAttempt() {
     attempts++;
   }
 

@@ -41,7 +41,7 @@ final class OneOrder implements Invariant {
   }
 
   private void checkVersion(ActorHistory actor, Operation operation, Answer.Confirmed answer) {
- long version = answer.version();
+    long version = answer.version();
     require(version <= actor.order().size(), "%s was lost from %s", operation, actor.order());
     long applied =
         switch (operation.intent()) {
@@ -51,6 +51,11 @@ final class OneOrder implements Invariant {
         };
     // Once its client has taken the result, a receipt names only some version that has the update.
     boolean loose = operation.intent() instanceof Intent.Inquire && answer.result() == null;
-    require(loose ? applied > 0 && applied <= version : applied == version, "%s is at version %d of %s", operation, applied, actor.order());
+    require(
+        loose ? applied > 0 && applied <= version : applied == version,
+        "%s is at version %d of %s",
+        operation,
+        applied,
+        actor.order());
   }
 }

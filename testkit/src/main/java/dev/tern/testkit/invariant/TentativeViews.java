@@ -116,12 +116,13 @@ final class TentativeViews implements Invariant {
       List<Long> log,
       Map<Long, Place> places) {
     // A repeat or an inquiry is given the first answer again, which is as old as the first call.
-long sinceNanos = switch (viewer.intent()) {
- case Intent.Append it -> actor.updates().get(it.tag()).first().startNanos();
- case Intent.Inquire it -> actor.updates().get(it.tag()).first().startNanos();
- case Intent.Read _ -> viewer.startNanos();
-};
-Set<Long> shown = new HashSet<>(log);
+    long sinceNanos =
+        switch (viewer.intent()) {
+          case Intent.Append it -> actor.updates().get(it.tag()).first().startNanos();
+          case Intent.Inquire it -> actor.updates().get(it.tag()).first().startNanos();
+          case Intent.Read _ -> viewer.startNanos();
+        };
+    Set<Long> shown = new HashSet<>(log);
     for (Place place : places.values()) {
       Intent.Append append = place.update().append();
       boolean owed =

@@ -94,7 +94,10 @@ final class Recorder {
             begin(client, new Subject(Instances.SINGLE, single), Intent.Append.plain(tag + 1)),
             begin(client, new Subject(Instances.MULTI, multi), Intent.Append.plain(tag + 2)));
     appends.forEach(Operation::markByTask);
-client.caller().call(options.apply(SingleProbeRef.Requests.relay(key, tag, single, multi)),
+    client
+        .caller()
+        .call(
+            options.apply(SingleProbeRef.Requests.relay(key, tag, single, multi)),
             answer -> relayed(appends, answer));
   }
 

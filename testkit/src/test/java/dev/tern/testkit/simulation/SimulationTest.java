@@ -12,15 +12,21 @@ final class SimulationTest {
   private static final int SEEDS = 500;
 
   /** Alarms, which no sound run raises, and branches that the probes are too small to reach. */
-  private static final List<String> UNREACHED = List.of("host: SHARD_CRASHED", "host: CHECKSUM_MISMATCH", "host: STATE_TOO_LARGE");
+  private static final List<String> UNREACHED =
+      List.of("host: SHARD_CRASHED", "host: CHECKSUM_MISMATCH", "host: STATE_TOO_LARGE");
 
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {
-    Campaign campaign = Campaign.run(1, SEEDS, Math.min(8, Runtime.getRuntime().availableProcessors()), _ -> {});
+    Campaign campaign =
+        Campaign.run(1, SEEDS, Math.min(8, Runtime.getRuntime().availableProcessors()), _ -> {});
 
-    assertThat(campaign.failures()).extracting(it -> "./tern sim --seed " + it.seed() + " shows " + it.failure()).isEmpty();
+    assertThat(campaign.failures())
+        .extracting(it -> "./tern sim --seed " + it.seed() + " shows " + it.failure())
+        .isEmpty();
     assertThat(campaign.seedsReaching()).containsKey("region left and was deleted");
-    assertThat(campaign.seedsReaching().keySet()).filteredOn(name -> campaign.seedsReaching().get(name) == 0).isSubsetOf(UNREACHED);
+    assertThat(campaign.seedsReaching().keySet())
+        .filteredOn(name -> campaign.seedsReaching().get(name) == 0)
+        .isSubsetOf(UNREACHED);
   }
 
   @ParameterizedTest
@@ -41,7 +47,8 @@ final class SimulationTest {
     System.out.println(hundred + "\n" + thousand);
 
     assertThat(thousand.nodes()).isEqualTo(1000);
-    assertThat(thousand.messagesPerS().getAverage()).isLessThan(2 * hundred.messagesPerS().getAverage());
+    assertThat(thousand.messagesPerS().getAverage())
+        .isLessThan(2 * hundred.messagesPerS().getAverage());
     assertThat(thousand.peers().getAverage()).isLessThan(2 * hundred.peers().getAverage());
   }
 }
