@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       RegionCommand.class,
       BenchCommand.class,
       NodeCommand.class,
+      SimCommand.class,
     })
 public final class Main {
   @Option(

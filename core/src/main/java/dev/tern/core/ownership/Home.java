@@ -54,6 +54,10 @@ public final class Home extends Activation {
 
   private boolean asking;
   private boolean lookedUp;
+
+  /** Whether this region's own copy has journaled updates, and found no sequencer for them here. */
+  private boolean journalWaits;
+
   private long nextPullMs = Long.MIN_VALUE;
 
   Home(Ownership ownership, Activations<?> among, ActorType<?> type, ActorId id) {
@@ -97,6 +101,7 @@ public final class Home extends Activation {
     if (sequencer != null) {
       sequencer.receive(from, message);
     } else if (standing != Standing.RESIDENT) {
+      journalWaits |= from == ownRegion() && message instanceof ShardMessage.Submit;
       pointOut(from, () -> receive(from, message));
     }
   }
@@ -380,7 +385,7 @@ public final class Home extends Activation {
   }
 
   private void claim() {
-    if (asking || (shard.sealed() && region() != 0)) {
+    if (asking || (!mayCreate() && region() != 0)) {
       return;
     }
     asking = true;
@@ -405,11 +410,23 @@ public final class Home extends Activation {
 
   /** A first generation that is this region's, with no record of it here, has never been used. */
   private void create() {
-    if (standing == Standing.POINTER && !shard.sealed()) {
+    if (standing == Standing.POINTER && mayCreate()) {
       settle(new Location(ownRegion(), 1));
       write(Image.NO_BYTES, null);
+      if (shard.sealed()) {
+        moveTo(shard.heir());
+      }
       waiting.wake();
     }
+  }
+
+  /**
+   * A sealed shard leaves an unused claim to its heir, which may use it once the region has left.
+   * But the region cannot leave while its own journal waits for that very actor. The same journal
+   * then keeps the shard from counting as empty until the heir has taken the actor.
+   */
+  private boolean mayCreate() {
+    return !shard.sealed() || journalWaits;
   }
 
   private boolean takesActors() {

@@ -128,7 +128,7 @@ final class CallerTest {
 
     assertThat(stage.second.calls()).extracting(call -> call.id().sequence()).containsExactly(2L);
     assertThat(stage.second.received(Track.class))
-        .containsExactly(new Track(oldest.actor(), oldest.id().client(), 1, 3, List.of(2L)));
+        .containsExactly(new Track(oldest.actor(), oldest.id().client(), 1, 3, List.of(2L), 7));
 
     stage.world.runForMs(3_600_000);
     stage.second.verdict(oldest, CONFIRMED);

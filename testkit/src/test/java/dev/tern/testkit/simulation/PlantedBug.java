@@ -3,7 +3,6 @@ package dev.tern.testkit.simulation;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Location;
-import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
@@ -72,10 +71,10 @@ enum PlantedBug implements Wiring {
   DOUBTFUL_CLAIM {
     @Override
     public Directory directory(Directory directory, Loop loop) {
-      return new Directory() {
+      return new ForwardingDirectory(directory) {
         @Override
         public void claim(ActorId actor, int region, Consumer<Result<Location>> done) {
-          directory.claim(
+          super.claim(
               actor,
               region,
               result ->
@@ -83,26 +82,6 @@ enum PlantedBug implements Wiring {
                       result instanceof Result.Ok
                           ? result
                           : new Result.Ok<>(new Location(region, 1))));
-        }
-
-        @Override
-        public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
-          directory.lookUp(actor, done);
-        }
-
-        @Override
-        public void follow(ActorId actor, Location location) {
-          directory.follow(actor, location);
-        }
-
-        @Override
-        public void topology(Consumer<Result<Topology>> done) {
-          directory.topology(done);
-        }
-
-        @Override
-        public void propose(Topology next, Consumer<Result<Topology>> done) {
-          directory.propose(next, done);
         }
       };
     }

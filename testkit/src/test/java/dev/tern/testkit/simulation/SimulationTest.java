@@ -13,7 +13,11 @@ final class SimulationTest {
 
   /** Alarms, which no sound run raises, and branches that the probes are too small to reach. */
   private static final List<String> UNREACHED =
-      List.of("host: SHARD_CRASHED", "host: CHECKSUM_MISMATCH", "host: STATE_TOO_LARGE");
+      List.of(
+          "host: SHARD_CRASHED",
+          "host: CHECKSUM_MISMATCH",
+          "host: STATE_TOO_LARGE",
+          "host: UNSUBSCRIBED");
 
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {

@@ -1,0 +1,55 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Two regions of one node each, a client in each, and only the faults that a test deals by hand.
+ */
+final class Scenario {
+  final World world = new World(1);
+  final SimCluster cluster;
+  final SimRegion west;
+  final SimRegion east;
+  final SimClient inWest;
+  final SimClient inEast;
+  private final Links.Cut partition = (from, to) -> !from.region().equals(to.region());
+
+  Scenario(Wiring wiring) {
+    cluster = new SimCluster(world, Simulation.PROBES, wiring);
+    west = cluster.start(new RegionShape("west", 1, 1, 1, 1 << 20));
+    east = cluster.start(new RegionShape("east", 1, 1, 1, 1 << 20));
+    inWest = west.connect(CallerSettings.defaults());
+    inEast = east.connect(CallerSettings.defaults());
+    assertThat(cluster.awaitReady(10_000)).isTrue();
+    world.runForMs(3000);
+  }
+
+  /** Runs until the first answer, and returns the list that holds it and will get any verdict. */
+  List<Answer> call(SimClient client, Request request) {
+    List<Answer> answers = new ArrayList<>();
+    client.caller().call(request, answers::add);
+    world.runUntil(() -> !answers.isEmpty(), 2000);
+    return answers;
+  }
+
+  void partition() {
+    cluster.links().add(partition);
+  }
+
+  void heal() {
+    cluster.links().remove(partition);
+  }
+}
