@@ -39,6 +39,10 @@ public final class SimRegion {
     return nodes;
   }
 
+  public List<SimClient> clients() {
+    return clients;
+  }
+
   public SimClient connect(CallerSettings settings) {
     SimClient client = new SimClient(this, name() + "-client-" + (clients.size() + 1), settings);
     clients.add(client);

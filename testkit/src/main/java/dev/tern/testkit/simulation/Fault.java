@@ -16,6 +16,8 @@ enum Fault {
    * A node loses the other nodes but keeps the store, so that it fights its successor for shards.
    */
   LOSE_PEERS,
+  /** A node and one client lose the region's other nodes, so the client keeps its stale routes. */
+  STRAND,
   /** A node loses its region's store alone. */
   LOSE_STORE,
   /** Traffic from one node to another stops. */

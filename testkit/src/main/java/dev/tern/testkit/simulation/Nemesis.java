@@ -119,6 +119,7 @@ final class Nemesis {
           cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() != Role.CLIENT));
       case LOSE_PEERS ->
           cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() == Role.NODE));
+      case STRAND -> strand(node, ms);
       case LOSE_STORE ->
           cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() == Role.STORE));
       case CUT_NODES -> {
@@ -173,6 +174,17 @@ final class Nemesis {
   private void cut(Kind kind, String place, long ms, Cut cut) {
     cluster.links().add(cut);
     during(kind, place, ms, () -> cluster.links().remove(cut));
+  }
+
+  private void strand(SimNode node, long ms) {
+    SimProcess client = pick(node.region().clients()).process();
+    Predicate<SimProcess> stranded = it -> it == client || it.name().equals(node.name());
+    node.region().nodes().forEach(it -> during(Kind.NODE, it.name(), ms, () -> {}));
+    cut(
+        Kind.NODE,
+        node.name(),
+        ms,
+        between(stranded, stranded.negate().and(it -> it.role() == Role.NODE)));
   }
 
   private void flap(Cut cut, long ms) {

@@ -23,6 +23,10 @@ import java.util.function.UnaryOperator;
 /** Clients that call a few probes at random, open loop. The seed draws the mix. */
 final class Workload {
   private static final int MAX_SUBJECTS = 24;
+
+  /** Enough that a copy rebases its view in the background. */
+  private static final int FLOOD_CALLS = 150;
+
   private static final int[] PADDING_BYTES = {16, 300, 5_000, 40_000};
 
   /** A call under an idempotency key, which any client may make again. */
@@ -42,6 +46,7 @@ final class Workload {
   private final double namedShare;
   private final double paddedShare;
   private final boolean crowded;
+  private int floodsLeft;
   private long lastTag;
   private int lastName;
 
@@ -53,6 +58,7 @@ final class Workload {
     this.namedShare = share();
     this.paddedShare = share();
     this.crowded = world.random().nextBoolean();
+    this.floodsLeft = world.chance(0.1) ? 2 : 0;
     addSteps(6, this::append);
     addSteps(4, this::read);
     for (Consumer<SimClient> step :
@@ -131,7 +137,9 @@ final class Workload {
 
   private void burst(SimClient client) {
     Subject subject = pick(subjects);
-    for (int i = world.random().nextInt(2, 10); i > 0; i--) {
+    boolean flood = floodsLeft > 0 && subject.multi() && world.chance(0.2);
+    floodsLeft -= flood ? 1 : 0;
+    for (int i = flood ? FLOOD_CALLS : world.random().nextInt(2, 10); i > 0; i--) {
       append(client, subject);
     }
   }

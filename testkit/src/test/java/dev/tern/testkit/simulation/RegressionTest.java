@@ -15,20 +15,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The bugs of journal/bugs.md. Any change to the protocols sends a seed down another path, so each
- * bug also has a script.
+ * bug is kept as a script.
  */
 final class RegressionTest {
-  @ParameterizedTest
-  @ValueSource(longs = {128, 1500})
-  void aSeedThatOnceFailedPasses(long seed) {
-    assertThat(new Simulation(seed).run().failure()).isNull();
-  }
-
   @Test
   void aRegionCanLeaveWhileItsJournalWaitsOnAClaimThatItNeverUsed() {
     AtomicBoolean hidingClaims = new AtomicBoolean(true);
