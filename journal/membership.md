@@ -45,6 +45,12 @@ JVM receiving, the worst call sees tens.
 The first version gave a host 300 ms after a broken connection, in case it was only a reset. Now the coordinator
 dials again at once, and takes a second break with no heartbeat in between for death.
 
+One run under load was void, because the machine's load average passed 100 and the generator fell behind. It was
+`players.toml` at 50,000 calls a second with a pause, a kill and a rolling restart added. Even so starved, the
+coordinator dropped only the nodes that were really hit, and no answer was wrong. But service was poor: calls in
+the second of the pause had a p99 of 2.4 s, and some failed while the killed node was taking its shards back.
+Whether that was the machine or the reloading of cold actors is open, so 1.5 s at peak is not yet shown.
+
 ## Electing without duels
 
 The store lets anyone fence the system shard, and cannot be read without fencing, so it cannot hold a lease.
