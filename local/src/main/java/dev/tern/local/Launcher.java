@@ -127,6 +127,8 @@ final class Launcher {
       options.removeIf(COLLECTOR.asMatchPredicate());
     }
     options.add("-Xmx" + ledger.spec.region(seat.region).heapMib() + "m");
+    // Each JVM would otherwise size its collector and compilers as if the machine were its alone.
+    options.add("-XX:ActiveProcessorCount=" + (ledger.spec.region(seat.region).loops() + 2));
     options.add("-Djava.io.tmpdir=" + scratch);
     options.addAll(ledger.spec.jvmOptions());
     List<String> command = java(ledger, options);
