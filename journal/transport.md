@@ -56,6 +56,16 @@ takes over if the old connection is still silent, and the old one is read for 2 
 Its limits: a dialler that only listens learns nothing until it next sends, and a cut in one direction goes
 unnoticed for as long as bytes keep arriving in the other.
 
+With five regions of three processes on the same busy machine (load average about 48), one region was cut off
+for at least 8 s, three times. A call to another region was answered 0.60, 0.21 and 0.21 s after the command that
+healed the links had returned.
+
+## What failed
+
+Netty 4.2.21's epoll channel cannot wait for room to write once its peer has half closed: `epoll_ctl` fails
+with ENOENT. A test with pipelined 1 MiB HTTP responses found it. Tern's own connections never half close.
+For HTTP it remains, and is documented: such a connection is closed early.
+
 ## Not done
 
 TLS, whose place is `Sockets.prepare`. Host names are resolved on the loop's thread. Queues are bounded for

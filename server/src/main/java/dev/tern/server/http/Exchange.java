@@ -14,7 +14,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** One request on its way to a response, and its share of the node's memory budget. */
@@ -23,19 +22,32 @@ final class Exchange {
   private static final int LARGEST_BODY_BYTES = 2 * Limits.ARGUMENT_BYTES;
 
   private static final int OVERHEAD_BYTES = 2048;
+  private static final int LARGE_RESPONSE_BYTES = 16 << 10;
+
+  private static final Response NO_ROOM =
+      Response.failure(
+          504,
+          "in_doubt",
+          "the call has run, but this node holds too many large responses that are not being read; retry with the same Idempotency-Key");
 
   private final HttpRequest request;
-  private final Semaphore budget;
+  private final Budget budget;
   private Output body = new Output(0);
-  private int chargedBytes;
+  private int requestBytes;
+  private int responseBytes;
   private boolean continueOwed;
   private @Nullable Response response;
 
-  Exchange(HttpRequest request, Semaphore budget) {
+  Exchange(HttpRequest request, Budget budget) {
     this.request = request;
     this.budget = budget;
     this.continueOwed = HttpUtil.is100ContinueExpected(request);
-    charge(HttpUtil.getContentLength(request, 0L), OVERHEAD_BYTES);
+    charge(HttpUtil.getContentLength(request, 0L), isCall() ? OVERHEAD_BYTES : 0);
+  }
+
+  /** Probes and metrics pass for free, or an overloaded node would be taken for a dead one. */
+  private boolean isCall() {
+    return request.uri().startsWith("/v1/");
   }
 
   HttpRequest request() {
@@ -55,8 +67,8 @@ final class Exchange {
     if (bodyBytes > LARGEST_BODY_BYTES) {
       String reason = "the body is too large; send at most " + LARGEST_BODY_BYTES + " bytes";
       respond(BadRequest.tooLarge(reason).response());
-    } else if (budget.tryAcquire(moreBytes)) {
-      chargedBytes += moreBytes;
+    } else if (budget.requests().tryAcquire(moreBytes)) {
+      requestBytes += moreBytes;
     } else {
       respond(Response.overloaded("this node has too many requests open; retry shortly"));
     }
@@ -79,14 +91,20 @@ final class Exchange {
   /** The first response stands. */
   void respond(Response given) {
     if (response == null) {
-      response = given;
       release();
+      int bytes = given.body().length;
+      boolean charged = bytes >= LARGE_RESPONSE_BYTES && isCall();
+      boolean fits = !charged || budget.largeResponses().tryAcquire(bytes);
+      responseBytes = charged && fits ? bytes : 0;
+      response = fits ? given : NO_ROOM;
     }
   }
 
   void release() {
-    budget.release(chargedBytes);
-    chargedBytes = 0;
+    budget.requests().release(requestBytes);
+    budget.largeResponses().release(responseBytes);
+    requestBytes = 0;
+    responseBytes = 0;
   }
 
   boolean answered() {

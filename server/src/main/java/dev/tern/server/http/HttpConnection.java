@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +41,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Channel channel;
   private final Loop loop;
   private final Router router;
-  private final Semaphore budget;
+  private final Budget budget;
   private final Queue<Exchange> open = new ArrayDeque<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private @Nullable Exchange reading;
@@ -52,7 +51,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean hangingUp;
   private boolean flushDue;
 
-  HttpConnection(Channel channel, Loop loop, Router router, Semaphore budget) {
+  HttpConnection(Channel channel, Loop loop, Router router, Budget budget) {
     this.channel = channel;
     this.loop = loop;
     this.router = router;
@@ -134,7 +133,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void respond(Exchange exchange, Response response) {
     exchange.respond(response);
-    if (!flushDue) {
+    if (!channel.isOpen()) {
+      exchange.release();
+    } else if (!flushDue) {
       flushDue = true;
       loop.execute(this::flush);
     }
@@ -147,7 +148,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       // A client that was refused before it sent its body may or may not send it now.
       finishing |= exchange.takeContinue();
       boolean keepAlive = !finishing || !open.isEmpty();
-      channel.write(exchange.encode(keepAlive), channel.voidPromise());
+      channel
+          .write(exchange.encode(keepAlive))
+          .addListener(_ -> exchange.release())
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
     if (!open.isEmpty() && open.element().takeContinue()) {
       channel.write(

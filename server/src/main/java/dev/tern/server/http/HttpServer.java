@@ -12,21 +12,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 
 /** The HTTP port. It deals connections to the node's loops in turn. */
 public final class HttpServer {
   private static final int MOST_CONNECTIONS = 8192;
-
-  /** For all open requests together. Each is charged its body and a fixed overhead. */
-  private static final int BUDGET_BYTES = 64 << 20;
 
   private static final HttpDecoderConfig DECODING =
       new HttpDecoderConfig().setMaxInitialLineLength(8192).setMaxHeaderSize(16 << 10);
 
   private final List<Gateway> gateways;
   private final List<Router> routers;
-  private final Semaphore budget = new Semaphore(BUDGET_BYTES);
+  private final Budget budget = new Budget();
   private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
   private final Channel port;
   private int nextLoop;

@@ -177,6 +177,22 @@ class HttpServerTest {
   }
 
   @Test
+  void theRoomOfLargeResponsesComesBackOnceTheyAreRead() throws Exception {
+    node.answer = new Answer.Rejected("x".repeat(1 << 20), false);
+    Socket socket = send(append("silent"));
+    for (int i = 0; i < 100; i++) { // one by one, so that the host's own queue never fills
+      socket.getOutputStream().write(append("k").getBytes(ISO_8859_1));
+      Thread.sleep(5);
+    }
+    socket.getOutputStream().write("GET /healthz HTTP/1.0\r\n\r\n".getBytes(ISO_8859_1));
+
+    assertThat(codesUntilClosed(socket)).hasSize(102);
+    for (int i = 0; i < 70; i++) {
+      assertThat(post(APPEND, ENTRY).code()).isEqualTo(409);
+    }
+  }
+
+  @Test
   void aClientThatAsksFirstIsToldToContinue() throws Exception {
     var request =
         Loopback.to(node.port, APPEND).expectContinue(true).POST(BodyPublishers.ofString(ENTRY));

@@ -1,0 +1,47 @@
+package dev.tern.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+
+class ExchangeTest {
+  private final Budget budget = new Budget(new Semaphore(3000), new Semaphore(100_000));
+
+  private Exchange open(String path) {
+    return new Exchange(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path), budget);
+  }
+
+  private static int code(Exchange exchange) {
+    return exchange.encode(true).status().code();
+  }
+
+  private Exchange answeredWith(int bytes) {
+    Exchange exchange = open("/v1/receipts/r");
+    exchange.respond(new Response(200, Response.JSON, new byte[bytes]));
+    return exchange;
+  }
+
+  @Test
+  void pastTheBudgetCallsAreRefusedButProbesAreNot() {
+    Exchange first = open("/v1/receipts/r");
+
+    assertThat(code(open("/v1/receipts/r"))).isEqualTo(429);
+    assertThat(open("/healthz").answered()).isFalse();
+    first.release();
+    assertThat(open("/v1/receipts/r").answered()).isFalse();
+  }
+
+  @Test
+  void unreadLargeResponsesKeepOutOnlyOtherLargeOnes() {
+    Exchange unread = answeredWith(90_000);
+
+    assertThat(code(answeredWith(90_000))).isEqualTo(504);
+    assertThat(code(answeredWith(15_000))).isEqualTo(200);
+    unread.release();
+    assertThat(code(answeredWith(90_000))).isEqualTo(200);
+  }
+}
