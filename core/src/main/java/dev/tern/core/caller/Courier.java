@@ -231,6 +231,8 @@ final class Courier {
     if (refusal.cause() == Cause.NOT_OWNER) {
       routes.doubt(exchange.actor.shard());
       reroute(exchange);
+    } else if (tooLateToRepeat(exchange)) {
+      giveUp(exchange);
     } else if (refusal.cause() != Cause.OVERLOADED || !settings.retries().budgeted()) {
       retry(exchange);
     } else if (retryCredit >= CALLS_PER_RETRY) {
@@ -239,6 +241,13 @@ final class Courier {
     } else {
       giveUp(exchange);
     }
+  }
+
+  /** An attempt that the deadline cuts short would turn a plain refusal into a doubt. */
+  private boolean tooLateToRepeat(Exchange exchange) {
+    long nanos = loop.nanos();
+    long leftMs = exchange.openedMs + settings.deadlineMs() - toMs(nanos);
+    return leftMs < toMs(nanos - exchange.sentNanos);
   }
 
   /** Waits for a better route, but tries the old one now and then: its host may have restarted. */

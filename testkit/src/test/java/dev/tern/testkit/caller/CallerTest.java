@@ -64,6 +64,17 @@ final class CallerTest {
   }
 
   @Test
+  void aSlowRefusalIsNotRetriedIntoADoubt() {
+    Answer unreachable = new Answer.Refused(Answer.Cause.REGION_UNREACHABLE, "cut off");
+    List<Answer> answers = stage.call(UPDATE);
+    stage.world.runForMs(1700);
+    stage.first.reply(0, unreachable);
+    stage.world.runForMs(300);
+
+    assertThat(answers).containsExactly(unreachable);
+  }
+
+  @Test
   void aBrokenConnectionLeavesAnUpdateInDoubt() {
     List<Answer> answers = stage.call(UPDATE);
     stage.first.process.kill();
