@@ -5,10 +5,7 @@ import dev.tern.bench.score.Downtime;
 import dev.tern.bench.score.Incidents;
 import dev.tern.bench.workload.Fault;
 import dev.tern.bench.workload.Spread;
-import dev.tern.bench.workload.Timeline;
 import dev.tern.bench.world.World;
-import dev.tern.local.Cut;
-import dev.tern.local.Degradation;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import dev.tern.local.LocalNode;
@@ -23,7 +20,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -39,7 +35,7 @@ final class Saboteur {
   private final Incidents incidents;
   private final Consumer<String> say;
   private final Map<String, LocalNode> lastPicked = new ConcurrentHashMap<>();
-  private final List<Fault> onLinks = new ArrayList<>();
+  private final LinkFaults linkFaults;
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
   private interface Job {
@@ -57,6 +53,7 @@ final class Saboteur {
     this.cluster = cluster;
     this.clock = clock;
     this.meter = meter;
+    this.linkFaults = new LinkFaults(cluster.links(), world.scale());
     this.incidents = incidents;
     this.say =
         message ->
@@ -102,10 +99,10 @@ final class Saboteur {
               node -> cluster.faults().slowSync(node, delay(it.syncMs())),
               cluster.faults()::restoreSync);
       case Fault.Partition _, Fault.DegradeLink _ -> {
-        relink(fault, true);
+        linkFaults.begin(fault);
         begun(fault, List.of());
         clock.sleepUntil(fault.endMs());
-        relink(fault, false);
+        linkFaults.end(fault);
       }
       case Fault.RegionChange it ->
           forEach(
@@ -213,61 +210,6 @@ final class Saboteur {
     clock.sleepUntil(fault.endMs());
     List<String> present = cluster.nodes().stream().map(LocalNode::name).toList();
     nodes.stream().map(LocalNode::name).filter(present::contains).forEach(undo);
-  }
-
-  /**
-   * Ending a fault clears its links, so the others that are in force on those are laid on again.
-   */
-  private synchronized void relink(Fault fault, boolean begins) {
-    if (begins) {
-      onLinks.add(fault);
-      eachLink(fault, (from, to) -> impair(fault, from, to));
-      return;
-    }
-    onLinks.remove(fault);
-    eachLink(
-        fault,
-        (from, to) -> {
-          if (fault instanceof Fault.Partition) {
-            cluster.links().heal(from, to);
-          } else {
-            cluster.links().restore(from, to);
-          }
-          onLinks.stream()
-              .filter(other -> other.type() == fault.type())
-              .forEach(
-                  other ->
-                      eachLink(
-                          other,
-                          (a, b) -> {
-                            if (List.of(from, to).containsAll(List.of(a, b))) {
-                              impair(other, a, b);
-                            }
-                          }));
-        });
-  }
-
-  private void impair(Fault fault, String from, String to) {
-    if (fault instanceof Fault.Partition it) {
-      cluster.links().cut(new Cut(from, to, it.oneWay(), Timeline.millis(it.flapS())));
-    } else if (fault instanceof Fault.DegradeLink it) {
-      cluster
-          .links()
-          .degrade(
-              from,
-              to,
-              new Degradation(it.extraRttMs(), it.lossPct(), world.scale().rate(it.mbitS())));
-    }
-  }
-
-  private static void eachLink(Fault fault, BiConsumer<String, String> action) {
-    fault
-        .regions()
-        .forEach(
-            from ->
-                fault.to().stream()
-                    .filter(to -> !to.equals(from))
-                    .forEach(to -> action.accept(from, to)));
   }
 
   private void join(Fault fault, String region) throws InterruptedException {

@@ -1,0 +1,37 @@
+package dev.tern.bench.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.bench.Samples;
+import dev.tern.bench.report.Report;
+import dev.tern.bench.workload.Scale;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes under load and faults. Only safety is asserted, so a slow machine passes too. */
+class LocalRunIT {
+  @Test
+  void twoRegionsGiveNoWrongAnswerThroughAPowerLossAndAPartition(
+      @TempDir Path data, @TempDir Path reports) throws Exception {
+    LocalOptions options =
+        new LocalOptions(
+            3, 1, 512, List.of(), Map.of(), 0, data, 1, Duration.ZERO, Optional.empty(), true);
+
+    Report report = LocalRun.run(Samples.small(), new Scale(1), options, System.out::println);
+
+    assertThat(report.rules().subList(0, 5))
+        .allSatisfy(rule -> assertThat(rule.misses()).isEmpty());
+    assertThat(report.safetyViolations()).isZero();
+    assertThat(report.checked().get("views verified")).isPositive();
+    assertThat(report.checked().get("read back")).isPositive();
+    assertThat(Json.writeReport(report, reports.resolve("small.json")))
+        .content()
+        .contains("partition east", "<svg");
+    assertThat(data).isEmptyDirectory();
+  }
+}
