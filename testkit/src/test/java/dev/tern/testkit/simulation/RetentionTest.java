@@ -1,0 +1,151 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** What takes many minutes to happen, and so lies beyond the half minute of a seed. */
+final class RetentionTest {
+  private static final long MINUTE_MS = 60_000;
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+
+  @Test
+  void anIdempotencyKeyHoldsForFifteenMinutesAcrossAMoveAndACrashAndIsThenForgotten() {
+    Request once = SingleProbeRef.Requests.append("s", 1, 0).withIdempotencyKey("once");
+    assertThat(version(scenario.call(scenario.inWest, once))).isEqualTo(1);
+    scenario.world.runForMs(7 * MINUTE_MS);
+    scenario.call(scenario.inEast, SingleProbeRef.Requests.append("s", 2, 0).withMoveHere());
+    restart(scenario.east.nodes().getFirst());
+    scenario.world.runForMs(8 * MINUTE_MS);
+    assertThat(version(scenario.call(scenario.inWest, once))).isEqualTo(1);
+
+    scenario.world.runForMs(30 * MINUTE_MS);
+    assertThat(version(scenario.call(scenario.inWest, once))).isEqualTo(3);
+  }
+
+  @Test
+  void updatesOutlastAPartitionOfAnHourAndTheirReceiptsAnswerForFifteenMinutesMore() {
+    useInBothRegions();
+    scenario.partition();
+    List<Answer> numbered = scenario.call(scenario.inEast, append(2));
+    List<Answer> named = scenario.call(scenario.inEast, append(3).withIdempotencyKey("named"));
+    List<Answer> doomed = scenario.call(scenario.inEast, append(4).withIfVersion(0));
+    scenario.world.runForMs(30 * MINUTE_MS);
+    restart(scenario.east.nodes().getFirst());
+    scenario.world.runForMs(30 * MINUTE_MS);
+    scenario.heal();
+    scenario.world.runForMs(15 * MINUTE_MS);
+
+    assertVerdict(numbered, Answer.Confirmed.class);
+    assertVerdict(named, Answer.Confirmed.class);
+    assertVerdict(doomed, Answer.Rejected.class);
+  }
+
+  @Test
+  void anUpdateLostLateInALongPartitionIsStillRejectedOutright() {
+    useInBothRegions();
+    scenario.partition();
+    List<Answer> journaled = scenario.call(scenario.inEast, append(2));
+    for (long tag = 10; tag < 40; tag++) {
+scenario.world.runForMs(MINUTE_MS);
+scenario.call(scenario.inEast, append(tag));
+}
+scenario.world.runForMs(100);
+SimNode node = scenario.east.nodes().getFirst();
+SimProcess doomed = node.process();
+scenario.cluster.links().add((from, to) -> from == doomed && to.role() == SimProcess.Role.STORE);
+    List<Answer> lost = scenario.call(scenario.inEast, append(4));
+    restart(node);
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+
+    assertVerdict(journaled, Answer.Confirmed.class);
+    assertVerdict(lost, Answer.Rejected.class);
+  }
+
+  @Test
+  void aClientThatSleptPastItsVerdictIsNeverToldThatItsUpdateWasLost() {
+    useInBothRegions();
+    scenario.partition();
+    List<Answer> answers = scenario.call(scenario.inEast, append(2));
+    scenario.world.runForMs(100);
+Links.Cut asleep = (from, to) -> from == scenario.inEast.process() || to == scenario.inEast.process();
+scenario.cluster.links().add(asleep);
+    restart(scenario.east.nodes().getFirst());
+    scenario.heal();
+    scenario.world.runForMs(45 * MINUTE_MS);
+    scenario.call(scenario.inWest, append(3));
+    scenario.world.runForMs(5000);
+    scenario.cluster.links().remove(asleep);
+    scenario.world.runForMs(10_000);
+
+    assertThat(answers).hasSize(2).last().isInstanceOfAny(Answer.Confirmed.class, Answer.InDoubt.class);
+  }
+
+  @Test
+  void aCopyThatStoppedFollowingIsCurrentWhenNextRead() {
+    useInBothRegions();
+    scenario.world.runForMs(65 * MINUTE_MS);
+    for (long tag = 2; tag <= 4; tag++) {
+      scenario.call(scenario.inWest, append(tag));
+      scenario.world.runForMs(5000);
+    }
+
+    assertThat(scenario.cluster.count(Stats.Event.UNSUBSCRIBED)).isPositive();
+    assertThat(version(scenario.call(scenario.inEast, look()))).isEqualTo(4);
+  }
+
+  /** Leaves the sequencer in the west, and a copy in each region. */
+  private void useInBothRegions() {
+    scenario.call(scenario.inWest, append(1));
+    scenario.world.runForMs(2000);
+    assertThat(version(scenario.call(scenario.inEast, look()))).isEqualTo(1);
+  }
+
+  private void restart(SimNode node) {
+    node.crash();
+    node.start();
+    assertThat(scenario.cluster.awaitReady(10_000)).isTrue();
+  }
+
+  private void assertVerdict(List<Answer> answers, Class<? extends Answer> verdict) {
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, verdict);
+    String receipt = Objects.requireNonNull(((Answer.Tentative) answers.getFirst()).receipt()).token();
+    assertThat(inquire(scenario.inEast, receipt)).hasExactlyElementsOfTypes(verdict);
+  }
+
+  private List<Answer> inquire(SimClient client, String receipt) {
+    List<Answer> answers = new ArrayList<>();
+    client.caller().inquire(receipt, answers::add);
+    scenario.world.runUntil(() -> !answers.isEmpty(), 2000);
+    return answers;
+  }
+
+  private static long version(List<Answer> answers) {
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    return ((Answer.Confirmed) answers.getFirst()).version();
+  }
+
+  private static Request append(long tag) {
+    return MultiProbeRef.Requests.append("m", tag, 0);
+  }
+
+  private static Request look() {
+    return MultiProbeRef.Requests.look("m").withView(View.CONFIRMED);
+  }
+}
