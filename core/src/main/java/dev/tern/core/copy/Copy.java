@@ -436,7 +436,7 @@ public final class Copy extends Activation {
   private int persist() {
     int writtenBytes = 0;
     if (dirty) {
-      receipts.outcomes().forgetExpired(shard.clockS());
+      receipts.forgetExpired();
       savedUsedAtS = usedAtS;
       long following = subscription.current() ? subscription.number() : 0;
       CopyHeader header =

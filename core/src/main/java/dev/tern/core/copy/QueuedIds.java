@@ -30,6 +30,11 @@ final class QueuedIds {
     return range == null ? id.sequence() : range.end;
   }
 
+  boolean hasAny(long client) {
+    Ranges ranges = clients.get(client);
+    return ranges != null && (ranges.top.start < ranges.top.end || !ranges.lowerByEnd.isEmpty());
+  }
+
   boolean contains(CallId id) {
     return endOfRun(id) != id.sequence();
   }

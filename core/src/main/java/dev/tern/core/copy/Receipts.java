@@ -97,32 +97,40 @@ final class Receipts {
     follow(track.client(), from);
     int before = unsent.size();
     long sequence = Math.max(track.from(), outcomes.floor(track.client()));
+    boolean remembered = Estate.recent(track.issuedAtS(), shard.clockS());
     for (int steps = 0; sequence <= track.to() && steps < VERDICTS_A_TRACK; steps++) {
       CallId call = CallId.numbered(track.client(), sequence);
       long endOfRun = queued.endOfRun(call);
-      if (endOfRun == sequence) {
-        Answer outcome = outcomes.find(call);
-        if (outcome != null) {
-          unsent.add(new CallMessage.Verdict(id, call, outcome));
-        } else if (Collections.binarySearch(track.except(), sequence) < 0) {
-          loseOrForget(call, track.issuedAtS());
-        }
+      Answer outcome = endOfRun == sequence ? outcomes.find(call) : null;
+      if (outcome != null) {
+        unsent.add(new CallMessage.Verdict(id, call, outcome));
+      }
+      if (outcome != null || endOfRun != sequence) {
+        // A client is forgotten all at once, and never while it has an update queued. So if this
+        // update is known, every later one that was journaled is known too, however old.
+        remembered = true;
+      } else if (Collections.binarySearch(track.except(), sequence) < 0) {
+        loseOrForget(call, remembered);
       }
       sequence = Math.max(endOfRun, sequence + 1);
     }
     return unsent.size() > before;
   }
 
-  private void loseOrForget(CallId call, long issuedAtS) {
-    if (!Estate.recent(issuedAtS, shard.clockS())) {
-      unsent.add(
-          new CallMessage.Verdict(
-              id,
-              call,
-              new Answer.InDoubt("the client was away for longer than outcomes are kept")));
-    } else {
+  /** Drops the outcomes of clients that have long been silent and await nothing. */
+  void forgetExpired() {
+    outcomes.forgetExpired(shard.clockS(), queued::hasAny);
+  }
+
+  private void loseOrForget(CallId call, boolean remembered) {
+    if (remembered) {
       lose(call, 0);
+      return;
     }
+    // Kept, or once the client's floor had passed the update, its receipt would read as confirmed.
+    Answer unknown = new Answer.InDoubt("the client was away for longer than outcomes are kept");
+    shard.memories().keep(key(call), 0, unknown);
+    unsent.add(new CallMessage.Verdict(id, call, unknown));
   }
 
   /** The task that delivers the verdicts queued so far. */

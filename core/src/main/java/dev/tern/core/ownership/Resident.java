@@ -66,7 +66,7 @@ final class Resident implements Sequencer.Seat {
   }
 
   void writeHeader(Output out) {
-    outcomes.forgetExpired(shard.clockS());
+    outcomes.forgetExpired(shard.clockS(), _ -> false);
     outcomes.write(out.writeVarLong(version).writeVarLong(memoriesUntilS));
     if (sequencer != null) {
       sequencer.writeHeader(out);

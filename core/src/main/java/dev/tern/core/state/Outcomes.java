@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +58,9 @@ public final class Outcomes {
     return clients.isEmpty();
   }
 
-  public void forgetExpired(long nowS) {
-    if (clients.removeIf(client -> client.expiresAtS < nowS)) {
+  /** Forgets the clients that have been silent for too long, except those whose ids are spared. */
+  public void forgetExpired(long nowS, LongPredicate spared) {
+    if (clients.removeIf(client -> client.expiresAtS < nowS && !spared.test(client.id))) {
       byId = null;
     }
   }

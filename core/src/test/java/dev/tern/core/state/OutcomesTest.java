@@ -40,9 +40,9 @@ class OutcomesTest {
     Outcomes outcomes = new Outcomes();
     outcomes.add(CallId.numbered(1, 5), NO, 100);
     outcomes.shiftClock(50_000);
-    outcomes.forgetExpired(50_100 + 15 * 60);
+    outcomes.forgetExpired(50_100 + 15 * 60, _ -> false);
     assertThat(outcomes.recall(CallId.numbered(1, 5))).isEqualTo(NO);
-    outcomes.forgetExpired(50_101 + Outcomes.KEPT_S);
+    outcomes.forgetExpired(50_101 + Outcomes.KEPT_S, _ -> false);
     assertThat(outcomes.isEmpty()).isTrue();
   }
 

@@ -181,8 +181,9 @@ final class Nemesis {
     Predicate<SimProcess> stranded = it -> it == client || it.name().equals(node.name());
     node.region().nodes().forEach(it -> during(Kind.NODE, it.name(), ms, () -> {}));
     boolean keepsStore = world.random().nextBoolean();
-Predicate<SimProcess> lost = it -> it.role() == Role.NODE || (it.role() == Role.STORE && !keepsStore);
-cut(Kind.NODE, node.name(), ms, between(stranded, stranded.negate().and(lost)));
+    Predicate<SimProcess> lost =
+        it -> it.role() == Role.NODE || (it.role() == Role.STORE && !keepsStore);
+    cut(Kind.NODE, node.name(), ms, between(stranded, stranded.negate().and(lost)));
   }
 
   private void flap(Cut cut, long ms) {

@@ -35,11 +35,11 @@ final class Workload {
   private final World world;
   private final Recorder recorder;
   private final List<SimClient> clients = new ArrayList<>();
-  
-/** Clients that only read. A write would soon tell a deposed host that it has been replaced. */
-private final List<SimClient> spectators = new ArrayList<>();
 
-private final List<Subject> subjects = new ArrayList<>();
+  /** Clients that only read. A write would soon tell a deposed host that it has been replaced. */
+  private final List<SimClient> spectators = new ArrayList<>();
+
+  private final List<Subject> subjects = new ArrayList<>();
   private final List<Named> named = new ArrayList<>();
 
   /** Each kind of step appears as often as its weight, which may be zero. */
@@ -85,7 +85,9 @@ private final List<Subject> subjects = new ArrayList<>();
   void connect(SimRegion region) {
     for (int i = world.random().nextInt(1, 3); i > 0; i--) {
       clients.add(recorder.connect(region));
-if (i > 1 && world.random().nextBoolean()) { spectators.add(clients.getLast()); }
+      if (i > 1 && world.random().nextBoolean()) {
+        spectators.add(clients.getLast());
+      }
     }
   }
 
@@ -99,7 +101,11 @@ if (i > 1 && world.random().nextBoolean()) { spectators.add(clients.getLast()); 
             List<SimClient> connected = clients();
             if (!connected.isEmpty()) {
               SimClient client = pick(connected);
-if (spectators.contains(client)) { read(client); } else { pick(steps).accept(client); }
+              if (spectators.contains(client)) {
+                read(client);
+              } else {
+                pick(steps).accept(client);
+              }
             }
             runUntilMs(endMs);
           });

@@ -62,13 +62,16 @@ final class RetentionTest {
     scenario.partition();
     List<Answer> journaled = scenario.call(scenario.inEast, append(2));
     for (long tag = 10; tag < 40; tag++) {
-scenario.world.runForMs(MINUTE_MS);
-scenario.call(scenario.inEast, append(tag));
-}
-scenario.world.runForMs(100);
-SimNode node = scenario.east.nodes().getFirst();
-SimProcess doomed = node.process();
-scenario.cluster.links().add((from, to) -> from == doomed && to.role() == SimProcess.Role.STORE);
+      scenario.world.runForMs(MINUTE_MS);
+      scenario.call(scenario.inEast, append(tag));
+    }
+    scenario.world.runForMs(100);
+    SimNode node = scenario.east.nodes().getFirst();
+    SimProcess doomed = node.process();
+    scenario
+        .cluster
+        .links()
+        .add((from, to) -> from == doomed && to.role() == SimProcess.Role.STORE);
     List<Answer> lost = scenario.call(scenario.inEast, append(4));
     restart(node);
     scenario.heal();
@@ -84,8 +87,9 @@ scenario.cluster.links().add((from, to) -> from == doomed && to.role() == SimPro
     scenario.partition();
     List<Answer> answers = scenario.call(scenario.inEast, append(2));
     scenario.world.runForMs(100);
-Links.Cut asleep = (from, to) -> from == scenario.inEast.process() || to == scenario.inEast.process();
-scenario.cluster.links().add(asleep);
+    Links.Cut asleep =
+        (from, to) -> from == scenario.inEast.process() || to == scenario.inEast.process();
+    scenario.cluster.links().add(asleep);
     restart(scenario.east.nodes().getFirst());
     scenario.heal();
     scenario.world.runForMs(45 * MINUTE_MS);
@@ -94,7 +98,10 @@ scenario.cluster.links().add(asleep);
     scenario.cluster.links().remove(asleep);
     scenario.world.runForMs(10_000);
 
-    assertThat(answers).hasSize(2).last().isInstanceOfAny(Answer.Confirmed.class, Answer.InDoubt.class);
+    assertThat(answers)
+        .hasSize(2)
+        .last()
+        .isInstanceOfAny(Answer.Confirmed.class, Answer.InDoubt.class);
   }
 
   @Test
@@ -125,7 +132,8 @@ scenario.cluster.links().add(asleep);
 
   private void assertVerdict(List<Answer> answers, Class<? extends Answer> verdict) {
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, verdict);
-    String receipt = Objects.requireNonNull(((Answer.Tentative) answers.getFirst()).receipt()).token();
+    String receipt =
+        Objects.requireNonNull(((Answer.Tentative) answers.getFirst()).receipt()).token();
     assertThat(inquire(scenario.inEast, receipt)).hasExactlyElementsOfTypes(verdict);
   }
 
