@@ -19,7 +19,8 @@ public record StoreConfig(
     long memoryBytes,
     long replaceAfterMs,
     long snapshotLogBytes,
-    WritePath writePath) {
+    WritePath writePath,
+    int batchGapUs) {
 
   static StoreConfig read(Settings settings, Address self) {
     String region = self.region();
@@ -48,7 +49,8 @@ public record StoreConfig(
         settings.number("store.replace_after_s", 300, 1, 31_536_000) * 1000L,
         (long) settings.number("store.snapshot_log_mib", 256, 1, 1 << 20) << 20,
         settings.get(
-            "store.write_path", WritePath.FOLDED, it -> Values.choice(it, WritePath.values())));
+            "store.write_path", WritePath.FOLDED, it -> Values.choice(it, WritePath.values())),
+        settings.number("store.batch_gap_us", 2000, 0, 20_000));
   }
 
   private static Node founder(Object value, String region) {
@@ -77,6 +79,7 @@ public record StoreConfig(
         .withSeeds(seeds)
         .withReplaceAfterMs(replaceAfterMs)
         .withSnapshotLogBytes(snapshotLogBytes)
-        .withWritePath(writePath);
+        .withWritePath(writePath)
+        .withBatchGapUs(batchGapUs);
   }
 }

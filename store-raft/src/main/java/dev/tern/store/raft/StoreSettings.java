@@ -17,6 +17,7 @@ import java.util.List;
  * @param memoryBytes what all of this node's replicas may use, outside the Java heap
  * @param replaceAfterMs how long a node may be silent before its replicas are made anew elsewhere
  * @param snapshotLogBytes how much a group's log grows between snapshots
+ * @param batchGapUs the least time between two rounds of a leader of the region's shards
  */
 public record StoreSettings(
     Node self,
@@ -27,7 +28,8 @@ public record StoreSettings(
     long memoryBytes,
     long replaceAfterMs,
     long snapshotLogBytes,
-    WritePath writePath) {
+    WritePath writePath,
+    int batchGapUs) {
   /** The endpoint at which a node's replicas listen. */
   public static final int ENDPOINT = 1000;
 
@@ -83,7 +85,8 @@ public record StoreSettings(
         memoryBytes,
         300_000,
         256 << 20,
-        WritePath.FOLDED);
+        WritePath.FOLDED,
+        2000);
   }
 
   public StoreSettings withSeeds(List<Address> others) {
@@ -96,7 +99,8 @@ public record StoreSettings(
         memoryBytes,
         replaceAfterMs,
         snapshotLogBytes,
-        writePath);
+        writePath,
+        batchGapUs);
   }
 
   public StoreSettings withReplaceAfterMs(long silenceMs) {
@@ -109,7 +113,8 @@ public record StoreSettings(
         memoryBytes,
         silenceMs,
         snapshotLogBytes,
-        writePath);
+        writePath,
+        batchGapUs);
   }
 
   public StoreSettings withSnapshotLogBytes(long bytes) {
@@ -122,7 +127,8 @@ public record StoreSettings(
         memoryBytes,
         replaceAfterMs,
         bytes,
-        writePath);
+        writePath,
+        batchGapUs);
   }
 
   public StoreSettings withWritePath(WritePath path) {
@@ -135,7 +141,22 @@ public record StoreSettings(
         memoryBytes,
         replaceAfterMs,
         snapshotLogBytes,
-        path);
+        path,
+        batchGapUs);
+  }
+
+  public StoreSettings withBatchGapUs(int gapUs) {
+    return new StoreSettings(
+        self,
+        founders,
+        seeds,
+        groups,
+        directoryFounders,
+        memoryBytes,
+        replaceAfterMs,
+        snapshotLogBytes,
+        writePath,
+        gapUs);
   }
 
   static List<Address> atEndpoint(List<Address> addresses) {

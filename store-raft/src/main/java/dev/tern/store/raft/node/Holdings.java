@@ -178,7 +178,8 @@ public final class Holdings {
     GroupSettings sized = base.withSnapshotLogBytes(settings.snapshotLogBytes());
     Rules rules =
         group == DIRECTORY ? new DirectoryRules() : new RegionRules(group, settings.groups());
-    GroupSettings paced = group == DIRECTORY ? sized.wideArea() : sized;
+    GroupSettings paced =
+        group == DIRECTORY ? sized.wideArea() : sized.withBatchGapUs(settings.batchGapUs());
     held.put(group, new HeldGroup(group, self, rules, memory.storage(group), replicas, paced));
   }
 
