@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
   private static final int MAX_CONTACTS = 64;
 
+  final Mending mending;
   private final Wire wire;
   private final Disk disk;
   private final Guard guard;
@@ -41,6 +42,7 @@ final class Admission {
         new Guard(
             wire.self(), settings.founding() ? Roster.of(settings.contacts()) : Roster.UNKNOWN);
     poll = new Poll(wire);
+    mending = new Mending(wire, disk);
     contacts.addAll(settings.contacts());
     contacts.addAll(disk.roster().everyone());
     votesExpireMs = wire.nowMs() + Calls.VOTE_LIFETIME_MS;
@@ -91,6 +93,12 @@ final class Admission {
   private void weigh() {
     switch (guard.weigh(own.get(), poll.answers(), poll.openedMs() >= votesExpireMs)) {
       case Verdict.Wait wait -> waitingFor = wait.reason();
+      case Verdict.Mend mend -> {
+        waitingFor = mend.reason();
+        if (admitted == null) {
+          mending.ask(mend.roster().everyone());
+        }
+      }
       case Verdict.Admit verdict -> consider(verdict);
     }
   }

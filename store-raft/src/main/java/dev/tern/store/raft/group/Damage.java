@@ -5,6 +5,7 @@ import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -47,6 +48,10 @@ final class Damage {
     lost = end.max(lost());
     LOG.warn("Setting damaged data aside in {}; the other members will replace it", remains);
     return remains;
+  }
+
+  List<Path> remains() throws IOException {
+    return Folders.list(folder);
   }
 
   void forget() throws IOException {

@@ -3,10 +3,12 @@ package dev.tern.store.raft.group;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Roster;
 import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.Salvage;
 import dev.tern.store.raft.group.log.SegmentLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -140,6 +142,19 @@ final class Disk {
   /** The last entry that is durable here. */
   Position end() {
     return log.last().max(snapshotPosition());
+  }
+
+  /**
+   * Entries that follow a position, from the log or from what damage has left; see {@link Salvage}.
+   */
+  byte[] salvage(Position after) throws IOException {
+    byte[] found = Salvage.after(after, logFolder);
+    for (Path remains : damage.remains()) {
+      for (Path copy : List.of(remains, remains.resolve(logFolder.getFileName()))) {
+        found = found.length > 0 ? found : Salvage.after(after, copy);
+      }
+    }
+    return found;
   }
 
   long term() {

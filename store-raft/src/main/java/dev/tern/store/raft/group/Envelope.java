@@ -25,7 +25,10 @@ record Envelope(String group, Address sender, Kind kind, long id, Input body, Pe
     GET_FILE,
     /** JRaft's response to one of the five above. */
     RESPONSE,
-    ERROR
+    ERROR,
+    /** Asks for the entries after a position, from a sound log or a damaged one. */
+    SALVAGE,
+    SALVAGED
   }
 
   private static final Kind[] KINDS = Kind.values();

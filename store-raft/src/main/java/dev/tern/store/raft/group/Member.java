@@ -95,7 +95,7 @@ final class Member {
         elections.take(envelope);
         leadership.take(envelope);
       }
-      case QUESTION -> throw new IllegalArgumentException("the run answers questions itself");
+      case QUESTION, SALVAGE, SALVAGED -> {} // These do not concern JRaft.
     }
   }
 

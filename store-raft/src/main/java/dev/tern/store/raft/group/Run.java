@@ -123,22 +123,30 @@ final class Run {
       return;
     }
     admission.heardFrom(envelope.sender());
-    if (envelope.kind() == Kind.QUESTION) {
-      boolean canvassing = envelope.body().readBoolean();
-      Position log = Position.read(envelope.body());
-      boolean supports =
-          canvassing && member != null && member.elections.supports(envelope.sender(), log);
-      wire.send(envelope.replyTo(), Kind.ANSWER, envelope.id(), standing(disk, supports)::write);
-      return;
-    }
-    if (envelope.kind() == Kind.ANSWER) {
-      admission.take(envelope);
+    switch (envelope.kind()) {
+      case QUESTION -> answer(envelope, disk);
+      case ANSWER -> admission.take(envelope);
+      case SALVAGE -> admission.mending.answer(envelope);
+      case SALVAGED -> {
+        if (starting == null) {
+          admission.mending.take(envelope, task -> then(task::run));
+        }
+      }
+      default -> {}
     }
     if (member == null) {
       turnAway(envelope);
     } else {
       member.receive(envelope);
     }
+  }
+
+  private void answer(Envelope question, Disk disk) {
+    boolean canvassing = question.body().readBoolean();
+    Position log = Position.read(question.body());
+    boolean supports =
+        canvassing && member != null && member.elections.supports(question.sender(), log);
+    wire.send(question.replyTo(), Kind.ANSWER, question.id(), standing(disk, supports)::write);
   }
 
   private void turnAway(Envelope envelope) {

@@ -4,6 +4,8 @@ import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
 
 /** A stopped replica's folder, and the things that can happen to it. */
 record Folder(Path path) {
@@ -27,6 +29,15 @@ record Folder(Path path) {
         .filter(file -> file.toString().endsWith(".log"))
         .findFirst()
         .orElseThrow();
+  }
+
+  void cutLogShort(Random random) throws IOException {
+    for (Path file : Folders.list(path.resolve("log"))) {
+      if (random.nextInt(4) == 0) {
+        byte[] bytes = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(bytes, random.nextInt(bytes.length + 1)));
+      }
+    }
   }
 
   Path snapshot() throws IOException {

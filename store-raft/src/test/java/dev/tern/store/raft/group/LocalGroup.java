@@ -38,6 +38,7 @@ final class LocalGroup implements AutoCloseable {
   private final Path root;
   private final String cluster = UUID.randomUUID().toString();
   private final Set<Link> cuts = ConcurrentHashMap.newKeySet();
+  private final Set<Long> confirmedLater = ConcurrentHashMap.newKeySet();
   private final List<Address> founders;
   private long nextNumber;
 
@@ -99,6 +100,23 @@ final class LocalGroup implements AutoCloseable {
         });
   }
 
+  /** Proposes to all who believe that they lead, and notes whatever they come to confirm. */
+  void writeWithoutWaiting(int count) {
+    for (Node leader : nodes.stream().filter(Node::leads).toList()) {
+      for (int i = 0; i < count; i++) {
+        long number = nextNumber++;
+        leader
+            .propose(number, 100)
+            .thenAccept(
+                outcome -> {
+                  if (outcome instanceof Outcome.Done) {
+                    confirmedLater.add(number);
+                  }
+                });
+      }
+    }
+  }
+
   void write(int count) {
     write(count, nodes);
   }
@@ -111,6 +129,7 @@ final class LocalGroup implements AutoCloseable {
     List<Long> history = awaitLeader(among).ledger.numbers();
     assertThat(history).doesNotHaveDuplicates().isSorted();
     assertThat(Set.copyOf(history).containsAll(confirmed)).as("all confirmed is kept").isTrue();
+    assertThat(Set.copyOf(history).containsAll(confirmedLater)).as("and confirmed later").isTrue();
     for (Node node : among) {
       await(() -> node.replica.caughtUp() && node.ledger.numbers().equals(history));
     }
@@ -191,6 +210,10 @@ final class LocalGroup implements AutoCloseable {
       isolate(this);
       stop();
       cuts.retainAll(before);
+    }
+
+    boolean isUp() {
+      return transport != null;
     }
 
     boolean leads() {

@@ -195,22 +195,36 @@ class ReturningReplicaTest {
   }
 
   @Test
+  void logsThatAreAllDamagedInDifferentPlacesMendEachOther() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      damageEveryLog(group, 2000);
+      group.assertNothingLost(group.nodes);
+    }
+  }
+
+  @Test
   void whenEveryLogIsDamagedAtTheSameEntryTheLossIsNotSilent() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
-      group.start();
-      for (int batch = 0; batch < 10; batch++) {
-        group.write(10);
-        group.assertNothingLost(group.nodes);
-      }
-      group.nodes.forEach(group::isolate);
-      group.nodes.forEach(Node::stop);
-      group.heal();
-      for (Node node : group.nodes) {
-        Folder.flipBit(node.folder.firstSegment(), 1000);
-        node.start();
-      }
+      damageEveryLog(group, 0);
       assertLeaderless(group, "before its disk was damaged");
       assertThat(group.nodes.getFirst().folder.path().resolve("damaged")).isNotEmptyDirectory();
+    }
+  }
+
+  private static void damageEveryLog(LocalGroup group, int spacingBytes) throws IOException {
+    group.start();
+    for (int batch = 0; batch < 10; batch++) {
+      group.write(10);
+      group.assertNothingLost(group.nodes);
+    }
+    group.nodes.forEach(group::isolate);
+    group.nodes.forEach(Node::stop);
+    group.heal();
+    int offset = 1000;
+    for (Node node : group.nodes) {
+      Folder.flipBit(node.folder.firstSegment(), offset);
+      offset += spacingBytes;
+      node.start();
     }
   }
 

@@ -93,9 +93,13 @@ public record Guard(Address self, Roster founders) {
     }
     for (Map.Entry<Address, Standing> answer : answers.entrySet()) {
       if (!mark.reaches(answer.getValue().lost()) && !gone.contains(answer.getKey())) {
-        return new Verdict.Wait(
-            "%s held %s before its disk was damaged, and no other member has it: restore a backup, or declare that member gone to accept the loss"
-                .formatted(answer.getKey(), answer.getValue().lost()));
+        String reason =
+            answer.getKey()
+                + " held "
+                + answer.getValue().lost()
+                + " before its disk was damaged, and no member has it now: if it cannot be salvaged,"
+                + " restore a backup, or declare that member gone to accept the loss";
+        return new Verdict.Mend(reason, roster);
       }
     }
     return admit;

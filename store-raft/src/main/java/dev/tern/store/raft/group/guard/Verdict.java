@@ -5,6 +5,9 @@ public sealed interface Verdict {
   /** They do not suffice. */
   record Wait(String reason) implements Verdict {}
 
+  /** Entries that may have been committed are in no member's log, unless they can be salvaged. */
+  record Mend(String reason, Roster roster) implements Verdict {}
+
   /**
    * The replica may accept entries.
    *

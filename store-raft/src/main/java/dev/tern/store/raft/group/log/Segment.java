@@ -9,11 +9,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * and any may read; no lock is held while the disk is touched.
  */
 final class Segment implements Closeable {
-  private static final Pattern NAME = Pattern.compile("([0-9]{19})-([0-9a-f]{8})\\.log");
+  private static final Pattern NAME = Pattern.compile("[0-9]{19}-[0-9a-f]{8}\\.log");
 
   /** The JDK keeps a native buffer as large as each thread's largest read. */
   private static final int MAX_READ_BYTES = 1 << 20;
@@ -38,11 +39,11 @@ final class Segment implements Closeable {
   private long[] terms = new long[256];
   private int count;
 
-  private Segment(Path path, long firstIndex, int salt) throws IOException {
+  private Segment(Path path, OpenOption... options) throws IOException {
     this.path = path;
-    this.firstIndex = firstIndex;
-    this.salt = salt;
-    this.file = FileChannel.open(path, CREATE, READ, WRITE);
+    firstIndex = firstIndex(path);
+    salt = Integer.parseUnsignedInt(path.getFileName().toString().substring(20, 28), 16);
+    file = FileChannel.open(path, options);
   }
 
   static String name(long firstIndex, int salt) {
@@ -54,38 +55,54 @@ final class Segment implements Closeable {
   }
 
   static Segment open(Path path) throws IOException {
-    Matcher name = NAME.matcher(path.getFileName().toString());
-    if (!name.matches()) {
-      throw new IOException(path + " is not a log segment");
+    return new Segment(path, CREATE, READ, WRITE);
+  }
+
+  static long firstIndex(Path path) {
+    return Long.parseLong(path.getFileName().toString().substring(0, 19));
+  }
+
+  /** Every frame in a file whose checksum holds, in order, with gaps where it is damaged. */
+  static List<Frame> soundFrames(Path path) throws IOException {
+    try (Segment segment = new Segment(path, READ)) {
+      return segment.soundFrames();
     }
-    return new Segment(
-        path, Long.parseLong(name.group(1)), Integer.parseUnsignedInt(name.group(2), 16));
+  }
+
+  private List<Frame> soundFrames() throws IOException {
+    ByteBuffer bytes = read(0, (int) Math.min(file.size(), Integer.MAX_VALUE - 8));
+    List<Frame> frames = new ArrayList<>();
+    long minIndex = firstIndex;
+    int at = 0;
+    while (at < bytes.limit()) {
+      Frame frame = Frame.read(bytes, at, salt, minIndex, firstIndex + at / Frame.HEADER_BYTES);
+      if (frame != null) {
+        frames.add(frame);
+        minIndex = frame.position().index() + 1;
+      }
+      at += frame == null ? 1 : frame.size();
+    }
+    return frames;
   }
 
   /**
-   * Takes in the frames up to the first that is not sound.
+   * Takes in the frames up to the first gap.
    *
-   * @return the last sound frame beyond that one, if it had been fsynced, so that this is damage
-   *     and not a write torn by a crash; else {@code NONE}
+   * @return the last sound frame beyond the gap, if what is missing had been fsynced, so that this
+   *     is damage and not a write torn by a crash; else {@code NONE}
    */
   Position scan(Consumer<Frame> visitor) throws IOException {
-    ByteBuffer bytes = read(0, (int) Math.min(file.size(), Integer.MAX_VALUE - 8));
-    Frame frame;
-    while ((frame = Frame.read(bytes, usedBytes(), salt, nextIndex(), nextIndex())) != null) {
-      add(frame);
-      visitor.accept(frame);
-    }
-    Position last = Position.NONE;
+    List<Frame> frames = soundFrames();
     boolean damaged = false;
-    long maxIndex = nextIndex() + bytes.limit() / Frame.HEADER_BYTES;
-    for (int at = usedBytes(); at < bytes.limit(); at += frame == null ? 1 : frame.size()) {
-      frame = Frame.read(bytes, at, salt, nextIndex() + 1, maxIndex);
-      if (frame != null) {
+    for (Frame frame : frames) {
+      if (frame.position().index() == nextIndex()) {
+        add(frame);
+        visitor.accept(frame);
+      } else {
         damaged |= frame.opensBatch();
-        last = frame.position();
       }
     }
-    return damaged ? last : Position.NONE;
+    return damaged ? frames.getLast().position() : Position.NONE;
   }
 
   /** Writes frames through the staging buffer, and fdatasyncs once. */

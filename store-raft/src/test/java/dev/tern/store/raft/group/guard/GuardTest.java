@@ -83,7 +83,7 @@ class GuardTest {
     assertThat(guard.weigh(damaged, Map.of(B, sound, C, sound), false))
         .isInstanceOf(Verdict.Admit.class);
     assertThat(guard.weigh(damaged, Map.of(B, sound, C, EMPTY), false))
-        .isInstanceOf(Verdict.Wait.class);
+        .isInstanceOf(Verdict.Mend.class);
     assertThat(guard.weigh(damaged, Map.of(B, excusing, C, EMPTY), false))
         .isInstanceOf(Verdict.Admit.class);
   }

@@ -1,0 +1,61 @@
+package dev.tern.store.raft.group.log;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import dev.tern.api.spi.Output;
+import dev.tern.store.raft.group.guard.Position;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds the entries that follow a position in a copy of a log, however damaged. Two logs that share
+ * an entry share all before it, so they may be appended to any log that ends at that position.
+ */
+public final class Salvage {
+  private static final int CHUNK_BYTES = 4 << 20;
+
+  private Salvage() {}
+
+  /** The next few entries, encoded; empty if the folder's segments lack the position or them. */
+  public static byte[] after(Position end, Path folder) throws IOException {
+    List<Path> paths = Folders.list(folder).stream().filter(Segment::isSegment).toList();
+    Output out = new Output();
+    boolean joined = end.equals(Position.NONE);
+    long nextIndex = end.index() + 1;
+    for (int i = 0; i < paths.size() && out.size() < CHUNK_BYTES; i++) {
+      if (i + 1 < paths.size() && Segment.firstIndex(paths.get(i + 1)) <= end.index()) {
+        continue;
+      }
+      for (Frame frame : Segment.soundFrames(paths.get(i))) {
+        if (frame.position().index() <= end.index()) {
+          joined = frame.position().equals(end);
+        } else if (joined
+            && frame.position().index() == nextIndex
+            && (out.size() == 0 || out.size() + frame.size() <= CHUNK_BYTES)) {
+          ByteBuffer body = frame.body();
+          out.writeRaw(frame.header(0).array())
+              .writeRaw(body.array(), body.arrayOffset(), body.limit());
+          nextIndex++;
+        } else {
+          return out.toBytes();
+        }
+      }
+    }
+    return out.toBytes();
+  }
+
+  /** Decodes what {@link #after} found for a position. */
+  public static List<LogEntry> entries(Position end, byte[] found) {
+    List<LogEntry> entries = new ArrayList<>();
+    ByteBuffer bytes = ByteBuffer.wrap(found);
+    long index = end.index() + 1;
+    Frame frame;
+    for (int at = 0; (frame = Frame.read(bytes, at, 0, index, index)) != null; at += frame.size()) {
+      entries.add(frame.toEntry());
+      index++;
+    }
+    return entries;
+  }
+}
