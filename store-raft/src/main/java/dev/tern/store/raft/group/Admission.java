@@ -32,7 +32,12 @@ final class Admission {
   private boolean reachedMark;
   private volatile String waitingFor = "asking the other members for the term";
 
-  Admission(Wire wire, Disk disk, Supplier<Standing> own, Consumer<Verdict.Admit> onAdmit) {
+  Admission(
+      Wire wire,
+      Disk disk,
+      boolean mayFound,
+      Supplier<Standing> own,
+      Consumer<Verdict.Admit> onAdmit) {
     this.wire = wire;
     this.disk = disk;
     this.own = own;
@@ -40,7 +45,8 @@ final class Admission {
     GroupSettings settings = wire.settings();
     guard =
         new Guard(
-            wire.self(), settings.founding() ? Roster.of(settings.contacts()) : Roster.UNKNOWN);
+            wire.self(),
+            settings.founding() && mayFound ? Roster.of(settings.contacts()) : Roster.UNKNOWN);
     poll = new Poll(wire);
     mending = new Mending(wire, disk);
     contacts.addAll(settings.contacts());
@@ -95,7 +101,7 @@ final class Admission {
       case Verdict.Wait wait -> waitingFor = wait.reason();
       case Verdict.Mend mend -> {
         waitingFor = mend.reason();
-        if (admitted == null) {
+        if (admitted == null && wire.nowMs() >= listenUntilMs) {
           mending.ask(mend.roster().everyone());
         }
       }

@@ -81,6 +81,7 @@ final class Callee {
     }
     Reply reply = new Reply(wire, envelope);
     elections.step(
+        envelope.sender(),
         () -> {
           Message response = node.handleRequestVoteRequest(request);
           ballot.saved().join();
@@ -95,6 +96,7 @@ final class Callee {
       return;
     }
     elections.step(
+        wire.self(),
         job(new Reply(wire, envelope), done -> node.handleTimeoutNowRequest(request, done)));
   }
 

@@ -25,6 +25,7 @@ import dev.tern.store.raft.group.jraft.CourierOptions.Courier;
 import dev.tern.store.raft.group.jraft.Names;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,16 +52,19 @@ final class Calls implements Courier {
 
   private final Wire wire;
   private final Disk disk;
+  private final Patience patience;
   private final Consumer<IOException> onFailure;
   private final Map<Endpoint, Address> addresses = new HashMap<>();
   private final Map<Long, Call> pending = new LinkedHashMap<>();
   private final Map<Address, Long> heardMs = new HashMap<>();
+  private final Map<Address, Long> appendedMs = new HashMap<>();
   private long nextId;
   private long announcedCommit;
   private long verifiedUntilMs = Long.MIN_VALUE;
   private boolean closed;
 
-  Calls(Wire wire, Disk disk, Consumer<IOException> onFailure) {
+  Calls(Wire wire, Disk disk, Patience patience, Consumer<IOException> onFailure) {
+    this.patience = patience;
     this.wire = wire;
     this.disk = disk;
     this.onFailure = onFailure;
@@ -78,6 +82,7 @@ final class Calls implements Courier {
         switch (request) {
           case AppendEntriesRequest append -> {
             announcedCommit = Math.max(announcedCommit, append.getCommittedIndex());
+            appendedMs.put(to, wire.nowMs());
             int timeoutMs = append.getEntriesCount() == 0 ? wire.timeoutMs() : DISK_TIMEOUT_MS;
             yield open(to, Kind.APPEND, AppendEntriesResponse.parser(), callback, timeoutMs);
           }
@@ -167,6 +172,14 @@ final class Calls implements Courier {
     return new Call(nextId++, to, kind, parser, callback, wire.nowMs() + timeoutMs);
   }
 
+  /** Those of the members, other than this one, to whom JRaft has sent nothing of late. */
+  List<Address> neglected(Collection<Address> members) {
+    long sinceMs = wire.nowMs() - 2L * wire.tickMs();
+    return members.stream()
+        .filter(it -> appendedMs.getOrDefault(it, Long.MAX_VALUE) < sinceMs)
+        .toList();
+  }
+
   /** The highest index that any follower has been told is committed. */
   long announcedCommit() {
     return announcedCommit;
@@ -207,8 +220,8 @@ final class Calls implements Courier {
   }
 
   void tick() {
-    long nowMs = wire.nowMs();
-    for (Call late : matching(call -> nowMs >= call.deadlineMs())) {
+    long dueMs = wire.nowMs() - patience.extraMs();
+    for (Call late : matching(call -> dueMs >= call.deadlineMs())) {
       // A peer that misses a heartbeat has probably missed the appends around it.
       failAll(
           it -> it.id() == late.id() || (late.kind() == Kind.APPEND && isAppendTo(late.to(), it)),

@@ -22,8 +22,8 @@ final class Disk {
     NONE,
     /** Rebuild the machine from the snapshot and the log, if the snapshot is sound. */
     MACHINE,
-    /** Keep nothing. */
-    EVERYTHING
+    /** It names this replica as the only member, which is no longer so: keep nothing. */
+    OUTGROWN
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
@@ -57,7 +57,7 @@ final class Disk {
     machineFolder = folder.resolve("machine");
     ballot = new Ballot(folder, background, onFailure);
     damage = new Damage(folder.resolve("damaged"));
-    if (doubt == Doubt.EVERYTHING || !readSnapshot(doubt == Doubt.MACHINE)) {
+    if (doubt == Doubt.OUTGROWN || !readSnapshot(doubt == Doubt.MACHINE)) {
       setEverythingAside();
     }
     Folders.create(snapshots);

@@ -22,22 +22,31 @@ final class Elections {
   private final Disk disk;
   private final Engine engine;
   private final Admission admission;
+  private final Patience patience;
   private final Poll poll;
   private @Nullable Address leader;
   private long leaderTerm;
   private long ledMs;
   private long quietUntilMs;
-  private long lastTickMs;
   private long nextGreetingMs;
+  private @Nullable Address favourite;
+  private long favouredMs;
   private int stepsUnderWay;
 
-  Elections(Wire wire, Disk disk, Engine engine, Admission admission, boolean leaderExpected) {
+  Elections(
+      Wire wire,
+      Disk disk,
+      Engine engine,
+      Admission admission,
+      Patience patience,
+      boolean leaderExpected) {
+    this.patience = patience;
     this.wire = wire;
     this.disk = disk;
     this.engine = engine;
     this.admission = admission;
     poll = new Poll(wire);
-    ledMs = lastTickMs = nextGreetingMs = wire.nowMs();
+    ledMs = nextGreetingMs = wire.nowMs();
     quietUntilMs = ledMs + (leaderExpected ? wire.timeoutMs() : 0);
   }
 
@@ -52,16 +61,31 @@ final class Elections {
     if (term != disk.ballot.getTerm()) {
       return;
     }
+    if (term == leaderTerm) {
+      patience.noteDelay(wire.nowMs() - ledMs - 2L * wire.tickMs());
+    }
     ledMs = wire.nowMs();
     if (term != leaderTerm || ledMs >= nextGreetingMs) {
       // Only a connection that this end dialled gives a hint when it breaks, so keep one open.
       wire.send(sender, Kind.CONFIRMED, 0, out -> out.writeVarLong(term));
       nextGreetingMs = ledMs + 2L * wire.timeoutMs();
     }
+    favourite = null;
     leader = sender;
     leaderTerm = term;
-    quietUntilMs = ledMs + wire.timeoutMs();
+    quietUntilMs = ledMs + timeoutMs();
     poll.close();
+  }
+
+  void stillLeads(Address sender, long term, int comingBytes) {
+    if (sender.equals(leader) && term == leaderTerm) {
+      patience.expect(comingBytes);
+      heardLeader(sender, term);
+    }
+  }
+
+  private int timeoutMs() {
+    return wire.timeoutMs() + patience.extraMs();
   }
 
   void disconnected(Address peer) {
@@ -71,12 +95,12 @@ final class Elections {
     }
   }
 
-  void tick() {
+  void tick(long lateMs) {
     // The time for which this process stood still says nothing about the leader.
-    long stalledMs = wire.nowMs() - lastTickMs - wire.tickMs();
-    lastTickMs = wire.nowMs();
-    if (stalledMs > wire.tickMs()) {
-      quietUntilMs = Math.min(quietUntilMs + stalledMs, lastTickMs + wire.timeoutMs());
+    if (lateMs > wire.tickMs() && leader != null) {
+      quietUntilMs =
+          Math.max(
+              quietUntilMs, Math.min(ledMs + timeoutMs() + lateMs, wire.nowMs() + timeoutMs()));
     }
     canvassIfDue();
   }
@@ -96,7 +120,7 @@ final class Elections {
       poll.close();
       return;
     }
-    if (wire.nowMs() - poll.openedMs() > wire.timeoutMs()) {
+    if (wire.nowMs() - poll.openedMs() > timeoutMs()) {
       poll.close();
     }
     poll.canvass(roster.everyone(), disk.end());
@@ -121,7 +145,7 @@ final class Elections {
     if (supported && !engine.holdsOffice()) {
       long ownTerm = disk.ballot.getTerm();
       long highestTerm = answers.values().stream().mapToLong(Standing::term).max().orElse(0);
-      step(() -> engine.stand(ownTerm, highestTerm));
+      step(wire.self(), () -> engine.stand(ownTerm, highestTerm));
     }
   }
 
@@ -138,14 +162,29 @@ final class Elections {
         && wire.nowMs() - ledMs < 3L * wire.timeoutMs()) {
       return false;
     }
-    keepQuiet();
+    // Backing two at once would have the second depose the first. Nor is a promise renewed at each
+    // asking, or one who cannot reach a majority would keep the field for ever.
+    long sinceMs = wire.nowMs() - favouredMs;
+    if (asker.equals(favourite) && sinceMs < 3L * timeoutMs()) {
+      return true;
+    }
+    if (favourite != null && sinceMs < timeoutMs() / 2) {
+      return false;
+    }
+    favour(asker);
     return true;
   }
 
-  /** Runs a part of an election that may wait for the disk. No other is begun meanwhile. */
-  void step(Runnable blocking) {
-    stepsUnderWay++;
+  private void favour(Address candidate) {
+    favourite = candidate;
+    favouredMs = wire.nowMs();
     keepQuiet();
+  }
+
+  /** Runs a part of an election that may wait for the disk. No other is begun meanwhile. */
+  void step(Address candidate, Runnable blocking) {
+    stepsUnderWay++;
+    favour(candidate);
     wire.background()
         .execute(
             () -> {
@@ -156,14 +195,14 @@ final class Elections {
                 LOG.warn(
                     "An election in group {} was cut short: {}", wire.settings().name(), e + "");
               } finally {
-                wire.loop().execute(this::endStep);
+                wire.loop().execute(() -> endStep(candidate));
               }
             });
   }
 
-  private void endStep() {
+  private void endStep(Address candidate) {
     stepsUnderWay--;
-    keepQuiet();
+    favour(candidate);
   }
 
   private boolean isBusy() {
@@ -171,7 +210,7 @@ final class Elections {
   }
 
   private void keepQuiet() {
-    long spellMs = wire.loop().random().nextInt(wire.timeoutMs() / 2, wire.timeoutMs());
+    long spellMs = wire.loop().random().nextInt(timeoutMs() / 2, timeoutMs());
     quietUntilMs = Math.max(quietUntilMs, wire.nowMs() + spellMs);
     poll.close();
   }

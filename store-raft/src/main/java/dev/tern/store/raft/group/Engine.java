@@ -40,9 +40,9 @@ final class Engine {
   }
 
   /** Blocks while the machine loads a snapshot, if it must. */
-  void start(Verdict.Admit verdict, Calls calls) throws IOException {
+  void start(Verdict.Admit verdict, Calls calls, Patience patience) throws IOException {
     disk.ballot.resume(Math.max(verdict.term(), disk.term()), self);
-    NodeOptions options = new CourierOptions(calls);
+    NodeOptions options = new CourierOptions(calls, patience::leaseMs);
     options.setFsm(applier);
     options.setElectionTimeoutMs(wire.timeoutMs());
     options.setSnapshotUri(disk.snapshots.toString());

@@ -28,7 +28,9 @@ record Envelope(String group, Address sender, Kind kind, long id, Input body, Pe
     ERROR,
     /** Asks for the entries after a position, from a sound log or a damaged one. */
     SALVAGE,
-    SALVAGED
+    SALVAGED,
+    /** Stands in for a heartbeat that is late, or about to be. */
+    STILL_LEADING
   }
 
   private static final Kind[] KINDS = Kind.values();

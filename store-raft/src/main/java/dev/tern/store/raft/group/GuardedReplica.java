@@ -61,6 +61,9 @@ final class GuardedReplica implements Replica, Run.Owner {
       return;
     }
     wire.loop().scheduleMs(wire.tickMs(), this::tick);
+    if (stopping && leads()) {
+      transferLeadership(null); // Again, in case nobody was ready.
+    }
     if (run == null && lastRunClosed.isDone() && wire.nowMs() >= reopenMs) {
       reopenMs = wire.nowMs() + REOPEN_GAP_MS;
       run = new Run(jraftId, wire, this, guarded);
@@ -208,16 +211,19 @@ final class GuardedReplica implements Replica, Run.Owner {
       stopping = true;
       Member member = member();
       boolean leads = member != null && member.engine.holdsOffice() && view.members().size() > 1;
-      stopByMs = wire.nowMs() + (leads ? 2L * wire.timeoutMs() : 0);
+      stopByMs = wire.nowMs() + (leads ? 5L * wire.timeoutMs() : 0);
       transferLeadership(null);
     }
     return stopped;
   }
 
-  /** The successor may need this replica's vote. */
+  /** The successor may need this replica's vote, and callers need to hear who it is. */
   private boolean awaitsSuccessor() {
     Member member = member();
-    return member != null && (member.engine.holdsOffice() || member.elections.leader() == null);
+    return member != null
+        && (member.engine.holdsOffice()
+            || (member.leadership.hasHandedOver()
+                && (leader() == null || wire.self().equals(leader()))));
   }
 
   CompletableFuture<Void> stopped() {

@@ -21,7 +21,7 @@ final class Leadership {
 
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final int SLOW_SYNC_MS = 100;
-  private static final int SLOW_TICKS_BEFORE_HANDOVER = 20;
+  private static final int SLOW_TICKS_BEFORE_HANDOVER = 40;
 
   private final Wire wire;
   private final Disk disk;
@@ -33,6 +33,7 @@ final class Leadership {
   private @Nullable Consumer<Outcome> changeCallback;
   private long syncLimitMs;
   private int slowTicks;
+  private boolean handedOver;
 
   Leadership(Wire wire, Disk disk, Engine engine) {
     this.wire = wire;
@@ -88,6 +89,7 @@ final class Leadership {
 
   void handOverTo(Address successor) {
     Status status = engine.node.transferLeadershipTo(Names.peer(successor));
+    handedOver |= status.isOk();
     LOG.info("Handing group {} over to {}: {}", wire.settings().name(), successor, status);
   }
 
@@ -97,6 +99,11 @@ final class Leadership {
    */
   void handOver() {
     seekSuccessor(Long.MAX_VALUE);
+  }
+
+  /** Whether this run has ever asked a member to take over. */
+  boolean hasHandedOver() {
+    return handedOver;
   }
 
   private void seekSuccessor(long maxSyncMs) {
@@ -120,8 +127,7 @@ final class Leadership {
       choose();
     }
     // Followers commit without the leader's disk, but what it has not written piles up in memory.
-    long syncMs = disk.log.syncMs();
-    slowTicks = syncMs >= SLOW_SYNC_MS ? slowTicks + 1 : 0;
+    slowTicks = disk.log.isSyncing() && disk.log.syncMs() >= SLOW_SYNC_MS ? slowTicks + 1 : 0;
     if (slowTicks >= SLOW_TICKS_BEFORE_HANDOVER && !successors.isOpen()) {
       slowTicks = 0;
       seekSuccessor(SLOW_SYNC_MS / 4);

@@ -4,6 +4,7 @@ import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.guard.Verdict;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,12 +13,14 @@ import org.slf4j.LoggerFactory;
 final class Member {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final int SNAPSHOT_RETRY_MS = 5_000;
+  private static final int LARGE_ENTRY_BYTES = 2 << 20;
 
   final Engine engine;
   final Elections elections;
   final Leadership leadership;
   private final Proposals proposals;
   private final Beat beat;
+  private final Patience patience;
   final Barriers barriers;
   private final Calls calls;
   private final Wire wire;
@@ -45,8 +48,9 @@ final class Member {
     this.verdict = verdict;
     applier = new Applier(wire, disk, onFailure, onProgress);
     engine = new Engine(jraftId, wire, disk, applier);
-    calls = new Calls(wire, disk, onFailure::accept);
-    elections = new Elections(wire, disk, engine, admission, !verdict.leaderless());
+    patience = new Patience(wire.loop(), wire.timeoutMs(), wire.tickMs());
+    calls = new Calls(wire, disk, patience, onFailure::accept);
+    elections = new Elections(wire, disk, engine, admission, patience, !verdict.leaderless());
     callee = new Callee(wire, disk.ballot, engine.node, admission, elections);
     leadership = new Leadership(wire, disk, engine);
     proposals = new Proposals(wire.loop(), engine.node, elections::leader);
@@ -57,12 +61,28 @@ final class Member {
 
   /** Blocks. Nothing else may be called before it returns. */
   void start() throws IOException {
-    engine.start(verdict, calls);
+    engine.start(verdict, calls, patience);
   }
 
   void propose(byte[] entry, long term, Consumer<Outcome> callback) {
     proposals.add(entry, term, callback);
-    beat.request();
+    if (entry.length < LARGE_ENTRY_BYTES) {
+      beat.request();
+    } else {
+      patience.expect(entry.length);
+      reassure(leadership.roster().everyone(), entry.length);
+      wire.loop().schedule(0, beat::request); // Once the warning has left.
+    }
+  }
+
+  private void reassure(Collection<Address> members, int comingBytes) {
+    long term = disk.ballot.getTerm();
+    for (Address member : members) {
+      if (!member.equals(wire.self())) {
+        wire.send(
+            member, Kind.STILL_LEADING, 0, out -> out.writeVarLong(term).writeVarLong(comingBytes));
+      }
+    }
   }
 
   void barrier(long term, Consumer<Outcome> callback) {
@@ -90,6 +110,9 @@ final class Member {
               Kind.CONFIRMED,
               envelope.id(),
               out -> out.writeVarLong(disk.ballot.getTerm()));
+      case STILL_LEADING ->
+          elections.stillLeads(
+              envelope.sender(), envelope.body().readVarLong(), envelope.body().readVarInt());
       case CONFIRMED -> barriers.take(envelope);
       case ANSWER -> {
         elections.take(envelope);
@@ -105,8 +128,12 @@ final class Member {
   }
 
   void tick() {
+    elections.tick(patience.tick());
     calls.tick();
-    elections.tick();
+    if (engine.holdsOffice()) {
+      // JRaft's heartbeats cross three threads and each waits for the answer to the last.
+      reassure(calls.neglected(leadership.roster().everyone()), 0);
+    }
     leadership.tick();
     barriers.tick();
     if (disk.log.writtenBytes() >= snapshotAtBytes && wire.nowMs() >= snapshotNotBeforeMs) {

@@ -66,13 +66,13 @@ final class Run {
         () -> {
           Disk disk = new Disk(wire.settings(), opener, doubt, wire.background(), this::fail);
           diskToClose = disk;
-          onLoop(() -> ask(disk));
+          onLoop(() -> ask(disk, doubt != Disk.Doubt.OUTGROWN));
         });
   }
 
-  private void ask(Disk disk) {
+  private void ask(Disk disk, boolean mayFound) {
     Supplier<Standing> own = () -> standing(disk, false);
-    Admission admission = new Admission(wire, disk, own, this::admit);
+    Admission admission = new Admission(wire, disk, mayFound, own, this::admit);
     opened = new Opened(disk, admission);
     if (guarded) {
       admission.tick(false);
@@ -88,9 +88,7 @@ final class Run {
     if (disk.roster().isOnly(wire.self()) && !verdict.roster().isOnly(wire.self())) {
       // JRaft would believe the disk, and elect itself.
       owner.failed(
-          this,
-          new Corrupt("the disk is from when the group had one member"),
-          Disk.Doubt.EVERYTHING);
+          this, new Corrupt("the disk is from when the group had one member"), Disk.Doubt.OUTGROWN);
       return;
     }
     LOG.info("Group {} resumes in term {}, at {} or later", name(), verdict.term(), verdict.mark());

@@ -1,5 +1,7 @@
 package dev.tern.store.raft.group;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +31,18 @@ record Folder(Path path) {
         .filter(file -> file.toString().endsWith(".log"))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Damages the log's copy of an entry. */
+  void flipBitIn(byte[] entry) throws IOException {
+    for (Path file : Folders.list(path.resolve("log"))) {
+      int at = Files.readString(file, ISO_8859_1).indexOf(new String(entry, ISO_8859_1));
+      if (at >= 0) {
+        flipBit(file, at + entry.length / 2);
+        return;
+      }
+    }
+    throw new AssertionError("the entry is not in the log");
   }
 
   void cutLogShort(Random random) throws IOException {

@@ -155,7 +155,7 @@ class ReturningReplicaTest {
       Node victim = group.others(group.start()).getFirst();
       Path folder = victim.folder.path();
       group.write(100);
-      hurt(group, victim, () -> Folder.flipBit(victim.folder.firstSegment(), 300));
+      hurt(group, victim, () -> victim.folder.flipBitIn(Ledger.entry(group.confirmed.get(5), 100)));
       hurt(group, victim, () -> Files.write(victim.folder.firstSegment(), new byte[7]));
       hurt(group, victim, () -> Files.write(folder.resolve("ballot"), new byte[3]));
       hurt(group, victim, () -> Folder.flipBit(folder.resolve("machine/ledger"), 20));
@@ -197,7 +197,7 @@ class ReturningReplicaTest {
   @Test
   void logsThatAreAllDamagedInDifferentPlacesMendEachOther() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
-      damageEveryLog(group, 2000);
+      damageEveryLog(group, 15);
       group.assertNothingLost(group.nodes);
     }
   }
@@ -211,7 +211,7 @@ class ReturningReplicaTest {
     }
   }
 
-  private static void damageEveryLog(LocalGroup group, int spacingBytes) throws IOException {
+  private static void damageEveryLog(LocalGroup group, int spacing) throws IOException {
     group.start();
     for (int batch = 0; batch < 10; batch++) {
       group.write(10);
@@ -220,10 +220,10 @@ class ReturningReplicaTest {
     group.nodes.forEach(group::isolate);
     group.nodes.forEach(Node::stop);
     group.heal();
-    int offset = 1000;
+    int victim = 5;
     for (Node node : group.nodes) {
-      Folder.flipBit(node.folder.firstSegment(), offset);
-      offset += spacingBytes;
+      node.folder.flipBitIn(Ledger.entry(group.confirmed.get(victim), 100));
+      victim += spacing;
       node.start();
     }
   }

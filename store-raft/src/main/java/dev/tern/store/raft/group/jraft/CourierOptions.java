@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
+import java.util.function.IntSupplier;
 
 /** A node's options, which are also the only way to tell JRaft's RPC client whose it is. */
 public final class CourierOptions extends NodeOptions {
@@ -13,8 +14,13 @@ public final class CourierOptions extends NodeOptions {
   }
 
   private final Courier courier;
+  private final IntSupplier leaseMs;
 
-  public CourierOptions(Courier courier) {
+  /**
+   * @param leaseMs how long a leader carries on without hearing a majority
+   */
+  public CourierOptions(Courier courier, IntSupplier leaseMs) {
+    this.leaseMs = leaseMs;
     this.courier = courier;
   }
 
@@ -22,12 +28,8 @@ public final class CourierOptions extends NodeOptions {
     return courier;
   }
 
-  /**
-   * How long a leader carries on without hearing a majority. No read relies on a lease, so this can
-   * be generous, and a leader does not resign over a hiccup that its followers sat out.
-   */
   @Override
   public int getLeaderLeaseTimeoutMs() {
-    return getElectionTimeoutMs() * 5 / 2;
+    return leaseMs.getAsInt();
   }
 }

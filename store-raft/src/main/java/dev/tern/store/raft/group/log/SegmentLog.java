@@ -125,6 +125,10 @@ public final class SegmentLog implements LogStorage, Closeable {
     return Math.max(lastSyncNanos, syncing ? System.nanoTime() - syncStartNanos : 0) / 1_000_000;
   }
 
+  public boolean isSyncing() {
+    return syncing;
+  }
+
   @Override
   public boolean init(LogStorageOptions options) {
     rosters.forEach(
