@@ -7,10 +7,10 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 
-/** The one cache of data, index and filter blocks that all of a node's databases share. */
+/** The one cache of data and index blocks that all of a node's databases share. */
 public final class BlockCache implements AutoCloseable {
   private static final int SHARD_BITS = 3;
-  private static final double INDEX_AND_FILTER_SHARE = 0.5;
+  private static final double INDEX_SHARE = 0.5;
 
   private final Cache cache;
 
@@ -21,7 +21,7 @@ public final class BlockCache implements AutoCloseable {
   public BlockCache(long bytes, Path libraryFolder) throws IOException {
     NativeLibraryLoader.getInstance().loadLibrary(libraryFolder.toString());
     RocksDB.loadLibrary();
-    cache = new LRUCache(bytes, SHARD_BITS, false, INDEX_AND_FILTER_SHARE);
+    cache = new LRUCache(bytes, SHARD_BITS, false, INDEX_SHARE);
   }
 
   Cache rocks() {

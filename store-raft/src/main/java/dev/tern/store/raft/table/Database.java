@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IndexType;
@@ -39,6 +40,7 @@ final class Database implements AutoCloseable {
   }
 
   private static final int SHARD_BYTES = 2;
+  private static final int TIERS = 6;
 
   /** Trickling files out keeps their final fsync from holding up the log's. */
   private static final long BYTES_PER_SYNC = 1 << 20;
@@ -51,9 +53,12 @@ final class Database implements AutoCloseable {
   private final Options options;
   private final RocksDB rocks;
 
-  Database(Path folder, BlockCache cache, long memtableBytes) throws IOException {
+  Database(Path folder, BlockCache cache, long memtableBytes, Compaction compaction) throws IOException {
     this.folder = folder;
     options = options(cache, memtableBytes);
+    if (compaction == Compaction.TIERED) {
+      options.setCompactionStyle(CompactionStyle.UNIVERSAL).setLevel0FileNumCompactionTrigger(TIERS);
+    }
     try {
       rocks = RocksDB.open(options, folder.toString());
     } catch (RocksDBException e) {
@@ -63,16 +68,16 @@ final class Database implements AutoCloseable {
   }
 
   private Options options(BlockCache cache, long memtableBytes) {
-    // Indexes and filters are cut into cached pieces, so that memory does not grow with the data.
+    // Indexes are cut into pieces that share the cache. Filters stay in memory whole, at ten bits a
+    // key, because a miss consults the filter of every sorted run.
     BlockBasedTableConfig format =
         new BlockBasedTableConfig()
             .setBlockCache(cache.rocks())
             .setFilterPolicy(filter)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
-            .setPartitionFilters(true)
-            .setCacheIndexAndFilterBlocks(true)
+            
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
-            .setPinTopLevelIndexAndFilter(true);
+            ;
     return new Options()
         .setCreateIfMissing(true)
         .setTableFormatConfig(format)

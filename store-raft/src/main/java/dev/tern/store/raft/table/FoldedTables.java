@@ -60,8 +60,8 @@ public final class FoldedTables implements Tables {
   private volatile CompletableFuture<@Nullable IOException> fold =
       CompletableFuture.completedFuture(null);
 
-  public FoldedTables(Path folder, BlockCache cache, long memoryBytes) throws IOException {
-    database = new Database(folder, cache, UNUSED_MEMTABLE_BYTES);
+  public FoldedTables(Path folder, BlockCache cache, long memoryBytes, Compaction compaction) throws IOException {
+    database = new Database(folder, cache, UNUSED_MEMTABLE_BYTES, compaction);
     overlayBytes = memoryBytes / 2;
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
     layers = new Layers(new Overlay(slabs), empty, database.pin());
