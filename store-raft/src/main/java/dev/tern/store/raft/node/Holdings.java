@@ -46,7 +46,10 @@ public final class Holdings {
   private final MemoryBudget memory;
   private final Replicas replicas;
   private final Map<Integer, HeldGroup> held = new ConcurrentHashMap<>();
-  private final Set<Integer> heldFromStart = ConcurrentHashMap.newKeySet();
+
+  /** The groups that count on this node already, unlike those that it is only joining. */
+  private final Set<Integer> needed = ConcurrentHashMap.newKeySet();
+
   private final Map<Integer, GroupView> known = new TreeMap<>();
   private final Map<Integer, Integer> plansAgainst = new HashMap<>();
   private final Set<Integer> closing = new HashSet<>();
@@ -80,12 +83,12 @@ public final class Holdings {
       join(group, members);
     }
     if (held.containsKey(group) && group != DIRECTORY) {
-      heldFromStart.add(group);
+      needed.add(group);
     }
   }
 
   public boolean ready() {
-    return heldFromStart.stream()
+    return needed.stream()
         .map(held::get)
         .allMatch(group -> group != null && group.replica().caughtUp());
   }
@@ -154,6 +157,9 @@ public final class Holdings {
       if (plan.includes(self) && !closing.contains(number)) {
         LOG.info("Taking a replica of {}", GroupView.nameOf(number));
         join(number, plan.view().members());
+        if (number != DIRECTORY && plan.view().members().contains(self)) {
+          needed.add(number);
+        }
       }
       return;
     }
@@ -194,7 +200,7 @@ public final class Holdings {
           if (retire) {
             attempt(
                 "delete the replica of " + GroupView.nameOf(number), () -> folder.retire(number));
-            heldFromStart.remove(number);
+            needed.remove(number);
           }
           loop.execute(() -> closing.remove(number));
         };

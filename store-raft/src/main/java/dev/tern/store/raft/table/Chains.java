@@ -82,10 +82,15 @@ final class Chains {
   void cut(int last, int oldLast) {
     int rest = next(last);
     if (rest != NONE) {
-      link(oldLast, firstFree);
-      firstFree = rest;
+      free(rest, oldLast);
       link(last, NONE);
     }
+  }
+
+  /** Frees a whole chain. */
+  void free(int head, int last) {
+    link(last, firstFree);
+    firstFree = head;
   }
 
   byte[] read(int head, int from, int length) {

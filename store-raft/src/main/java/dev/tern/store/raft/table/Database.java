@@ -2,6 +2,9 @@ package dev.tern.store.raft.table;
 
 import dev.tern.store.raft.group.Corrupt;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -53,11 +56,14 @@ final class Database implements AutoCloseable {
   private final Options options;
   private final RocksDB rocks;
 
-  Database(Path folder, BlockCache cache, long memtableBytes, Compaction compaction) throws IOException {
+  Database(Path folder, BlockCache cache, long memtableBytes, Compaction compaction)
+      throws IOException {
     this.folder = folder;
     options = options(cache, memtableBytes);
     if (compaction == Compaction.TIERED) {
-      options.setCompactionStyle(CompactionStyle.UNIVERSAL).setLevel0FileNumCompactionTrigger(TIERS);
+      options
+          .setCompactionStyle(CompactionStyle.UNIVERSAL)
+          .setLevel0FileNumCompactionTrigger(TIERS);
     }
     try {
       rocks = RocksDB.open(options, folder.toString());
@@ -75,9 +81,7 @@ final class Database implements AutoCloseable {
             .setBlockCache(cache.rocks())
             .setFilterPolicy(filter)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
-            
-            .setCacheIndexAndFilterBlocksWithHighPriority(true)
-            ;
+            .setCacheIndexAndFilterBlocksWithHighPriority(true);
     return new Options()
         .setCreateIfMissing(true)
         .setTableFormatConfig(format)
@@ -162,9 +166,24 @@ final class Database implements AutoCloseable {
       writer.open(file);
       run.write(writer);
       writer.finish();
+      warm(Path.of(file));
       rocks.ingestExternalFile(List.of(file), moving);
     } catch (RocksDBException e) {
       throw failure(e);
+    }
+  }
+
+  /**
+   * The writer evicts its file from the page cache, and the binding cannot ask it not to. These are
+   * the very rows that a failover reads first.
+   */
+  private static void warm(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file);
+        Arena arena = Arena.ofConfined()) {
+      ByteBuffer ignored = arena.allocate(BYTES_PER_SYNC).asByteBuffer();
+      while (channel.read(ignored) >= 0) {
+        ignored.clear();
+      }
     }
   }
 

@@ -60,7 +60,8 @@ public final class FoldedTables implements Tables {
   private volatile CompletableFuture<@Nullable IOException> fold =
       CompletableFuture.completedFuture(null);
 
-  public FoldedTables(Path folder, BlockCache cache, long memoryBytes, Compaction compaction) throws IOException {
+  public FoldedTables(Path folder, BlockCache cache, long memoryBytes, Compaction compaction)
+      throws IOException {
     database = new Database(folder, cache, UNUSED_MEMTABLE_BYTES, compaction);
     overlayBytes = memoryBytes / 2;
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
@@ -267,18 +268,26 @@ public final class FoldedTables implements Tables {
         switch (change.operation()) {
           case PUT -> file.put(row, change.value());
           case APPEND -> file.merge(row, change.value());
-          case DELETE -> {
-            // A key that came and went between two folds leaves no tombstone for scans to step
-            // over.
-            if (database.mayHold(row)) {
-              file.delete(row);
-            }
-          }
+          case DELETE -> file.delete(row);
         }
       }
     }
     for (Entry row : progressRows) {
       file.put(row.key(), row.value());
+    }
+  }
+
+  /**
+   * For the writer, which must not wait here: a reader may be waiting for the shard that it holds.
+   */
+  private boolean surelyNotBeneath(int shard, byte[] key) {
+    if (!reading.readLock().tryLock()) {
+      return false;
+    }
+    try {
+      return !layers.frozen().holds(shard, key) && !database.mayHold(Database.rowKey(shard, key));
+    } finally {
+      reading.readLock().unlock();
     }
   }
 
@@ -310,6 +319,14 @@ public final class FoldedTables implements Tables {
     @Override
     public void write(
         Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+      if (operation == Operation.DELETE) {
+        // A key that comes and goes between two folds leaves no tombstone for scans to step over.
+        byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
+        if (surelyNotBeneath(shard, key)) {
+          overlay.forget(shard, key);
+          return;
+        }
+      }
       overlay.write(shard, operation, bytes, keyAt, keyLength, valueAt, valueLength);
     }
 

@@ -87,6 +87,31 @@ final class Overlay {
     table[slot + SIZE] = kept + added;
   }
 
+  /** Drops a key's change, as if it had never been written. */
+  void forget(int shard, byte[] key) {
+    int[] table = tables[shard];
+    int gap = find(table, hash(key, 0, key.length), key, 0, key.length);
+    if (table[gap + HASH] == VACANT) {
+      return;
+    }
+    chains.free(table[gap + HEAD], table[gap + LAST]);
+    keyCounts[shard]--;
+    // Later keys that probed past this slot move back, or they could no longer be found.
+    for (int slot = after(table, gap); table[slot + HASH] != VACANT; slot = after(table, slot)) {
+      int fromHome = Math.floorMod(slot - home(table, table[slot + HASH]), table.length);
+      if (fromHome >= Math.floorMod(slot - gap, table.length)) {
+        System.arraycopy(table, slot, table, gap, STRIDE);
+        gap = slot;
+      }
+    }
+    table[gap + HASH] = VACANT;
+  }
+
+  boolean holds(int shard, byte[] key) {
+    int[] table = tables[shard];
+    return table[find(table, hash(key, 0, key.length), key, 0, key.length) + HASH] != VACANT;
+  }
+
   @Nullable Change get(int shard, byte[] key) {
     int[] table = tables[shard];
     int slot = find(table, hash(key, 0, key.length), key, 0, key.length);

@@ -105,6 +105,20 @@ class TablesTest {
   }
 
   @Test
+  void keysThatComeAndGoNeverFillTheOverlay() throws IOException {
+    try (Tables tables = open(WritePath.FOLDED, "live")) {
+      for (int index = 1; index <= 20_000; index++) {
+        Write put = new Write(Operation.PUT, "k" + index, "v".repeat(300));
+        apply(tables, index, put, new Write(Operation.DELETE, "k" + (index - 50), ""));
+      }
+      assertThat(scanAll(tables, "", "z", 1000)).hasSize(50);
+    }
+    try (Tables tables = open(WritePath.FOLDED, "live")) {
+      assertThat(tables.appliedIndex()).as("the index of the last fold").isZero();
+    }
+  }
+
+  @Test
   void reopensAtTheLastFoldSoThatTheLogCanBeReplayedFromThere() throws IOException {
     try (Tables tables = open(WritePath.FOLDED, "live")) {
       apply(tables, 1, new Write(Operation.APPEND, "log", "folded"));
@@ -174,7 +188,8 @@ class TablesTest {
 
   private Tables open(WritePath path, String name) throws IOException {
     return switch (path) {
-      case FOLDED -> new FoldedTables(folder.resolve(name), cache, MEMORY_BYTES, Compaction.LEVELED);
+      case FOLDED ->
+          new FoldedTables(folder.resolve(name), cache, MEMORY_BYTES, Compaction.LEVELED);
       case DIRECT -> new DirectTables(folder.resolve(name), cache, MEMORY_BYTES);
     };
   }
