@@ -40,6 +40,10 @@ record Shape(
         faults.add(fault);
       }
     }
+    // Leaving is the longest protocol, and a fault must strike in its middle to test it.
+    if (random.nextInt(4) == 0) {
+      faults.add(Fault.LEAVE);
+    }
     Mishaps mishaps =
         random.nextInt(5) < 2
             ? Mishaps.NONE

@@ -1,0 +1,72 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.SingleProbeRef;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Changes of topology that no seed deals. */
+final class LeavingTest {
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+
+  @Test
+  void ofTwoRegionsThatNameEachOtherAsHeirExactlyOneLeaves() {
+    assertThat(versionAfter(scenario.inWest, SingleProbeRef.Requests.append("w", 1, 0)))
+        .isEqualTo(1);
+    assertThat(versionAfter(scenario.inEast, SingleProbeRef.Requests.append("e", 1, 0)))
+        .isEqualTo(1);
+    scenario.west.nodes().getFirst().requestLeave("east");
+    scenario.east.nodes().getFirst().requestLeave("west");
+    scenario.world.runForMs(20_000);
+
+    assertThat(scenario.cluster.directory().topology().regions())
+        .extracting(Topology.Region::standing)
+        .containsExactlyInAnyOrder(Standing.ACTIVE, Standing.LEFT);
+    boolean westLeft = scenario.west.is(Standing.LEFT);
+    (westLeft ? scenario.west : scenario.east).destroy();
+    SimClient survivor = westLeft ? scenario.inEast : scenario.inWest;
+    assertThat(versionAfter(survivor, SingleProbeRef.Requests.append("w", 2, 0))).isEqualTo(2);
+    assertThat(versionAfter(survivor, SingleProbeRef.Requests.append("e", 2, 0))).isEqualTo(2);
+  }
+
+  @Test
+  void aNameThatJoinsAgainOnTheSameAddressesFindsItsOldActorsAtTheHeir() {
+    String minted = scenario.inWest.caller().mintKey();
+    List<Request> updates =
+        List.of(
+            SingleProbeRef.Requests.append("plain", 1, 0).withMoveHere(),
+            SingleProbeRef.Requests.append(minted, 1, 0),
+            MultiProbeRef.Requests.append("multi", 1, 0));
+    updates.forEach(update -> assertThat(versionAfter(scenario.inWest, update)).isEqualTo(1));
+    scenario.west.nodes().getFirst().requestLeave("east");
+    assertThat(scenario.world.runUntil(() -> scenario.west.is(Standing.LEFT), 20_000)).isTrue();
+    scenario.west.destroy();
+
+    SimClient inNewWest =
+        scenario
+            .cluster
+            .start(new RegionShape("west", 1, 1, 1, 1 << 20))
+            .connect(CallerSettings.defaults());
+    scenario.world.runForMs(10_000);
+
+    updates.forEach(update -> assertThat(versionAfter(inNewWest, update)).isEqualTo(2));
+    updates.forEach(update -> assertThat(versionAfter(scenario.inEast, update)).isEqualTo(3));
+  }
+
+  private long versionAfter(SimClient client, Request update) {
+    List<Answer> answers = scenario.call(client, update);
+    scenario.world.runForMs(2000);
+    assertThat(answers).last().isInstanceOf(Answer.Confirmed.class);
+    return ((Answer.Confirmed) answers.getLast()).version();
+  }
+}
