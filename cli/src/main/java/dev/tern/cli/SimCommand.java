@@ -99,10 +99,10 @@ final class SimCommand implements Callable<Integer> {
     }
     out()
         .printf(
-            "%d of %d seeds passed: %.1f hours of cluster time and %,d turns, in %.1f s.%n",
+            "%d of %d seeds passed: %,d s of cluster time and %,d turns, in %.1f s.%n",
             count - campaign.failed(),
             count,
-            campaign.virtualMs() / 3.6e6,
+            campaign.virtualMs() / 1000,
             campaign.turns(),
             (System.nanoTime() - startNanos) / 1e9);
     return campaign.failed() == 0;
