@@ -45,3 +45,10 @@ Five regions of one-loop nodes, over ten idle seconds. Store requests are not co
 | 1,000 | 30 (1,015) | 1,542 (54,660) | 6 (203) |
 
 The mean is flat. The most is a region's coordinator, which answers every heartbeat and so grows with its region.
+
+## The hunt
+
+The first 1,500 seeds found one bug ([bugs.md](bugs.md)). After its fix, three runs of 3,000, 9,000 and
+14,000 seeds, with the faults made harsher in between, found none. In the last, 4,288 seeds deleted a region
+that had left, 3,702 lost a tentative update in a crash, and the rarest branch counted (a pointer bequeathed
+to an heir) was reached by 1,213. A run of 100,000 has not been made.
