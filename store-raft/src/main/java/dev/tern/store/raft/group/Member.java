@@ -62,6 +62,7 @@ final class Member {
   /** Blocks. Nothing else may be called before it returns. */
   void start() throws IOException {
     engine.start(verdict, calls, patience);
+    patience.start();
   }
 
   void propose(byte[] entry, long term, Consumer<Outcome> callback) {

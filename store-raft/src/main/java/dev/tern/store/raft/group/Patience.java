@@ -27,6 +27,11 @@ final class Patience {
     transferEndsMs = lastTickMs;
   }
 
+  /** Forgets the time since construction, in which no tick was due. */
+  void start() {
+    lastTickMs = loop.millis();
+  }
+
   /** Returns how late this tick is. */
   long tick() {
     long elapsedMs = loop.millis() - lastTickMs;
@@ -46,10 +51,10 @@ final class Patience {
     transferEndsMs = Math.max(endsMs, transferEndsMs);
   }
 
-  /** At most one and a half election timeouts, unless a large entry is on its way. */
+  /** At most one election timeout, unless a large entry is on its way. */
   int extraMs() {
     long transferMs = Math.max(transferEndsMs - loop.millis(), 0);
-    return (int) transferMs + (int) Math.min(3 * worstDelayMs, 1.5 * timeoutMs);
+    return (int) transferMs + (int) Math.min(3 * worstDelayMs, timeoutMs);
   }
 
   /**

@@ -1,0 +1,114 @@
+# The guard for a returning replica, and elections
+
+## The problem
+
+Raft assumes that a disk remembers. Let a leader confirm entries with one follower while the other
+lags; stop the leader; bring the first follower back with an old or empty disk. The two followers
+elect a leader that lacks the entries. `ReturningReplicaTest` shows that loss with the guard off, for
+both kinds of disk, and none with it on.
+
+A replica cannot tell that its disk is old, so **every** start assumes that it is.
+
+## The rule
+
+1. **Ask.** The replica accepts nothing until it has the standing of the others: term, end of log,
+   members, and whether they lead. It takes the members from the best log, since its own disk and its
+   configuration may both be out of date.
+2. **Adopt** the highest term, and count its vote in that term as spent. The end of the best log is
+   its *mark*.
+3. **Catch up.** It accepts entries, but votes only once its log reaches the mark, and answers only
+   once it has applied that log.
+4. If every member has answered and none leads, it may vote for a log that reaches the mark.
+5. A member that never answers is waited for until an operator declares it gone. That word lapses
+   after a minute, so that it cannot weaken the guard for good.
+
+### Why the leader's word is not enough
+
+That was our first idea, and it would have let a replica rejoin while a third member is down. But the
+leader may have been deposed with the very vote that the replica has forgotten. It must hear from
+someone in every majority that it may have been part of: with three members, **both** others. So a
+group of three with one member dead and another restarted stops until the first returns or is
+declared gone. We accept that.
+
+With four or more members, a set that meets every majority will do, on two more conditions:
+
+- It includes the leader of the highest term, whose log covers an acknowledgement still in flight.
+- The questions left at least 15 s after the restart. A forgotten vote may still be on its way to
+  winning an election that none of those asked has heard of, and no candidate counts a vote later than
+  that. This trusts the rate of monotonic clocks, and only after a disk was rolled back.
+
+A leaderless verdict takes two rounds. In one, a leader could commit and resign between two answers.
+
+### A leader that remembers too much
+
+We expected JRaft's leader to be stuck with a match index above a rolled-back follower's log. It keeps
+only a next index, which a failed heartbeat winds back, so nothing was needed; a test holds it to that.
+Its choice of a successor does rest on old acknowledgements, so we ask the members afresh instead.
+
+### First start or wiped disk
+
+They look the same. A group is founded only when every founder answers that it is empty, and after an
+election timeout of listening for members whom the configuration does not name.
+
+**The limit:** if all founders lose their disks, or a sole founder is wiped or rolled back, while no
+later member can reach them for that time, they found a second group. Nothing in the group can tell.
+
+## Damage
+
+| what is damaged | what happens |
+| --- | --- |
+| the ballot | the term is learned anyway |
+| the machine | it is rebuilt from the snapshot and the log |
+| the log | it is cut at the damage, which makes it an old disk |
+| the snapshot | everything is copied afresh |
+| nothing, but a write failed | the replica closes, and reopens each second |
+
+What is cut out is kept under `damaged/` until the replica has caught up, with how far the log had
+gone. If the damaged and the empty are a majority, and no log reaches that far, nobody is elected.
+The replicas then mend their logs from each other's remains, which works unless the same or adjacent
+entries are damaged everywhere. Only an operator can accept the loss.
+
+Mending first ran before the listening above. A founder that had discarded its one-member past
+salvaged it again, over and over.
+
+## Elections
+
+JRaft holds elections, but its timers no longer start them. Its pre-vote refuses until a full timeout
+has passed even when the leader's connection has broken, and its candidate gives up before a slow disk
+has saved a vote. Our pre-vote uses the guard's question. A member that is saving a vote supports
+nobody, so a slow election finishes instead of being restarted.
+
+Barriers are ours too. JRaft's ReadIndex counts only the new members during a change, and they need
+not overlap the majority of old members that has elected another leader.
+
+The longest time with no confirmed write, in `ReplicaFaultsIT` (cold JVMs, all its tests at once,
+a load average of 60 on 32 cores):
+
+| the leader is | ms |
+| --- | --- |
+| killed | 405, 110, 68 |
+| paused | 598, 568, 666 |
+| stopped gracefully | 28, 67, 89 |
+| given a slow disk | 111 |
+
+With every fsync taking 0.3 to 3 s there was no election in 8 s. Killing the leader then gave a new
+one after 7.2 s and 7.0 s in one term, and after 11.7 s in three. We did not find out why that run
+needed more than one attempt.
+
+**A fixed 400 ms timeout was wrong.** At a load average of 125 on 32 cores, groups with no fault went
+through term after term. Three things changed. The worst recent delay of a turn or a heartbeat now
+stretches the timeout, to at most double, and fades with a half-life of 5 s. The leader's loop stands in
+for a late heartbeat. And a leader hands over for a slow disk only after 2 s of unbroken slow fsyncs:
+before, one slow fsync followed by idleness was enough.
+
+That has a price. Before it, a paused leader cost 471 to 625 ms. With a stretch of up to 1 s it cost
+1.1 to 1.2 s at a load average of 97, which is why the stretch stops at double.
+
+Two more causes showed up in the same runs. A member backed two candidates at once, and the second
+deposed the first; support is now a promise for half a timeout. And a 63 MiB entry ended its leader's
+term, most likely by holding up the heartbeats behind it; a leader now warns of any entry over 2 MiB,
+and followers allow for it.
+
+## Not done
+
+A group that has lost a **majority** for good cannot be revived by an operator's word.
