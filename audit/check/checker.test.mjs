@@ -1,0 +1,146 @@
+// A checker that finds nothing proves nothing, unless it finds what is planted. Each test doctors
+// a sound history in one way, and names the rule that must catch it.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { checkService, Timeline } from './service.mjs';
+import { checkSafety } from './verdict.mjs';
+
+const counters = { handover_started: 0, checksum_mismatch: 0, shard_crashed: 0 };
+const regions = ['east', 'west'].map((name) => ({ name, nodes: [1, 2, 3] }));
+const run = { regions, stopMs: 60_000, countersBefore: counters, countersAfter: counters };
+const CODES = { confirmed: 200, tentative: 202, rejected: 409, refused: 503, in_doubt: 504 };
+
+const confirmed = (version, result = version) => ({ status: 'confirmed', version, result });
+const list = (entries) => confirmed(entries.length, [...entries]);
+const view = (prefix, suffix) =>
+  ({ view: 'tentative', status: 'tentative', version: prefix.length, result: [...prefix, ...suffix] });
+const write = (id, answer) => ({ op: 'write', id, ...answer });
+const read = (answer) => ({ op: 'read', ...answer });
+const accepted = (id) => write(id, { status: 'tentative', receipt: id });
+const receipt = (id, answer) => ({ op: 'receipt', id, receipt: id, ...answer });
+const west = (step) => ({ ...step, region: 'west' });
+
+/** Steps follow one another without overlapping, unless they name their own times. */
+const history = (type, steps) => Object.values(steps).filter(Boolean).map((step, i) => ({
+  type, key: 'k', region: 'east', node: 'east-1', startMs: 10 * i, endMs: 10 * i + 5, code: CODES[step.status], ...step,
+}));
+
+const SOUND = {
+  SingleLog: {
+    a: write('a', confirmed(1)),
+    b: write('b', { status: 'in_doubt' }),
+    refused: write('r', { status: 'refused' }),
+    rejected: write('x', { status: 'rejected', ifVersion: 9 }),
+    early: read(list('ab')),
+    c: west(write('c', confirmed(3))),
+    repeat: write('a', confirmed(1)),
+    late: read(list('abc')),
+    last: read({ ...list('abc'), readBack: true }),
+  },
+  Counter: {
+    a: write('a', confirmed(1)),
+    early: read(confirmed(1)),
+    b: write('b', { status: 'in_doubt' }),
+    c: west(write('c', confirmed(3))),
+    late: read(confirmed(3)),
+    last: read({ ...confirmed(3), readBack: true }),
+  },
+  MultiLog: {
+    a: accepted('a'),
+    b: accepted('b'),
+    lost: accepted('x'),
+    w: west(accepted('w')),
+    early: read(view('', 'abx')),
+    aDone: receipt('a', confirmed(2)),
+    bDone: receipt('b', confirmed(3)),
+    xDone: receipt('x', { status: 'rejected', lost: true }),
+    wDone: west(receipt('w', confirmed(1))),
+    late: read(view('wa', 'b')),
+    old: read({ ...list('w'), view: 'confirmed' }),
+    last: read({ ...list('wab'), view: 'latest', readBack: true }),
+    copy: read({ ...list('wab'), view: 'tentative', readBack: true }),
+  },
+};
+
+const brokenRules = (type, changes, faults = []) =>
+  Object.keys(checkSafety(history(type, { ...SOUND[type], ...changes }), new Timeline(run, faults)));
+const finalRead = (answer) => ({ last: read({ ...answer, view: 'latest', readBack: true }) });
+
+for (const type of Object.keys(SOUND)) {
+  test(`a sound history of a ${type} passes`, () => assert.deepEqual(brokenRules(type, {}), []));
+}
+
+const DOCTORED = [
+  ['SingleLog', 'a lost update', 'never-lost', finalRead(list('ab'))],
+  ['SingleLog', 'a reordering', 'one-order', finalRead(list('cba'))],
+  ['SingleLog', 'an update applied twice', 'applied-once', finalRead(list('abcb'))],
+  ['SingleLog', 'a refused update that applied', 'refused-unapplied', finalRead(list('abcr'))],
+  ['SingleLog', 'a rejected update that applied', 'rejected-unapplied', finalRead(list('abcx'))],
+  ['SingleLog', 'an entry that nobody sent', 'nothing-invented', finalRead(list('abc?'))],
+  ['SingleLog', 'a stale read', 'linearizable', { late: read(list('ab')) }],
+  ['SingleLog', 'a read of the future', 'linearizable', { early: read(list('abc')) }],
+  ['SingleLog', 'a read of a fork', 'prefix', { early: read(list('ar')) }],
+  ['SingleLog', 'a repeat with another outcome', 'first-outcome', { repeat: write('a', { status: 'rejected' }) }],
+  ['SingleLog', 'an ignored condition', 'if-version', { c: write('c', { ...confirmed(3), ifVersion: 1 }) }],
+  ['SingleLog', 'a tentative answer', 'well-formed', { late: read(view('ab', 'c')) }],
+  ['SingleLog', 'an actor that cannot be read back', 'read-back', finalRead({ status: 'refused' })],
+  ['Counter', 'two activations that both commit', 'one-order', { c: write('c', confirmed(1)) }],
+  ['Counter', 'a lost increment', 'never-lost', finalRead(confirmed(2))],
+  ['Counter', 'an increment too many', 'applied-once', finalRead(confirmed(4))],
+  ['Counter', 'a refused increment that applied', 'applied-once', { b: write('b', { status: 'refused' }) }],
+  ['Counter', 'a stale read', 'linearizable', { late: read(confirmed(2)) }],
+  ['Counter', 'a read of an increment not yet sent', 'linearizable', { early: read(confirmed(2)) }],
+  ['MultiLog', 'a copy with its own order', 'prefix', { late: read(view('aw', 'b')) }],
+  ['MultiLog', "another region's tentative update", 'own-suffix', { early: read(view('', 'abw')) }],
+  ['MultiLog', 'an update in both prefix and suffix', 'applied-once', { late: read(view('wa', 'ab')) }],
+  ['MultiLog', 'a suffix out of order', 'submission-order', { early: read(view('', 'xab')) }],
+  ['MultiLog', 'a gap in the suffix', 'own-updates-shown', { early: read(view('', 'b')) }],
+  ['MultiLog', 'an own update that vanished', 'own-updates-shown', { late: read(view('wa', '')) }],
+  ['MultiLog', 'a silent drop', 'receipt-resolved', { xDone: receipt('x', { status: 'tentative' }) }],
+  ['MultiLog', 'a confirmed receipt without its update', 'never-lost', { xDone: receipt('x', confirmed(4)) }],
+  ['MultiLog', 'a stale latest view', 'linearizable', { old: read({ ...list('w'), view: 'latest' }) }],
+  ['MultiLog', 'a copy that stays behind', 'copies-converge', { copy: { ...SOUND.MultiLog.copy, ...list('wa') } }],
+  ['MultiLog', "a region's updates confirmed out of order", 'submission-order', {
+    early: null, late: null, copy: null, ...finalRead(list('wba')),
+    aDone: receipt('a', confirmed(3)), bDone: receipt('b', confirmed(2)),
+  }],
+];
+for (const [type, flaw, rule, changes] of DOCTORED) {
+  test(`${type}: catches ${flaw}`, () => assert.ok(brokenRules(type, changes).includes(rule)));
+}
+
+function isMet(name, records, faults = [], changes = {}) {
+  return checkService(records, new Timeline({ ...run, ...changes }, faults)).find((f) => f.name === name).met;
+}
+const at = (startMs, step, tookMs = 5) => ({ ...step, startMs, endMs: startMs + tookMs });
+
+test('a late answer counts, unless its own node was not running', () => {
+  const late = history('SingleLog', [at(9000, read({ status: 'refused' }), 2001)]);
+  const pause = (node) => [{ nodes: [node], silent: true, startMs: 8000, endMs: 12_000 }];
+  assert.equal(isMet('answered-in-2s', late, pause('east-2')), false);
+  assert.equal(isMet('answered-in-2s', late, pause('east-1')), true);
+});
+
+test('an update that a region has not seen after 3 s counts', () => {
+  const seen = (entries) => history('MultiLog', [
+    at(9000, write('a', confirmed(1))), at(12_500, west(read({ ...list(entries), view: 'confirmed' }))),
+  ]);
+  assert.equal(isMet('visible-in-3s', seen('')), false);
+  assert.equal(isMet('visible-in-3s', seen('a')), true);
+});
+
+test('a cut-off region that refuses tentative updates counts', () => {
+  const cut = [{ what: 'cut', links: true, startMs: 0, endMs: 20_000 }];
+  const during = (step) => history('MultiLog', [at(9000, step)]);
+  assert.equal(isMet('serves-during cut', during(write('a', { status: 'refused' })), cut), false);
+  assert.equal(isMet('serves-during cut', during(accepted('a')), cut), true);
+});
+
+test('a cluster that never recovers, or answers nothing, counts', () => {
+  assert.equal(isMet('serves-at-the-end', history('Counter', [at(59_000, read({ status: 'refused' }))])), false);
+  assert.equal(isMet('serves-at-the-end', []), false);
+});
+
+test('a handover that nobody asked for counts', () => {
+  assert.equal(isMet('no-ping-pong', [], [], { countersAfter: { ...counters, handover_started: 1 } }), false);
+});

@@ -1,0 +1,133 @@
+// The checks of time and availability. A fault is {what, startMs, endMs, nodes?, silent?, links?}:
+// `nodes` are hurt by it, and do not run at all if it is `silent`; `links` means between regions.
+// `absent` marks the nodes of a region that has yet to join or has left, which is nobody's fault.
+import { isFinal } from '../record/client.mjs';
+import { groupBy } from './safety.mjs';
+
+const REFUSE_MS = 2000;
+const VISIBLE_MS = 3000;
+const GRACE_MS = 4000;
+const RECOVER_MS = 10_000;
+const WARM_UP_MS = 5000;
+
+const overlaps = (a, b, afterMs = 0) => a.startMs < b.endMs + afterMs && b.startMs < a.endMs;
+const succeeded = (call) => call.status === 'tentative' || (isFinal(call) && !call.lost);
+const percentile = (sorted, share) => Math.round(sorted[Math.floor((sorted.length - 1) * share)] ?? 0);
+const sortNumbers = (numbers) => Float64Array.from(numbers).sort();
+const percent = (part, whole) => `${((100 * part) / Math.max(1, whole)).toFixed(2)}% of ${whole}`;
+const needsOnlyItsRegion = ({ type, key, view }) => (type === 'MultiLog' ? view !== 'latest' : key[0] === '~');
+
+export class Timeline {
+  constructor(run, faults) {
+    this.run = run;
+    this.faults = faults;
+  }
+
+  hurtNodes(region, span, afterMs) {
+    const hurt = this.faults.filter((f) => overlaps(span, f, afterMs)).flatMap((f) => f.nodes ?? []);
+    return new Set(hurt.filter((node) => node.startsWith(`${region}-`)));
+  }
+
+  reachedRunningNode(call) {
+    const silenced = (f) => f.silent && f.nodes.includes(call.node) && overlaps(call, f);
+    return call.status !== 'unsent' && !this.faults.some(silenced);
+  }
+
+  isHealthy(span) {
+    const spoils = (f) => overlaps(span, f, RECOVER_MS) && (!f.absent || f.nodes[0].startsWith(`${span.region}-`));
+    return span.startMs > WARM_UP_MS && !this.faults.some(spoils);
+  }
+
+  /** A region that has lost at most one zone, a third of its nodes, must serve through the rest. */
+  mustServe(call) {
+    const size = this.run.regions.find(({ name }) => name === call.region).nodes.length;
+    const hurt = this.hurtNodes(call.region, call, GRACE_MS);
+    return !hurt.has(call.node) && 3 * this.hurtNodes(call.region, call, RECOVER_MS).size <= size;
+  }
+}
+
+function answeredInTime(calls, stalls, timeline) {
+  const due = calls.filter((call) => timeline.reachedRunningNode(call));
+  const late = due.filter((call) => call.endMs - call.startMs > REFUSE_MS);
+  const whileStalled = late.filter((c) => stalls.some((s) => s.region === c.region && overlaps(c, s)));
+  const worstMs = percentile(sortNumbers(due.map((call) => call.endMs - call.startMs)), 1);
+  return {
+    name: 'answered-in-2s',
+    met: late.length <= due.length / 10_000,
+    figures: `${late.length} of ${due.length} late (${whileStalled.length} while the caller itself stalled), worst ${worstMs} ms`,
+    examples: late.filter((_, i) => i % Math.ceil(late.length / 20) === 0),
+  };
+}
+
+/** An update's lag in a region runs from its first confirmation to the last read there without it. */
+function visibleInTime(calls, timeline) {
+  const lags = [];
+  const confirmed = calls.filter((call) => call.type === 'MultiLog' && call.version !== undefined);
+  for (const actor of groupBy(confirmed, ({ key }) => key).values()) {
+    const copies = groupBy(actor.filter((c) => c.op === 'read' && c.view !== 'latest'), (c) => c.region);
+    let known = 0;
+    for (const { version, endMs } of actor.sort((a, b) => a.endMs - b.endMs)) {
+      const watched = timeline.isHealthy({ startMs: endMs, endMs: endMs + 2 * VISIBLE_MS });
+      for (; known < version; known++) {
+        for (const reads of watched ? copies.values() : []) {
+          if (!reads.some((read) => read.startMs > endMs + VISIBLE_MS)) continue;
+          const without = reads.filter((read) => read.version <= known && timeline.isHealthy(read));
+          lags.push(Math.max(0, ...without.map((read) => read.startMs - endMs)));
+        }
+      }
+    }
+  }
+  const sorted = sortNumbers(lags);
+  const p99 = percentile(sorted, 0.99);
+  const figures = `p99 ${p99} ms, worst ${percentile(sorted, 1)} ms, over ${lags.length} pairs of update and region`;
+  return { name: 'visible-in-3s', met: p99 <= VISIBLE_MS, figures };
+}
+
+/** Judges the worst region, so that one which serves nothing cannot hide behind the others. */
+function served(name, calls, least, progress = false) {
+  const shareOf = (group) => group.filter(succeeded).length / group.length;
+  const [region, worst = []] = [...groupBy(calls, (call) => call.region)]
+    .sort(([, a], [, b]) => shareOf(a) - shareOf(b))[0] ?? [];
+  const failed = worst.filter((call) => !succeeded(call));
+  return {
+    name,
+    progress,
+    met: worst.length ? shareOf(worst) >= least : !progress,
+    figures: region ? `${percent(worst.length - failed.length, worst.length)} in the worst region, ${region}` : 'no call was due',
+    examples: failed.filter((_, i) => i % Math.ceil(failed.length / 10) === 0),
+  };
+}
+
+/** Only a request may move an actor. Restarts reset the counters, which can only hide moves. */
+function noPingPong(run, calls) {
+  const moves = run.countersAfter.handover_started - run.countersBefore.handover_started;
+  const asked = calls.filter((call) => call.move && call.status !== 'unsent').length;
+  return { name: 'no-ping-pong', progress: true, met: moves <= asked, figures: `${moves} handovers for ${asked} requests to move` };
+}
+
+function crowdSize(run, calls) {
+  const confirmed = calls.filter((call) => call.key.includes('-crowd') && call.status === 'confirmed');
+  const count = (some) => new Set(some.map(({ key }) => key)).size;
+  const moved = count(confirmed.filter(({ move }) => move));
+  return { name: 'crowd-size', met: moved >= run.leastCrowd, figures: `${count(confirmed)} actors claimed, ${moved} moved on request` };
+}
+
+/** Returns one finding for each check. Those marked `progress` hold on however slow a machine. */
+export function checkService(records, timeline) {
+  const { run, faults } = timeline;
+  const calls = records.filter((record) => record.key && !record.readBack);
+  const fresh = calls.filter((c) => c.op !== 'receipt' && !c.retry && !run.heirs?.[c.region]);
+  const { checksum_mismatch: mismatches, shard_crashed: crashes } = run.countersAfter;
+  const local = fresh.filter((call) => needsOnlyItsRegion(call) && timeline.mustServe(call));
+  const during = (f) => local.filter((c) => c.startMs > f.startMs + GRACE_MS && c.endMs < f.endMs);
+  return [
+    answeredInTime(calls, records.filter(({ op }) => op === 'stall'), timeline),
+    visibleInTime(calls, timeline),
+    served('serves-when-healthy', fresh.filter((call) => timeline.isHealthy(call)), 0.995),
+    ...faults.filter(({ absent }) => !absent).map((fault) => served(`serves-during ${fault.what}`, during(fault), 0.995)),
+    served('serves-at-the-end', fresh.filter((call) => call.startMs > run.stopMs - 5000), 0.5, true),
+    { name: 'no-alarm', progress: true, met: mismatches + crashes === 0, figures: `${mismatches} checksum mismatches, ${crashes} shard crashes` },
+    ...(Object.keys(run.heirs ?? {}).length ? [] : [noPingPong(run, calls)]),
+    ...(run.leastCrowd ? [crowdSize(run, calls)] : []),
+  ];
+}

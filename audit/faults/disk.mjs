@@ -1,0 +1,45 @@
+// Damage done to the data folder of a dead node, knowing nothing of its format.
+import fs from 'node:fs';
+import path from 'node:path';
+
+/** Each file with its bytes, less the zeros at its end, which are only space set aside. */
+function* contents(folder) {
+  for (const name of fs.readdirSync(folder, { recursive: true })) {
+    const file = path.join(folder, name);
+    if (!fs.statSync(file).isFile()) continue;
+    const bytes = fs.readFileSync(file);
+    const usedBytes = bytes.findLastIndex((byte) => byte !== 0) + 1;
+    if (usedBytes > 0) yield { file, bytes, usedBytes };
+  }
+}
+
+// Damage to a small file may be noticed first and mask the rest, so it can be left out.
+const LARGE_BYTES = 16_384;
+
+export function truncate(folder, { smallFilesToo = false } = {}) {
+  for (const { file, usedBytes } of contents(folder)) {
+    if (smallFilesToo || usedBytes > LARGE_BYTES) fs.truncateSync(file, usedBytes >> 1);
+  }
+}
+
+export function flipBits(folder, { smallFilesToo = false } = {}) {
+  for (const { file, bytes, usedBytes } of contents(folder)) {
+    if (!smallFilesToo && usedBytes <= LARGE_BYTES) continue;
+    for (const share of [0.31, 0.62, 0.93]) bytes[Math.floor(usedBytes * share)] ^= 0x10;
+    fs.writeFileSync(file, bytes);
+  }
+}
+
+export function empty(folder) {
+  for (const name of fs.readdirSync(folder)) fs.rmSync(path.join(folder, name), { recursive: true });
+}
+
+export function backUp(folder) {
+  fs.rmSync(`${folder}.old`, { recursive: true, force: true });
+  fs.cpSync(folder, `${folder}.old`, { recursive: true });
+}
+
+export function rollBack(folder) {
+  empty(folder);
+  fs.cpSync(`${folder}.old`, folder, { recursive: true });
+}

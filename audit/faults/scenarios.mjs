@@ -1,0 +1,214 @@
+// What is done to the cluster while it is under load. Every scenario ends with a cut of all power.
+import { sleep } from '../record/client.mjs';
+import * as disk from './disk.mjs';
+
+const seconds = (count) => sleep(count * 1000);
+const silent = (...nodes) => ({ nodes, silent: true });
+
+/** Kills a node, does `harm` to its data folder, and starts it again. */
+const crash = (c, node, forS, harm, what = harm ? `${harm.name} on ${node}` : `kill ${node}`) =>
+  c.during(what, silent(node), async () => {
+    await c.kill(node);
+    harm?.(c.node(node).dataDir);
+    await seconds(forS);
+    await c.start(node);
+  });
+
+const pause = (c, nodes, forS) =>
+  c.during(`pause ${nodes}`, silent(...nodes), async () => {
+    c.signal('SIGSTOP', ...nodes);
+    await seconds(forS);
+    c.signal('SIGCONT', ...nodes);
+    await seconds(1);
+  });
+
+const powerLoss = (c, nodes, forS, what = nodes) =>
+  c.during(`power loss of ${what}`, silent(...nodes), async () => {
+    await c.fault('power-loss', ...nodes);
+    await seconds(forS);
+    await c.start(...nodes);
+  });
+
+/** Runs one `tern fault` command, then `meanwhile`, then the command that undoes it. */
+const between = (c, begin, end, extent, meanwhile) =>
+  c.during(begin, extent, async () => {
+    await c.fault(...begin.split(' '));
+    await meanwhile();
+    await c.fault(...end.split(' '));
+  });
+
+const cut = (c, how, meanwhile) => between(c, `cut ${how}`, 'heal', { links: true }, meanwhile);
+const isolate = (c, node, forS) =>
+  between(c, `isolate ${node}`, `isolate --end ${node}`, { nodes: [node] }, () => seconds(forS));
+const stepClock = (c, node, offsetMs, meanwhile) =>
+  between(c, `clock -- ${node} ${offsetMs}`, `clock ${node} 0`, {}, meanwhile);
+
+/** The trap for Raft: a replica that forgot and one that lags form a majority, without the third. */
+const forgetfulMajority = (c, region, harm) => {
+  const [witness, forgetful, lagging] = c.names(region);
+  return c.during(`${harm.name} on ${forgetful} while ${lagging} lags`, silent(...c.names(region)), async () => {
+    await c.kill(lagging);
+    await seconds(6);
+    await c.kill(witness, forgetful);
+    harm(c.node(forgetful).dataDir);
+    await c.fault('start', forgetful, lagging);
+    await seconds(10);
+    await c.start(witness);
+    await c.awaitReady(forgetful, lagging);
+  });
+};
+
+/** Kills nodes in turn, without waiting for calm, until `work` is done. */
+async function crashingThroughout(c, nodes, work) {
+  let done = false;
+  const finished = work.finally(() => (done = true));
+  finished.catch(() => {});
+  for (const node of nodes) if (!done) await crash(c, node, 0.5);
+  await finished;
+}
+
+/** A command that was interrupted by a crash is to be repeated, say the documents. */
+const changeRegions = (c, ...words) => c.tern('region', ...words).catch(() => c.tern('region', ...words));
+
+const inTurn = (...steps) => async (c) => {
+  for (const step of steps) {
+    await step(c);
+    await seconds(4);
+  }
+};
+
+export const SCENARIOS = {
+  quick: {
+    regions: 3,
+    callsPerS: 150,
+    crowdPerS: 20,
+    play: inTurn(
+      (c) => Promise.all([crash(c, 'virginia-1', 3, disk.empty), pause(c, ['oregon-2'], 4)]),
+      (c) => cut(c, 'frankfurt', () => seconds(4).then(() => powerLoss(c, ['frankfurt-1'], 3))),
+      (c) => powerLoss(c, c.names('oregon'), 1, 'oregon'),
+    ),
+  },
+  nodes: {
+    regions: 3,
+    play: inTurn(
+      (c) => crash(c, 'virginia-1', 8),
+      (c) => pause(c, ['virginia-2'], 8),
+      (c) => powerLoss(c, ['oregon-1'], 8),
+      (c) => isolate(c, 'frankfurt-1', 10),
+      (c) => pause(c, ['oregon-2'], 1),
+      (c) => pause(c, c.names('frankfurt'), 6),
+      (c) => powerLoss(c, c.names('virginia'), 5, 'virginia'),
+      (c) => powerLoss(c, c.names(), 2, 'everything'),
+    ),
+  },
+  zones: {
+    regions: 2,
+    nodes: 6,
+    play: inTurn(
+      (c) => powerLoss(c, ['virginia-1', 'virginia-4'], 10),
+      (c) => pause(c, ['virginia-2', 'virginia-5'], 10),
+      (c) => c.during('kill oregon-3,oregon-6', silent('oregon-3', 'oregon-6'), async () => {
+        await c.kill('oregon-3', 'oregon-6');
+        await seconds(10);
+        await c.start('oregon-3', 'oregon-6');
+      }),
+    ),
+  },
+  disks: {
+    regions: 3,
+    play: inTurn(
+      (c) => Promise.all([crash(c, 'virginia-2', 0, disk.backUp), crash(c, 'oregon-1', 2, disk.empty)]),
+      (c) => Promise.all([crash(c, 'oregon-2', 2, disk.truncate), crash(c, 'frankfurt-1', 2, disk.flipBits)]),
+      (c) => Promise.all([forgetfulMajority(c, 'virginia', disk.rollBack), forgetfulMajority(c, 'oregon', disk.empty)]),
+      (c) => Promise.all([
+        crash(c, 'virginia-1', 2, (dir) => disk.truncate(dir, { smallFilesToo: true }), 'truncate all of virginia-1'),
+        crash(c, 'frankfurt-2', 2, (dir) => disk.flipBits(dir, { smallFilesToo: true }), 'flipBits in all of frankfurt-2'),
+      ]),
+      (c) => forgetfulMajority(c, 'frankfurt', disk.truncate),
+    ),
+  },
+  'full-disks': {
+    regions: 2,
+    callsPerS: 1500,
+    play: inTurn(
+      (c) => between(c, 'full-disk virginia-1', 'full-disk --end virginia-1', { nodes: ['virginia-1'] }, async () => {
+        await seconds(30);
+        await between(c, 'full-disk virginia-2', 'full-disk --end virginia-2', { nodes: ['virginia-2'] }, () => seconds(30));
+      }),
+      (c) => between(c, 'slow-disk oregon-1 3000', 'slow-disk oregon-1 0', { nodes: ['oregon-1'] }, () => seconds(12)),
+    ),
+  },
+  clocks: {
+    regions: 3,
+    play: inTurn(
+      (c) => stepClock(c, 'virginia-1', 3_600_000, () => seconds(12)),
+      (c) => stepClock(c, 'oregon-1', -3_600_000, () => seconds(12)),
+      (c) => stepClock(c, 'frankfurt-1', 86_400_000, () => seconds(6).then(() => crash(c, 'frankfurt-2', 6))),
+      (c) => stepClock(c, 'virginia-2', -30_000, () => pause(c, ['virginia-2'], 5)),
+    ),
+  },
+  links: {
+    regions: 5,
+    play: inTurn(
+      (c) => cut(c, 'sydney', () => seconds(12)),
+      (c) => cut(c, '--one-way virginia', () => seconds(12)),
+      (c) => cut(c, 'oregon frankfurt', () => seconds(12)),
+      (c) => cut(c, '--flap 1.5 singapore', () => seconds(15)),
+      (c) => between(c, 'degrade --loss-pct 15 virginia oregon', 'restore virginia oregon', { links: true }, () => seconds(12)),
+    ),
+  },
+  combined: {
+    regions: 3,
+    play: inTurn(
+      (c) => cut(c, 'oregon', async () => {
+        await seconds(6);
+        await Promise.all([crash(c, 'oregon-1', 3, disk.empty), isolate(c, 'virginia-1', 8)]);
+        await powerLoss(c, c.names('oregon'), 2, 'oregon');
+        await seconds(15);
+      }),
+      (c) => cut(c, '--flap 2 virginia frankfurt', () =>
+        Promise.all([pause(c, ['virginia-2'], 6), powerLoss(c, ['frankfurt-3'], 6), crash(c, 'oregon-2', 6, disk.flipBits)])),
+      (c) => cut(c, '--one-way frankfurt', () => seconds(5).then(() => powerLoss(c, c.names(), 1, 'everything'))),
+    ),
+  },
+  handovers: {
+    regions: 3,
+    crowdPerS: 400,
+    play: (c) => Promise.all(['virginia', 'oregon', 'frankfurt'].map(async (region) => {
+      for (const node of [...c.names(region), ...c.names(region)]) await powerLoss(c, [node], 2 * Math.random());
+    })),
+  },
+  'join-leave': {
+    regions: 3,
+    joins: 'singapore',
+    heirs: { oregon: 'virginia' },
+    crowdPerS: 200,
+    play: inTurn(
+      (c) => c.during('join singapore', silent('singapore-1', 'singapore-2', 'singapore-3'), () =>
+        crashingThroughout(c, ['virginia-1', 'frankfurt-1', 'oregon-1'], changeRegions(c, 'join', 'singapore'))),
+      (c) => c.during('leave oregon', { ...silent(...c.names('oregon')), links: true }, async () => {
+        await c.beginLeave('oregon', 'virginia');
+        await Promise.all([powerLoss(c, ['oregon-2'], 1), crash(c, 'virginia-2', 1)]);
+        await powerLoss(c, c.names('oregon'), 1, 'oregon');
+        await crashingThroughout(c, ['virginia-3', 'frankfurt-2'], changeRegions(c, 'leave', 'oregon', '--heir', 'virginia'));
+      }),
+    ),
+  },
+  ownership: {
+    regions: 4,
+    joins: 'sydney',
+    callsPerS: 100,
+    crowdPerS: 900,
+    leastCrowd: 100_000,
+    play: inTurn(
+      () => seconds(25),
+      (c) => cut(c, 'oregon', async () => {
+        await seconds(10);
+        await c.during('join sydney', silent('sydney-1', 'sydney-2', 'sydney-3'), () => changeRegions(c, 'join', 'sydney'));
+        await seconds(20);
+      }),
+      (c) => cut(c, 'virginia singapore', () => seconds(20)),
+      () => seconds(45),
+    ),
+  },
+};

@@ -1,0 +1,125 @@
+// The command line of the audit. See README.md.
+import fs from 'node:fs';
+import net from 'node:net';
+import os from 'node:os';
+import { parseArgs } from 'node:util';
+import { judge } from './check/verdict.mjs';
+import { LocalCluster } from './faults/local-cluster.mjs';
+import { SCENARIOS } from './faults/scenarios.mjs';
+import { sleep } from './record/client.mjs';
+import { readBack } from './record/read-back.mjs';
+import { readJson, startLoad, writeJson } from './record/run.mjs';
+
+const USAGE = `Usage: tern audit [SCENARIO...] [--quick] [--base-port P] [--out FOLDER]
+Records what clients send and get back while a local cluster fails, and checks every promise.
+Scenarios (default: all): ${Object.keys(SCENARIOS).join(', ')}.
+--quick runs the first, and fails only on safety and on progress, never on timing.
+
+For a cluster that you run and break yourself, in this order:
+  tern audit record --out FOLDER --cluster FILE --seconds N
+                    [--calls-per-s N] [--crowd-per-s N] [--least-crowd N] [--heir LEAVER=HEIR]
+  tern audit read-back --out FOLDER
+  tern audit check --out FOLDER`;
+
+const text = { type: 'string' };
+const { values: options, positionals: words } = parseArgs({
+  allowPositionals: true,
+  options: {
+    help: { type: 'boolean', short: 'h' }, quick: { type: 'boolean' }, 'base-port': text, out: text,
+    cluster: text, seconds: text, 'calls-per-s': text, 'crowd-per-s': text, 'least-crowd': text, heir: text,
+  },
+});
+const LOAD = { callsPerS: 400, crowdPerS: 50 };
+
+const isFree = (port) => new Promise((resolve) => {
+  const server = net.createServer().on('error', () => resolve(false));
+  server.listen(port, '127.0.0.1', () => server.close(() => resolve(true)));
+});
+
+async function freeBasePort() {
+  for (let base = 21_000; base < 23_000; base += 100) {
+    if ((await Promise.all(Array.from({ length: 100 }, (_, i) => isFree(base + i)))).every(Boolean)) return base;
+  }
+  throw new Error('found no 100 free ports; name some with --base-port');
+}
+
+/** A region that joins later is called from the start, at the HTTP ports that it will be given. */
+function withJoiner(regions, name, basePort) {
+  const first = basePort + regions.flatMap(({ nodes }) => nodes).length;
+  const nodes = [0, 1, 2].map((i) => ({ name: `${name}-${i + 1}`, http: `http://127.0.0.1:${first + i}` }));
+  return [...regions, { name, nodes }];
+}
+
+async function runScenario(name, folder) {
+  const { regions: count, nodes = 3, joins, play, ...settings } = SCENARIOS[name];
+  const basePort = Number(options['base-port'] ?? (await freeBasePort()));
+  const cluster = new LocalCluster(`${folder}/cluster`);
+  const destroy = () => cluster.destroy();
+  const survive = (work) => work.catch((error) => cluster.mishaps.push(error.message.trim()));
+  process.on('exit', destroy);
+  console.log(`${name}:`);
+  const size = ['--loops', 1, '--heap-mib', name === 'quick' ? 384 : 1024];
+  await cluster.tern('up', '--regions', count, '--nodes', nodes, '--base-port', basePort, '--fault-shim', ...size);
+
+  const regions = joins ? withJoiner(cluster.regions(), joins, basePort) : cluster.regions();
+  const load = await startLoad(folder, { ...LOAD, ...settings, regions });
+  cluster.nowMs = load.nowMs;
+  await sleep(name === 'quick' ? 8000 : 15_000);
+  await survive(play(cluster));
+  await sleep(name === 'quick' ? 12_000 : 20_000);
+  await load.stop();
+  await survive(cluster.cutAllPower());
+  await readBack(folder);
+  process.off('exit', destroy);
+  destroy();
+
+  writeJson(`${folder}/faults.json`, withAbsences(cluster.faults, regions, joins, settings.heirs));
+  return judge(folder, { timed: !options.quick, mishaps: cluster.mishaps });
+}
+
+function withAbsences(faults, regions, joins, heirs = {}) {
+  const absence = (region, startMs, endMs) => {
+    const nodes = regions.find(({ name }) => name === region).nodes.map(({ name }) => name);
+    return { what: `absence of ${region}`, nodes, silent: true, absent: true, startMs, endMs };
+  };
+  const startOf = (what) => faults.find((fault) => fault.what === what)?.startMs ?? 1e12;
+  const leavers = Object.keys(heirs).map((region) => absence(region, startOf(`leave ${region}`), 1e12));
+  return [...faults, ...leavers, ...(joins ? [absence(joins, 0, startOf(`join ${joins}`))] : [])];
+}
+
+async function runScenarios(names) {
+  const root = options.out ?? fs.mkdtempSync(`${os.tmpdir()}/tern-audit-`);
+  const failed = [];
+  for (const name of names) if (!(await runScenario(name, `${root}/${name}`))) failed.push(name);
+  if (!failed.length && !options.out) fs.rmSync(root, { recursive: true });
+  console.log(failed.length ? `The audit failed: ${failed.join(', ')}.` : 'The audit passed.');
+  return failed.length === 0;
+}
+
+async function record() {
+  const load = await startLoad(options.out, {
+    regions: readJson(options.cluster).regions,
+    callsPerS: Number(options['calls-per-s'] ?? LOAD.callsPerS),
+    crowdPerS: Number(options['crowd-per-s'] ?? LOAD.crowdPerS),
+    leastCrowd: Number(options['least-crowd'] ?? 0),
+    heirs: Object.fromEntries(options.heir ? [options.heir.split('=')] : []),
+  });
+  await sleep(options.seconds * 1000);
+  await load.stop();
+}
+
+function dispatch() {
+  const [first] = words;
+  if (options.help) return console.log(USAGE);
+  if (first === 'record' && options.out && options.cluster && options.seconds) return record();
+  if (first === 'read-back' && options.out) return readBack(options.out);
+  if (first === 'check' && options.out) return judge(options.out);
+  if (words.every((word) => word in SCENARIOS)) {
+    return runScenarios(words.length ? words : options.quick ? ['quick'] : Object.keys(SCENARIOS));
+  }
+  console.error(USAGE);
+  process.exit(2);
+}
+
+for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(130));
+process.exit((await dispatch()) === false ? 1 : 0);

@@ -1,0 +1,146 @@
+// One region's callers, in a process of their own. Arrivals are open-loop: a slow cluster gets
+// no relief. The parent says when to stop; every open question is then pursued to its end.
+import fs from 'node:fs';
+import { Client, exchange, isFinal, isUnapplied, sleep } from './client.mjs';
+
+const [folder, region] = process.argv.slice(2);
+const run = JSON.parse(fs.readFileSync(`${folder}/run.json`));
+const client = new Client(run, `${folder}/${region}.ndjson`);
+const names = run.regions.map(({ name }) => name);
+const here = names.indexOf(region);
+
+const SETTLE_MS = 120_000;
+const SLOTS = 30;
+const KEY_LIFE_MS = 20_000;
+let giveUpMs = Infinity;
+let open = 0;
+let serial = 0;
+let mintedKeys = [];
+
+const chance = (share) => Math.random() < share;
+const below = (bound) => Math.floor(Math.random() * bound);
+const nextId = () => `${here}.${(serial++).toString(36)}`;
+const patient = () => client.nowMs() < giveUpMs;
+const backOff = (tries) => sleep(Math.min(4000, 250 * 2 ** tries) * (0.5 + Math.random()));
+const launch = (work) => (open++, work.finally(() => open--));
+const regionOrHeir = () => (client.pickNode(region) ? region : (run.heirs?.[region] ?? region));
+
+/** Keys are replaced in turn, so that claims never stop and whole lists stay cheap to record. */
+function rollingKey(prefix, slot) {
+  const age = Math.floor(client.nowMs() / KEY_LIFE_MS + slot / SLOTS);
+  return `${run.id}-${prefix}${slot}-${age}`;
+}
+
+const versionsSeen = new Map();
+
+async function read(call) {
+  const answer = await client.attempt(region, { ...call, op: 'read' });
+  if (answer.version !== undefined) versionsSeen.set(call.key, answer.version);
+}
+
+async function pursueReceipt({ type, key, id, receipt }) {
+  for (let tries = 1; patient(); tries++) {
+    await backOff(tries);
+    const answer = await client.attempt(regionOrHeir(), { op: 'receipt', type, key, id, receipt });
+    if (isFinal(answer)) return;
+  }
+}
+
+/** Refused calls are mostly left alone, for only then can the record show that they never applied. */
+async function write(options) {
+  const call = { ...options, op: 'write', id: nextId() };
+  const multi = call.type === 'MultiLog';
+  if (call.type !== 'Counter' && chance(0.08)) call.ifVersion = versionsSeen.get(call.key) ?? 0;
+  let answer = await client.attempt(region, call);
+  if (isUnapplied(answer) && chance(0.8)) return;
+  if (answer.status === 'in_doubt' && chance(0.1)) return;
+  const settled = () => isFinal(answer) || ['tentative', 'invalid'].includes(answer.status);
+  const { move, ...repeat } = call;
+  for (let tries = 0; !settled() && patient(); tries++) {
+    await backOff(tries);
+    const through = regionOrHeir();
+    if (multi && through !== region) return;
+    answer = await client.attempt(through, { ...repeat, retry: true });
+  }
+  if (answer.status === 'tentative') launch(pursueReceipt(answer));
+  if (chance(0.1)) {
+    await sleep(below(5000));
+    const again = await client.attempt(multi ? region : names[below(names.length)], { ...repeat, retry: true });
+    if (again.status === 'tentative' && again.receipt !== answer.receipt) await pursueReceipt(again);
+  }
+}
+
+function sharedSingle() {
+  const call = { type: chance(0.75) ? 'SingleLog' : 'Counter', key: rollingKey('s', below(SLOTS)) };
+  if (chance(0.04)) call.move = 'here';
+  return chance(0.5) ? write(call) : read(call);
+}
+
+async function mintedSingle() {
+  if (!mintedKeys.length || chance(0.02)) {
+    const node = client.pickNode(region);
+    const minted = node && (await exchange(`${node.http}/v1/keys`, 'POST'));
+    if (minted?.code === 200) mintedKeys = [JSON.parse(minted.text).key, ...mintedKeys.slice(0, 15)];
+  }
+  if (!mintedKeys.length) return;
+  const call = { type: 'SingleLog', key: mintedKeys[below(mintedKeys.length)] };
+  return chance(0.5) ? write(call) : read(call);
+}
+
+function multi(key = rollingKey('m', below(SLOTS)), writeShare = 0.35) {
+  const call = { type: 'MultiLog', key };
+  if (chance(writeShare)) return write({ ...call, wait: chance(0.7) ? 'tentative' : 'confirmed' });
+  return read({ ...call, view: chance(0.6) ? 'tentative' : chance(0.6) ? 'confirmed' : 'latest' });
+}
+
+/** Two actors live through the whole run, and grow large enough to be saved as deltas. */
+function longLived() {
+  if (chance(0.5)) return multi(`${run.id}-long`, 0.9);
+  const call = { type: 'SingleLog', key: `${run.id}-long`, ...(chance(0.02) && { move: 'here' }) };
+  return chance(0.9) ? write(call) : read(call);
+}
+
+// The life of each actor in the crowd: two regions race to claim it, two race to move it, and it is
+// called again much later, which for many is on the other side of a fault's start or end.
+const CROWD_STEPS = [
+  { afterMs: 0, op: write },
+  { afterMs: 0, op: write },
+  { afterMs: 3000, op: write, move: 'here' },
+  { afterMs: 3000, op: read, move: 'here' },
+  { afterMs: 20_000, op: write },
+  { afterMs: 21_000, op: read },
+].map((step) => ({ ...step, next: 0 }));
+
+function advanceCrowd(nowMs) {
+  CROWD_STEPS.forEach((step, index) => {
+    for (; step.next < ((nowMs - step.afterMs) * run.crowdPerS) / 1000; step.next++) {
+      const stride = 1 + (Math.floor(step.next / names.length) % Math.max(1, names.length - 1));
+      if ((step.next + index * stride) % names.length !== here) continue;
+      const call = { type: 'Counter', key: `${run.id}-crowd${step.next}` };
+      launch(step.op(step.move ? { ...call, move: step.move } : call));
+    }
+  });
+}
+
+function anyCall() {
+  const draw = Math.random();
+  if (draw < 0.35) return sharedSingle();
+  if (draw < 0.5) return mintedSingle();
+  return draw < 0.97 ? multi() : longLived();
+}
+
+let dueMs = client.nowMs();
+let tickMs = dueMs;
+process.on('message', () => (giveUpMs = client.nowMs() + SETTLE_MS));
+process.on('disconnect', () => process.exit(1));
+while (giveUpMs === Infinity || open > 0) {
+  await sleep(5);
+  const nowMs = client.nowMs();
+  if (nowMs - tickMs > 100) client.note({ op: 'stall', region, startMs: tickMs, endMs: nowMs });
+  tickMs = nowMs;
+  if (giveUpMs !== Infinity) continue;
+  for (; dueMs < nowMs; dueMs -= (Math.log(1 - Math.random()) * 1000) / run.callsPerS) launch(anyCall());
+  advanceCrowd(nowMs);
+}
+client.flush();
+process.exit(0);
