@@ -21,6 +21,7 @@ final class Contact {
   private static final Patience FAR = new Patience(8, 40);
   private static final long SUSPECT_AFTER_MS = 1000;
   private static final long NOT_ASKED = Long.MAX_VALUE;
+  private static final int LEAST_BYTES_A_TICK = 2 << 20;
 
   private final Address address;
   private final Peer peer;
@@ -34,6 +35,7 @@ final class Contact {
   private long unansweredSinceMs = NOT_ASKED;
   private int owed;
   private int silentTicks;
+  private int sendingTicks;
 
   Contact(Address address, Peer peer, Address self) {
     this.address = address;
@@ -83,9 +85,15 @@ final class Contact {
     }
   }
 
+  /** A probe queues behind a large request, so the time to send one does not count as silence. */
+  void sending(int bytes) {
+    sendingTicks += bytes / LEAST_BYTES_A_TICK;
+  }
+
   void replied() {
     owed--;
     silentTicks = 0;
+    sendingTicks = owed == 0 ? 0 : sendingTicks;
   }
 
   /** Notes that a reply is no longer awaited. */
@@ -100,6 +108,10 @@ final class Contact {
 
   /** Counts a tick of silence if it owes a reply, and returns whether to ask if it lives. */
   boolean tick() {
+    if (sendingTicks > 0) {
+      sendingTicks--;
+      return false;
+    }
     return owed > 0 && ++silentTicks % patience.probeTicks() == 0;
   }
 

@@ -64,6 +64,7 @@ final class LeaderRequests {
         && leader.peer().send(waiting.getFirst().request())) {
       Waiting next = takeWaiting();
       leader.asked();
+      leader.sending(next.request().body().length);
       sent.put(next.request().id(), new Sent(leader, loop.millis(), next.done()));
     }
     if (!waiting.isEmpty()) {

@@ -56,6 +56,15 @@ class GroupClientTest {
   }
 
   @Test
+  void allowsALargeRequestTimeToArrive() {
+    group.syncMs = 600;
+    group.client.request(Action.PROPOSE, new byte[16 << 20], Input::readByte, this::note);
+    group.silent.add(1);
+
+    assertThat(after(600)).containsExactly("node 1");
+  }
+
+  @Test
   void followsAHandover() {
     group.leader = 2;
     group.term = 2;
