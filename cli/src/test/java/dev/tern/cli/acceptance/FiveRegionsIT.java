@@ -283,6 +283,21 @@ class FiveRegionsIT {
   }
 
   @Test
+  void aReplacedHostShowsNoViewThatLacksItsSuccessorsUpdates() {
+    try (var load = new MultiLoad(sequencedIn("frankfurt", keys("doubled", 60)))) {
+      load.callers(cluster.http("sydney"), 300);
+      for (HttpEntrance node : cluster.http("sydney")) {
+        load.awaitAllServedSince(System.nanoTime(), "sydney");
+        cluster.run("fault isolate " + node.name());
+        sleepMs(2000);
+        cluster.mend();
+        sleepMs(2000);
+      }
+      load.assertOneOrder(region -> cluster.http(region).getFirst());
+    }
+  }
+
+  @Test
   void aConfirmedUpdateBecomesVisibleEverywhereEvenIfItsSequencerDies() {
     List<String> busy = sequencedIn("sydney", keys("busy", 30));
     List<String> idle = sequencedIn("sydney", keys("idle", 60));

@@ -120,6 +120,16 @@ class OneRegionIT {
   }
 
   @Test
+  void clocksAreSteppedAnHourApart() {
+    cluster.run("fault clock virginia-1 3600000");
+    cluster.run("fault clock virginia-2 -3600000");
+    runAWhile();
+    cluster.run("fault kill virginia-3");
+    runAWhile();
+    NODES.forEach(node -> cluster.run("fault clock " + node + " 0"));
+  }
+
+  @Test
   void allAreKilledAndRestarted() {
     NODES.forEach(cluster::killFromOutside);
     Times.report(

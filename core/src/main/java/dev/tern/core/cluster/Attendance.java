@@ -50,6 +50,10 @@ final class Attendance {
   private boolean draining;
   private long coordinatorsTopology;
   private long inTouchAtMs;
+
+  /** The same moment by the loop's clock, which a pause does not stop. */
+  private long inTouchAtLoopMs;
+
   private long beatAtMs = Pace.NEVER;
   private long extraBeatAtMs = Pace.NEVER;
   private long sampledAtMs = Pace.NEVER;
@@ -65,6 +69,7 @@ final class Attendance {
     this.clock = new WakingClock(loop);
     this.election = new Election(clock, parts.network(), parts.settings(), chart);
     this.inTouchAtMs = clock.nowMs();
+    this.inTouchAtLoopMs = loop.millis();
   }
 
   /** The coordinator, if there is one that this host can vouch for. */
@@ -80,6 +85,17 @@ final class Attendance {
 
   boolean isolated() {
     return clock.since(inTouchAtMs) > Pace.ISOLATED_MS && chart.region() != 0;
+  }
+
+  boolean mayBeReplaced() {
+    return loop.millis() - inTouchAtLoopMs > Pace.UNSURE_MS;
+  }
+
+  private void wasInTouchAt(long atMs) {
+    if (atMs > inTouchAtMs) {
+      inTouchAtMs = atMs;
+      inTouchAtLoopMs = loop.millis() - clock.since(atMs);
+    }
   }
 
   boolean draining() {
@@ -140,7 +156,7 @@ final class Attendance {
 
   private void stand() {
     if (election.backed()) {
-      inTouchAtMs = clock.nowMs();
+      wasInTouchAt(clock.nowMs());
     }
     Coordinator reign =
         new Coordinator(
@@ -164,7 +180,7 @@ final class Attendance {
       return;
     }
     reign.tick();
-    inTouchAtMs = Math.max(inTouchAtMs, reign.inTouchAtMs());
+    wasInTouchAt(reign.inTouchAtMs());
     parts.abroad().scout();
     if (clock.since(summonedAtMs) >= SUMMON_MS) {
       summon(reign);
@@ -257,7 +273,7 @@ final class Attendance {
   }
 
   void heard(Report report) {
-    inTouchAtMs = Math.max(inTouchAtMs, clock.nowMs() - report.outOfTouchMs());
+    wasInTouchAt(clock.nowMs() - report.outOfTouchMs());
     Office theirs = report.office();
     if (theirs != null && theirs.holder().equals(report.from())) {
       heardCoordinator(theirs, report);

@@ -14,6 +14,10 @@ public interface Cluster extends Routes {
    */
   long silenceMs(int region, int shard);
 
-  /** Whether this host has lost touch with its region, and so has probably been replaced. */
-  boolean isolated();
+  /**
+   * Whether this host has been out of touch with its region, cut off or paused, for so long that
+   * others may have taken its shards. It is a matter of timing, so nothing confirmed may rest on
+   * it.
+   */
+  boolean mayBeReplaced();
 }

@@ -179,11 +179,9 @@ final class Coordinator {
   }
 
   void tick() {
-    boolean withMost = roll.hearsHalfOf(chart.assignment().processes().size());
-    if (withMost) {
-      inTouchAtMs = clock.nowMs();
-    }
-    roll.expire(!withMost);
+    long halfHeardAtMs = roll.halfHeardAtMs(chart.assignment().processes().size());
+    inTouchAtMs = Math.max(inTouchAtMs, halfHeardAtMs);
+    roll.expire(clock.since(halfHeardAtMs) >= Pace.SUSPECT_MS);
     systemShard.tick();
     if (charter != null && charter.token() != 0) {
       registrar.tick(charter.token());

@@ -184,6 +184,11 @@ public final class Membership implements Cluster {
   }
 
   @Override
+  public boolean mayBeReplaced() {
+    return running != null && running.attendance().mayBeReplaced();
+  }
+
+  /** Whether this host has lost touch with its region for longer than any failover takes. */
   public boolean isolated() {
     return running != null && running.attendance().isolated();
   }

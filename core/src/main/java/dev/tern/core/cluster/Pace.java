@@ -12,6 +12,9 @@ final class Pace {
   /** Bears a pause of 600 ms, and leaves 700 ms of the 1.5 s allowed for a failover. */
   static final long DEAD_MS = 800;
 
+  /** Just short of {@link #DEAD_MS}, so that a host's copies fall silent before others speak. */
+  static final long UNSURE_MS = 750;
+
   /** For those who hear less than half their region: the fault is then probably their own. */
   static final long MINORITY_WAIT_MS = 3000;
 

@@ -3,6 +3,7 @@ package dev.tern.core.cluster;
 import dev.tern.core.cluster.ClusterMessage.Heartbeat;
 import dev.tern.core.port.Address;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,15 +130,17 @@ final class Roll {
     return first;
   }
 
-  /** Whether at least half of so many processes are being heard. */
-  boolean hearsHalfOf(int processes) {
-    long heard =
-        entries.values().stream()
-            .filter(entry -> entry.answered && clock.since(entry.heardAtMs) < Pace.SUSPECT_MS)
-            .map(Entry::process)
-            .distinct()
-            .count();
-    return 2 * heard >= processes;
+  /** The latest time since which at least half of so many processes have been heard. */
+  long halfHeardAtMs(int processes) {
+    Map<Address, Long> processHeardAtMs = new HashMap<>();
+    entries.values().stream()
+        .filter(entry -> entry.answered)
+        .forEach(entry -> processHeardAtMs.merge(entry.process(), entry.heardAtMs, Math::max));
+    return processHeardAtMs.values().stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(Math.max(0, Math.ceilDiv(processes, 2) - 1))
+        .findFirst()
+        .orElse(Pace.NEVER);
   }
 
   /** Strikes off the hosts that have been silent for too long. */

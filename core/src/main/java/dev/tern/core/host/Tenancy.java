@@ -70,7 +70,8 @@ final class Tenancy {
     } else if (type.instances() == Instances.SINGLE
         || (attempt.isQuery() && call.view() == View.LATEST)) {
       ownership.call(attempt);
-    } else if (shard.site().cluster().isolated()) {
+    } else if (shard.site().cluster().mayBeReplaced()) {
+      // A tentative answer passes no fence, so here it could miss what a successor has accepted.
       attempt.refuse(Answer.Cause.NOT_OWNER, "this host is cut off from its region; call another");
     } else if (shard
         .site()

@@ -178,6 +178,40 @@ final class FailoverTest {
   }
 
   @RepeatedTest(SEEDS)
+  void anIsolatedCoordinatorDoubtsItselfBeforeItIsReplaced() {
+    assertDoubtComesFirst(leader);
+  }
+
+  @RepeatedTest(SEEDS)
+  void anIsolatedHostDoubtsItselfBeforeItIsReplaced() {
+    assertDoubtComesFirst(follower);
+  }
+
+  private void assertDoubtComesFirst(Node node) {
+    world.throughout(
+        3000, () -> hosts(nodes).stream().noneMatch(host -> host.membership.mayBeReplaced()));
+    long fences = store.fences();
+    world.isolate(node);
+    store.unreachableFrom = node::has;
+    world.throughout(
+        3000,
+        () ->
+            store.fences() == fences
+                || node.hosts.stream().allMatch(host -> host.membership.mayBeReplaced()));
+    assertThat(serveAll(without(nodes, node))).isTrue();
+    assertThat(hosts(without(nodes, node))).noneMatch(host -> host.membership.mayBeReplaced());
+  }
+
+  @RepeatedTest(SEEDS)
+  void aPausedHostWakesInDoubt() {
+    follower.pause(2000);
+    world.run(1999);
+    assertThat(follower.hosts).allMatch(host -> host.membership.mayBeReplaced());
+    world.within(
+        1000, () -> follower.hosts.stream().noneMatch(host -> host.membership.mayBeReplaced()));
+  }
+
+  @RepeatedTest(SEEDS)
   void anIsolatedNodeKnowsItAndDisturbsNobodyWhenItReturns() {
     world.isolate(leader);
     store.unreachableFrom = leader::has;
