@@ -13,6 +13,7 @@ import dev.tern.bench.check.Observation;
 import dev.tern.bench.world.World;
 import dev.tern.client.TernClient;
 import dev.tern.core.caller.CallerSettings;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -56,7 +57,7 @@ public final class Census {
   }
 
   /** Creates this part's stored actors from their homes, and then reads the live ones once. */
-  public void load() throws InterruptedException {
+  public void load() throws IOException, InterruptedException {
     require("loaded", sweep("loading", actor -> actor < world.storedActors(), -1, Load::new));
     require("read", sweep("waking", world::isLive, -1, Wake::new));
   }
@@ -86,15 +87,15 @@ public final class Census {
     feed.flush();
   }
 
-  private static void require(String done, Remainder left) {
+  private static void require(String done, Remainder left) throws IOException {
     if (!left.actors().isEmpty()) {
-      throw new IllegalStateException(
+      throw new IOException(
           left.actors().size()
               + " actors could not be "
               + done
               + ", and one answer was "
               + left.why()
-              + ". See the nodes' logs.");
+              + ". See the nodes' logs, which --logs keeps.");
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param parent the folder in which the cluster's own is made, and deleted afterwards
  * @param lanes generator threads for each region
  * @param logs where to keep the nodes' logs
+ * @param measureHeap whether to measure the heap that the stored actors take, before the run
  * @param force whether to run what does not seem to fit the machine
  */
 public record LocalOptions(
@@ -28,4 +29,5 @@ public record LocalOptions(
     int lanes,
     Duration linger,
     Optional<Path> logs,
+    boolean measureHeap,
     boolean force) {}

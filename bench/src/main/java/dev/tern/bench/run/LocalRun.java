@@ -33,10 +33,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs a workload on a fresh cluster on this machine, and leaves nothing behind. */
@@ -85,11 +87,15 @@ public final class LocalRun {
       return run.run();
     } finally {
       run.cleanUp();
-      Runtime.getRuntime().removeShutdownHook(onInterrupt);
+      try {
+        Runtime.getRuntime().removeShutdownHook(onInterrupt);
+      } catch (IllegalStateException _) {
+        // Ctrl-C came first, and the hook has run.
+      }
     }
   }
 
-  private Report run() throws InterruptedException {
+  private Report run() throws IOException, InterruptedException {
     Roll roll = new Roll(world);
     Part part = Part.whole(world.workload().regions().size());
     Site site = new Site(this::seeds, options.linger());
@@ -97,7 +103,7 @@ public final class LocalRun {
     try (Checker checker = Drive.checker(world.workload(), roll, true);
         Drive drive = new Drive(world, roll, part, site, checker, say)) {
       Census census = new Census(world, roll, part, site, checker, say);
-      census.load();
+      load(census);
       Map<String, Long> wanBefore = wanBytes();
       List<Tally> tallies = underFaults(drive, meter);
       Map<String, Long> wan = wanBytes();
@@ -120,6 +126,23 @@ public final class LocalRun {
               meter.usages(),
               wan,
               notes));
+    }
+  }
+
+  private void load(Census census) throws IOException, InterruptedException {
+    long emptyBytes = options.measureHeap() ? LiveHeap.bytes(cluster.nodes()) : 0;
+    census.load();
+    if (options.measureHeap()) {
+      long growth = LiveHeap.bytes(cluster.nodes()) - emptyBytes;
+      double body =
+          IntStream.range(0, world.storedActors()).map(world::bodyBytes).average().orElse(0);
+      notes.add(
+          String.format(
+              Locale.ROOT,
+              "loading grew the nodes' live heaps by %,d bytes an actor, whose body has %,.0f on average",
+              growth / Math.max(1, world.storedActors()),
+              body));
+      say.accept(notes.getLast());
     }
   }
 

@@ -14,6 +14,8 @@ import dev.tern.bench.workload.BadWorkload;
 import dev.tern.bench.workload.Scale;
 import dev.tern.bench.workload.Workload;
 import dev.tern.bench.world.World;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,8 +51,7 @@ public final class RemoteRun {
         new Meter(
             () ->
                 ProcessHandle.allProcesses()
-                    .filter(
-                        it -> isNode(List.of(it.info().arguments().orElse(new String[0])), name))
+                    .filter(it -> isNode(arguments(it), name))
                     .findFirst()
                     .map(it -> Map.of(name, it.pid()))
                     .orElse(Map.of()));
@@ -59,7 +60,7 @@ public final class RemoteRun {
         .findFirst()
         .orElseThrow(
             () ->
-                new IllegalStateException(
+                new BadWorkload(
                     "no 'tern node --config " + config + "' ran on this machine during the run"));
   }
 
@@ -71,14 +72,14 @@ public final class RemoteRun {
         + Integer.toHexString(workload.toString().hashCode());
   }
 
-  public void load(Part part) throws InterruptedException {
+  public void load(Part part) throws IOException, InterruptedException {
     try (Checker checker = Drive.checker(world.workload(), roll, false)) {
       new Census(world, roll, part, site, checker, say).load();
       checker.conclude().findings().examples().stream()
           .findFirst()
           .ifPresent(
               it -> {
-                throw new IllegalStateException(
+                throw new BadWorkload(
                     it.actor()
                         + " is not as it was loaded ("
                         + it.problem()
@@ -137,6 +138,15 @@ public final class RemoteRun {
           seen.digest(),
           result.stems(),
           true);
+    }
+  }
+
+  /** The JDK gives only the first page of a command line, which a class path fills. */
+  private static List<String> arguments(ProcessHandle process) {
+    try {
+      return List.of(Files.readString(Path.of("/proc/" + process.pid() + "/cmdline")).split("\0"));
+    } catch (IOException _) {
+      return List.of();
     }
   }
 

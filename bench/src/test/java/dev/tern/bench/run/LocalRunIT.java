@@ -20,7 +20,18 @@ class LocalRunIT {
       @TempDir Path data, @TempDir Path reports) throws Exception {
     LocalOptions options =
         new LocalOptions(
-            3, 1, 512, List.of(), Map.of(), 0, data, 1, Duration.ZERO, Optional.empty(), true);
+            3,
+            1,
+            512,
+            List.of(),
+            Map.of(),
+            0,
+            data,
+            1,
+            Duration.ZERO,
+            Optional.empty(),
+            false,
+            true);
 
     Report report = LocalRun.run(Samples.small(), new Scale(1), options, System.out::println);
 

@@ -85,6 +85,11 @@ public final class BenchCommand extends BenchStep {
       description = "Run even if the scale does not seem to fit this machine.")
   boolean force;
 
+  @Option(
+      names = "--measure-heap",
+      description = "Measure the live heap for each actor, by full collections before the run.")
+  boolean measureHeap;
+
   @Override
   boolean run() throws IOException, InterruptedException {
     LocalOptions options =
@@ -99,6 +104,7 @@ public final class BenchCommand extends BenchStep {
             clients.lanes,
             clients.linger(),
             Optional.ofNullable(logs),
+            measureHeap,
             force);
     return publish(
         LocalRun.run(given.workload(), given.scaleOnOneMachine(), options, this::say), report);
