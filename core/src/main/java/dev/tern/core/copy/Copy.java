@@ -3,7 +3,6 @@ package dev.tern.core.copy;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
-import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.activation.Activation;
@@ -22,27 +21,22 @@ import dev.tern.core.sequencer.Verdicts;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Stats;
-import dev.tern.core.state.Delta;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** This region's copy of one multi-instance actor. */
 public final class Copy extends Activation {
-  private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
-
   /** A copy unused for this long stops following at the next push. */
   private static final long FOLLOWS_FOR_S = 3600;
 
   /** How long a copy with nothing queued goes on asking a sequencer that does not answer. */
   private static final long ASKS_FOR_S = 30;
 
+  private final Prefix prefix;
   private final Journal journal;
   private final TentativeView view;
   private final Receipts receipts;
@@ -51,15 +45,6 @@ public final class Copy extends Activation {
 
   /** Calls that wait for a cold copy's first push. */
   private final List<Attempt> cold = new ArrayList<>();
-
-  /**
-   * The confirmed prefix, and the delta that leads to it from the saved one, if that is at hand.
-   */
-  private long version;
-
-  private byte[] state = Image.NO_BYTES;
-  private byte @Nullable [] change;
-  private @Nullable LiveState confirmed;
 
   private long usedAtS;
   private long savedUsedAtS;
@@ -70,6 +55,7 @@ public final class Copy extends Activation {
 
   public Copy(Activations<?> among, ActorType<?> type, ActorId id) {
     super(among, type, id);
+    prefix = new Prefix(type, id, site.scratch());
     subscription = new Subscription(shard, id);
     journal =
         new Journal(
@@ -77,7 +63,7 @@ public final class Copy extends Activation {
             id,
             this,
             batch -> subscription.send(new Submit(id, subscription.number(), batch.bytes())));
-    view = new TentativeView(shard, this, journal, this::prefix);
+    view = new TentativeView(shard, this, journal, prefix::instantiate);
     receipts = new Receipts(shard, id, journal.ids());
   }
 
@@ -87,7 +73,7 @@ public final class Copy extends Activation {
     if (usedAtS - savedUsedAtS > FOLLOWS_FOR_S / 2 && subscription.current()) {
       saveSoon();
     }
-    subscription.begin(version);
+    subscription.begin(prefix.version());
     if (subscription.worthWaiting() || !cold.isEmpty()) {
       cold.add(attempt);
     } else {
@@ -122,7 +108,7 @@ public final class Copy extends Activation {
   public void learn(Location location) {
     if (subscription.learn(location)) {
       if (subscription.awaited()) {
-        subscription.ask(version);
+        subscription.ask(prefix.version());
       }
       journal.rewind();
       thaw();
@@ -138,7 +124,7 @@ public final class Copy extends Activation {
       dirty = true;
     }
     if (subscription.number() != 0
-        && push.version() >= version
+        && push.version() >= prefix.version()
         && push.position() >= journal.resolved()) {
       if (!advance(push)) {
         site.stats().add(Stats.Event.PUSH_GAP);
@@ -165,8 +151,7 @@ public final class Copy extends Activation {
   @Override
   protected void restore(Image image) {
     CopyHeader header = CopyHeader.read(image.header());
-    version = header.version();
-    state = image.state();
+    prefix.restore(header.version(), image.state());
     usedAtS = header.usedAtS();
     savedUsedAtS = usedAtS;
     journal.startAt(header.position());
@@ -184,7 +169,7 @@ public final class Copy extends Activation {
   @Override
   protected void resume() {
     usedAtS = shard.clockS();
-    subscription.begin(version);
+    subscription.begin(prefix.version());
     journal.rewind();
   }
 
@@ -199,7 +184,7 @@ public final class Copy extends Activation {
     if (subscription.awaited() && journal.isEmpty() && shard.clockS() - usedAtS > ASKS_FOR_S) {
       subscription.end();
     }
-    subscription.pursue(nowMs, version);
+    subscription.pursue(nowMs, prefix.version());
     journal.pursue(nowMs, subscription.reachable());
     view.pursue(nowMs);
   }
@@ -250,10 +235,7 @@ public final class Copy extends Activation {
 
   private Answer query(CallMessage.Call call) {
     boolean tentative = call.view() == View.TENTATIVE && !journal.isEmpty();
-    if (!tentative && confirmed == null) {
-      confirmed = prefix();
-    }
-    LiveState source = tentative ? view.current() : Objects.requireNonNull(confirmed);
+    LiveState source = tentative ? view.current() : prefix.live();
     Answer answer = source.unreadable();
     if (answer == null) {
       answer = source.query(call.method(), call.arguments(), site.loop().wallMs());
@@ -263,7 +245,7 @@ public final class Copy extends Activation {
     }
     return tentative
         ? tentative(it.result(), null, journal.accepted())
-        : new Answer.Confirmed(version, it.result(), subscription.staleMs());
+        : new Answer.Confirmed(prefix.version(), it.result(), subscription.staleMs());
   }
 
   /** {@code earlier} is what an earlier attempt at the call came to, if there was one. */
@@ -291,16 +273,7 @@ public final class Copy extends Activation {
   }
 
   private Answer accept(Update update) {
-    if (shard.sealed()) {
-      return new Answer.Refused(
-          Answer.Cause.REGION_LEAVING, "this region is leaving; call another");
-    }
-    if (journal.full()) {
-      return new Answer.Refused(
-          Answer.Cause.OVERLOADED,
-          "too many of this actor's updates await its sequencer; try again later");
-    }
-    Answer refusal = shard.backlog() != null ? shard.backlog() : view.current().unreadable();
+    Answer refusal = journal.refusal() != null ? journal.refusal() : view.current().unreadable();
     if (refusal != null) {
       return refusal;
     }
@@ -335,7 +308,7 @@ public final class Copy extends Activation {
 
   private Answer stillQueued() {
     return new Answer.Tentative(
-        version, null, null, shard.epoch(), 0, subscription.staleMs(), null);
+        prefix.version(), null, null, shard.epoch(), 0, subscription.staleMs(), null);
   }
 
   private Answer standing(UpdateReceipt receipt, @Nullable Answer remembered) {
@@ -346,15 +319,9 @@ public final class Copy extends Activation {
     if (!call.named() && journal.ids().contains(call)) {
       return stillQueued();
     }
-    Answer outcome = call.named() ? null : receipts.outcomes().find(call);
+    Answer outcome = receipts.outcomeOf(receipt, prefix.version());
     if (outcome != null) {
       return outcome;
-    }
-    if (!Estate.recent(receipt.issuedAtS(), shard.clockS())) {
-      return Estate.FORGOTTEN;
-    }
-    if (!call.named() && call.sequence() < receipts.outcomes().floor(call.client())) {
-      return new Answer.Confirmed(version, null);
     }
     receipts.lose(call, receipt.method());
     // Not paced, because the answer leaves with this batch and the rejection must be in it.
@@ -370,58 +337,24 @@ public final class Copy extends Activation {
             .map(Verdicts::of)
             .filter(page -> page.last() > journal.resolved())
             .toList();
-    boolean verdictsFollow =
-        pages.isEmpty()
-            ? push.position() == journal.resolved()
-            : pages.getFirst().first() <= journal.resolved() + 1;
-    List<Step> steps =
-        push.steps().stream()
-            .dropWhile(step -> step.baseVersion() != version && step.baseVersion() != Step.NO_BASE)
-            .toList();
-    if (!verdictsFollow || (steps.isEmpty() && push.version() != version)) {
-      subscription.reportGap(version);
+    long versionBefore = prefix.version();
+    if (!journal.continuedBy(pages, push.position()) || !prefix.leadsTo(push)) {
+      subscription.reportGap(prefix.version());
       return false;
     }
-    byte[] next = state;
-    for (Step step : steps) {
-      next =
-          step.baseVersion() == Step.NO_BASE
-              ? step.bytes()
-              : Delta.apply(next, new Input(step.bytes()));
-    }
-    if (Push.checksum(next) != push.checksum()) {
-      LOG.error(
-          "the copy of {} '{}' differs from its sequencer at version {}; reloading it",
-          type.name(),
-          id.key(),
-          push.version());
+    if (!prefix.advance(push)) {
       site.stats().add(Stats.Event.CHECKSUM_MISMATCH);
       subscription.reportGap(Step.NO_BASE);
       return false;
     }
-    if (steps.isEmpty() && pages.isEmpty()) {
+    if (prefix.version() == versionBefore && pages.isEmpty()) {
       return true;
     }
-    if (!steps.isEmpty()) {
-      boolean oneDelta =
-          steps.size() == 1
-              && steps.getFirst().baseVersion() == version
-              && state == image().state();
-      change = oneDelta ? steps.getFirst().bytes() : null;
-      state = next;
-      version = push.version();
-      confirmed = null;
-    }
-    pages.forEach(
-        page -> page.forEach((_, call, method, verdict) -> receipts.decide(call, method, verdict)));
+    pages.forEach(receipts::decide);
     journal.resolve(push.position(), push.creditBytes());
     view.prefixChanged();
     dirty = true;
     return true;
-  }
-
-  private LiveState prefix() {
-    return new LiveState(type, id, state, version, site.scratch());
   }
 
   private void saveSoon() {
@@ -441,21 +374,22 @@ public final class Copy extends Activation {
       long following = subscription.current() ? subscription.number() : 0;
       CopyHeader header =
           new CopyHeader(
-              version,
+              prefix.version(),
               journal.resolved(),
               following,
               usedAtS,
               subscription.sequencer(),
               receipts.outcomes());
-      byte[] delta = state == image().state() ? Image.NO_BYTES : change;
-      save(header.toBytes(site.scratch()), state, delta);
+      byte[] delta = prefix.takeChange();
+      save(header.toBytes(site.scratch()), prefix.state(), delta);
       journal.trim();
       dirty = false;
-      writtenBytes = delta == null ? state.length : delta.length;
+      writtenBytes = delta == null ? prefix.state().length : delta.length;
     }
     shard.afterCommit(receipts.takeUnsent());
     if (owedAck != 0) {
-      Cached ack = new Cached(id, owedAck, version, journal.resolved(), subscription.number() != 0);
+      Cached ack =
+          new Cached(id, owedAck, prefix.version(), journal.resolved(), subscription.number() != 0);
       owedAck = 0;
       shard.afterCommit(() -> subscription.send(ack));
     }

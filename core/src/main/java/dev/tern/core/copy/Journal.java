@@ -1,15 +1,18 @@
 package dev.tern.core.copy;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.link.Retry;
 import dev.tern.core.sequencer.Batch;
+import dev.tern.core.sequencer.Verdicts;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Update;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -101,8 +104,18 @@ final class Journal {
     return accepted == resolved;
   }
 
-  boolean full() {
-    return totalBytes > MAX_BYTES;
+  /** Null if another update may be added; otherwise why not. */
+  Answer.@Nullable Refused refusal() {
+    if (shard.sealed()) {
+      return new Answer.Refused(
+          Answer.Cause.REGION_LEAVING, "this region is leaving; call another");
+    }
+    if (totalBytes > MAX_BYTES) {
+      return new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "too many of this actor's updates await its sequencer; try again later");
+    }
+    return shard.backlog();
   }
 
   boolean spilled() {
@@ -138,6 +151,11 @@ final class Journal {
     if (open.sizeBytes() >= BATCH_BYTES) {
       closeBatch();
     }
+  }
+
+  /** Whether these new pages of verdicts lead from what is resolved to a position, with no gap. */
+  boolean continuedBy(List<Verdicts> pages, long position) {
+    return pages.isEmpty() ? position == resolved : pages.getFirst().first() <= resolved + 1;
   }
 
   /** Forgets the batches up to a position, whose ids the caller has taken out. */

@@ -4,7 +4,9 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.port.Peer;
+import dev.tern.core.sequencer.Verdicts;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
@@ -15,6 +17,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what became of a region's updates of one actor, and tells those who wait to know. */
 final class Receipts {
@@ -70,8 +73,29 @@ final class Receipts {
     }
   }
 
-  /** Records an update's end. The copy must be saved afterwards. */
-  void decide(CallId call, int method, Answer verdict) {
+  /**
+   * What became of an update that is not queued and has no memory, or null if it left no trace.
+   * {@code version} is the copy's.
+   */
+  @Nullable Answer outcomeOf(UpdateReceipt receipt, long version) {
+    CallId call = receipt.id();
+    Answer outcome = call.named() ? null : outcomes.find(call);
+    if (outcome != null) {
+      return outcome;
+    }
+    if (!Estate.recent(receipt.issuedAtS(), shard.clockS())) {
+      return Estate.FORGOTTEN;
+    }
+    boolean taken = !call.named() && call.sequence() < outcomes.floor(call.client());
+    return taken ? new Answer.Confirmed(version, null) : null;
+  }
+
+  /** Records the ends of a page of updates. The copy must be saved afterwards. */
+  void decide(Verdicts page) {
+    page.forEach((_, call, method, verdict) -> decide(call, method, verdict));
+  }
+
+  private void decide(CallId call, int method, Answer verdict) {
     // A confirmed numbered update needs no memory: a floor above it, and no rejection, say as much.
     if (call.named() || verdict instanceof Answer.Rejected) {
       shard.memories().keep(key(call), method, verdict);

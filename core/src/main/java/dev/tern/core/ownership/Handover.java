@@ -64,7 +64,9 @@ final class Handover {
       retry.expedite();
     } else if (retry.fire(nowMs)) {
       List<byte[]> verdicts =
-          resident.sequencer() instanceof Sequencer sequencer ? sequencer.untaken() : List.of();
+          resident.sequencer() instanceof Sequencer sequencer
+              ? sequencer.feed().untaken()
+              : List.of();
       shard.send(
           region,
           new ShardMessage.Handover(
@@ -76,7 +78,7 @@ final class Handover {
   void end() {
     ended = true;
     if (resident.sequencer() instanceof Sequencer sequencer) {
-      sequencer.clearOutbox();
+      sequencer.feed().clearOutbox();
     }
   }
 

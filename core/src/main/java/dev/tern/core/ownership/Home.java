@@ -2,7 +2,6 @@ package dev.tern.core.ownership;
 
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
-import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
@@ -14,7 +13,6 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.link.ShardMessage.Pull;
 import dev.tern.core.link.ShardMessage.Taken;
-import dev.tern.core.port.Result;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
@@ -27,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * What this region holds of one actor: the actor itself, the actor on its way out, or a pointer.
  */
 public final class Home extends Activation {
-  private static final int PULL_AGAIN_MS = 600;
-
   /** Ordinals are on disk. */
   enum Standing {
     /** Not here. The location is the best that is known. */
@@ -41,6 +37,7 @@ public final class Home extends Activation {
   }
 
   private final Ownership ownership;
+  private final Search search;
   private Standing standing = Standing.POINTER;
   private Location location = Location.UNKNOWN;
 
@@ -49,20 +46,10 @@ public final class Home extends Activation {
 
   private @Nullable Handover handover;
 
-  /** Calls and messages that wait for the actor to be found, created or brought here. */
-  private final Waiting waiting = new Waiting(site.loop());
-
-  private boolean asking;
-  private boolean lookedUp;
-
-  /** Whether this region's own copy has journaled updates, and found no sequencer for them here. */
-  private boolean journalWaits;
-
-  private long nextPullMs = Long.MIN_VALUE;
-
   Home(Ownership ownership, Activations<?> among, ActorType<?> type, ActorId id) {
     super(among, type, id);
     this.ownership = ownership;
+    this.search = new Search(this, shard, id);
   }
 
   /** Runs a call here, or sees it on its way. */
@@ -77,15 +64,15 @@ public final class Home extends Activation {
     learn(attempt.believed());
     int region = region();
     if (standing == Standing.RESIDENT || region == 0 || region == ownRegion()) {
-      await(() -> call(attempt));
+      search.await(() -> call(attempt));
     } else if (attempt.forwarded()) {
       Location known = location;
       shard.afterCommit(() -> attempt.redirect(known));
     } else if (!shard.reaches(region)) {
-      unreachable(attempt);
+      search.lookElsewhere(attempt);
     } else if (attempt.call().moveHere() && type.instances() == Instances.SINGLE && takesActors()) {
       pull(region);
-      await(() -> call(attempt));
+      search.await(() -> call(attempt));
     } else if (standing == Standing.MOVING) {
       // The hint that goes with the call must be durable, and the actor should get there first.
       Location known = location;
@@ -101,7 +88,9 @@ public final class Home extends Activation {
     if (sequencer != null) {
       sequencer.receive(from, message);
     } else if (standing != Standing.RESIDENT) {
-      journalWaits |= from == ownRegion() && message instanceof ShardMessage.Submit;
+      if (from == ownRegion() && message instanceof ShardMessage.Submit) {
+        search.noteWaitingJournal();
+      }
       pointOut(from, () -> receive(from, message));
     }
   }
@@ -141,13 +130,13 @@ public final class Home extends Activation {
     write(arrival.state(), null);
     Sequencer sequencer = resident().sequencer();
     if (sequencer != null) {
-      sequencer.adopt(arrival.verdicts());
+      sequencer.feed().adopt(arrival.verdicts());
     }
     site.stats().add(Stats.Event.HANDOVER_TAKEN);
     tell(from, new Taken(id, generation));
     Location here = location;
     shard.afterCommit(() -> site.directory().follow(id, here));
-    waiting.wake();
+    search.found();
   }
 
   void receive(Taken taken) {
@@ -165,13 +154,12 @@ public final class Home extends Activation {
       return;
     }
     location = hint;
-    nextPullMs = Long.MIN_VALUE;
     if (standing == Standing.MOVING) {
       leavePointer();
     } else {
       cache(header());
     }
-    waiting.wake();
+    search.found();
   }
 
   /**
@@ -197,6 +185,27 @@ public final class Home extends Activation {
     write(state(), Image.NO_BYTES);
     shard.put(Keys.outbox(Keys.Role.HOME, id), Image.NO_BYTES);
     startHandover();
+  }
+
+  /** A first generation that is this region's, with no record of it here, has never been used. */
+  void create() {
+    if (standing == Standing.POINTER) {
+      settle(new Location(ownRegion(), 1));
+      write(Image.NO_BYTES, null);
+      if (shard.sealed()) {
+        moveTo(shard.heir());
+      }
+      search.found();
+    }
+  }
+
+  /** The region that now answers for the location, or 0 if none is known. */
+  int region() {
+    return site.cluster().topology().successor(location.region());
+  }
+
+  boolean occupied() {
+    return standing == Standing.RESIDENT;
   }
 
   boolean handingOver() {
@@ -246,7 +255,7 @@ public final class Home extends Activation {
 
   @Override
   protected void restoreEntry(byte[] entry) {
-    Objects.requireNonNull(resident().sequencer()).restore(entry);
+    Objects.requireNonNull(resident().sequencer()).feed().restore(entry);
   }
 
   @Override
@@ -255,16 +264,16 @@ public final class Home extends Activation {
     if (standing == Standing.MOVING) {
       startHandover();
     } else if (sequencer != null) {
-      sequencer.resume();
+      sequencer.feed().resume();
     }
   }
 
   @Override
   protected boolean unfinished() {
     return switch (standing) {
-      case POINTER -> !waiting.isEmpty();
+      case POINTER -> search.awaited();
       case RESIDENT ->
-          resident().sequencer() instanceof Sequencer sequencer && sequencer.unfinished();
+          resident().sequencer() instanceof Sequencer sequencer && sequencer.feed().unfinished();
       case MOVING -> true;
     };
   }
@@ -275,12 +284,9 @@ public final class Home extends Activation {
       handover.pursue(nowMs);
     } else if (standing == Standing.RESIDENT
         && resident().sequencer() instanceof Sequencer sequencer) {
-      sequencer.pursue(nowMs);
+      sequencer.feed().pursue(nowMs);
     }
-    // The topology may have changed, a pull been lost, or the directory come back.
-    if (!asking && waiting.due(nowMs)) {
-      waiting.wake();
-    }
+    search.pursue(nowMs);
   }
 
   private void startHandover() {
@@ -312,7 +318,7 @@ public final class Home extends Activation {
 
   private void pointOut(int to, Runnable again) {
     if (region() == 0 || region() == ownRegion()) {
-      await(again);
+      search.await(again);
     } else {
       tell(to, new Moved(id, location));
     }
@@ -322,22 +328,8 @@ public final class Home extends Activation {
     shard.afterCommit(() -> shard.send(region, message));
   }
 
-  /** The hint may be old, and the actor somewhere within reach, so the directory is asked once. */
-  private void unreachable(Attempt attempt) {
-    if (lookedUp || id.birthRegion() != 0) {
-      attempt.refuse(
-          Answer.Cause.REGION_UNREACHABLE,
-          "the actor's region cannot be reached from this one; try again later");
-    } else {
-      lookUp();
-      await(() -> call(attempt));
-    }
-  }
-
   private void pull(int region) {
-    long nowMs = site.loop().millis();
-    if (nowMs >= nextPullMs) {
-      nextPullMs = nowMs + PULL_AGAIN_MS;
+    if (search.pullDue()) {
       Pull pull = new Pull(id, location.generation());
       if (standing == Standing.MOVING) {
         tell(region, pull);
@@ -347,95 +339,8 @@ public final class Home extends Activation {
     }
   }
 
-  /** Holds something until more is known, and sets about finding out. */
-  private void await(Runnable again) {
-    waiting.add(again);
-    if (standing == Standing.RESIDENT) {
-      waiting.wake();
-    } else if (region() == 0 && !lookedUp) {
-      lookUp();
-    } else if (region() == 0) {
-      claim();
-    } else if (region() == ownRegion() && location.generation() == 1) {
-      if (id.birthRegion() == 0) {
-        claim();
-      } else {
-        create();
-      }
-    }
-  }
-
-  private void lookUp() {
-    if (asking) {
-      return;
-    }
-    asking = true;
-    site.directory()
-        .lookUp(
-            id,
-            this.<Result<Location>>pinned(
-                result -> {
-                  asking = false;
-                  lookedUp = true;
-                  if (result instanceof Result.Ok<Location> ok) {
-                    learn(ok.value());
-                  }
-                  waiting.wake();
-                }));
-  }
-
-  private void claim() {
-    if (asking || (!mayCreate() && region() != 0)) {
-      return;
-    }
-    asking = true;
-    site.stats().add(Stats.Event.CLAIM);
-    site.directory()
-        .claim(
-            id,
-            shard.sealed() ? shard.heir() : ownRegion(),
-            this.<Result<Location>>pinned(
-                result -> {
-                  if (result instanceof Result.Ok<Location> ok) {
-                    learn(ok.value());
-                    if (ok.value().generation() == 1
-                        && region() == ownRegion()
-                        && location.generation() == 1) {
-                      create();
-                    }
-                  }
-                  asking = false;
-                }));
-  }
-
-  /** A first generation that is this region's, with no record of it here, has never been used. */
-  private void create() {
-    if (standing == Standing.POINTER && mayCreate()) {
-      settle(new Location(ownRegion(), 1));
-      write(Image.NO_BYTES, null);
-      if (shard.sealed()) {
-        moveTo(shard.heir());
-      }
-      waiting.wake();
-    }
-  }
-
-  /**
-   * A sealed shard leaves an unused claim to its heir, which may use it once the region has left.
-   * But the region cannot leave while its own journal waits for that very actor. The same journal
-   * then keeps the shard from counting as empty until the heir has taken the actor.
-   */
-  private boolean mayCreate() {
-    return !shard.sealed() || journalWaits;
-  }
-
   private boolean takesActors() {
     return !shard.sealed() && site.cluster().topology().is(ownRegion(), Topology.Standing.ACTIVE);
-  }
-
-  /** The region that now answers for the location, or 0 if none is known. */
-  private int region() {
-    return site.cluster().topology().successor(location.region());
   }
 
   private int ownRegion() {

@@ -61,7 +61,7 @@ final class Resident implements Sequencer.Seat {
     outcomes = Outcomes.read(in);
     outcomes.shiftClock(shiftS);
     if (sequencer != null) {
-      sequencer.readHeader(in);
+      sequencer.feed().readHeader(in);
     }
   }
 
@@ -69,7 +69,7 @@ final class Resident implements Sequencer.Seat {
     outcomes.forgetExpired(shard.clockS(), _ -> false);
     outcomes.write(out.writeVarLong(version).writeVarLong(memoriesUntilS));
     if (sequencer != null) {
-      sequencer.writeHeader(out);
+      sequencer.feed().writeHeader(out);
     }
   }
 

@@ -1,0 +1,112 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Step;
+import dev.tern.core.state.Delta;
+import dev.tern.core.state.Image;
+import dev.tern.core.state.LiveState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** As much of an actor's confirmed order as a copy has been told of, as one state. */
+final class Prefix {
+  private static final Logger LOG = LoggerFactory.getLogger(Prefix.class);
+
+  private final ActorType<?> type;
+  private final ActorId id;
+  private final Output scratch;
+  private long version;
+  private byte[] state = Image.NO_BYTES;
+
+  /** What leads here from the saved state, in the form that {@link Image#change} gives. */
+  private byte @Nullable [] change = Image.NO_BYTES;
+
+  private boolean saved = true;
+  private @Nullable LiveState live;
+
+  Prefix(ActorType<?> type, ActorId id, Output scratch) {
+    this.type = type;
+    this.id = id;
+    this.scratch = scratch;
+  }
+
+  void restore(long savedVersion, byte[] savedState) {
+    version = savedVersion;
+    state = savedState;
+  }
+
+  long version() {
+    return version;
+  }
+
+  byte[] state() {
+    return state;
+  }
+
+  /** The instance that queries share. */
+  LiveState live() {
+    if (live == null) {
+      live = instantiate();
+    }
+    return live;
+  }
+
+  /** A new instance, for updates to be applied to. */
+  LiveState instantiate() {
+    return new LiveState(type, id, state, version, scratch);
+  }
+
+  /** Whether a push carries on from here without a gap. */
+  boolean leadsTo(Push push) {
+    return push.version() == version || !stepsOf(push).isEmpty();
+  }
+
+  /** Takes a push's steps. If its checksum then differs, stays as it was and returns false. */
+  boolean advance(Push push) {
+    List<Step> steps = stepsOf(push);
+    byte[] next = state;
+    for (Step step : steps) {
+      next =
+          step.baseVersion() == Step.NO_BASE
+              ? step.bytes()
+              : Delta.apply(next, new Input(step.bytes()));
+    }
+    if (Push.checksum(next) != push.checksum()) {
+      LOG.error(
+          "the copy of {} '{}' differs from its sequencer at version {}; reloading it",
+          type.name(),
+          id.key(),
+          push.version());
+      return false;
+    }
+    if (!steps.isEmpty()) {
+      boolean oneDelta = steps.size() == 1 && steps.getFirst().baseVersion() == version && saved;
+      change = oneDelta ? steps.getFirst().bytes() : null;
+      saved = false;
+      state = next;
+      version = push.version();
+      live = null;
+    }
+    return true;
+  }
+
+  /** The change since this was last called, which the caller must save. */
+  byte @Nullable [] takeChange() {
+    byte[] taken = change;
+    change = Image.NO_BYTES;
+    saved = true;
+    return taken;
+  }
+
+  private List<Step> stepsOf(Push push) {
+    return push.steps().stream()
+        .dropWhile(step -> step.baseVersion() != version && step.baseVersion() != Step.NO_BASE)
+        .toList();
+  }
+}

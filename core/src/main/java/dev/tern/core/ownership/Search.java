@@ -1,0 +1,137 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Location;
+import dev.tern.core.port.Result;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+
+/** Finds an actor that is not here, or claims it if it is nowhere, for those who wait on it. */
+final class Search {
+  private static final int PULL_AGAIN_MS = 600;
+
+  private final Home home;
+  private final Shard shard;
+  private final ActorId id;
+  private final Waiting waiting;
+  private boolean asking;
+  private boolean lookedUp;
+  private boolean journalWaits;
+  private long nextPullMs = Long.MIN_VALUE;
+
+  Search(Home home, Shard shard, ActorId id) {
+    this.home = home;
+    this.shard = shard;
+    this.id = id;
+    this.waiting = new Waiting(shard.site().loop());
+  }
+
+  boolean awaited() {
+    return !waiting.isEmpty();
+  }
+
+  /** Holds something until more is known, and sets about finding out. */
+  void await(Runnable again) {
+    waiting.add(again);
+    if (home.occupied()) {
+      waiting.wake();
+    } else if (home.region() == 0 && !lookedUp) {
+      lookUp();
+    } else if (home.region() == 0 || (dueHere() && id.birthRegion() == 0)) {
+      claim();
+    } else if (dueHere() && mayCreate()) {
+      home.create();
+    }
+  }
+
+  /** The hint may be old, and the actor somewhere within reach, so the directory is asked once. */
+  void lookElsewhere(Attempt attempt) {
+    if (lookedUp || id.birthRegion() != 0) {
+      attempt.refuse(
+          Answer.Cause.REGION_UNREACHABLE,
+          "the actor's region cannot be reached from this one; try again later");
+    } else {
+      lookUp();
+      await(() -> home.call(attempt));
+    }
+  }
+
+  /** Says that this region's own copy has journaled updates, and found no sequencer for them. */
+  void noteWaitingJournal() {
+    journalWaits = true;
+  }
+
+  /** Whether to ask the owner for the actor now. If so, the wait for the next time has begun. */
+  boolean pullDue() {
+    long nowMs = shard.site().loop().millis();
+    boolean due = nowMs >= nextPullMs;
+    nextPullMs = due ? nowMs + PULL_AGAIN_MS : nextPullMs;
+    return due;
+  }
+
+  /** Says that the actor is here, or that there is news of it. */
+  void found() {
+    nextPullMs = Long.MIN_VALUE;
+    waiting.wake();
+  }
+
+  /** The topology may have changed, a pull been lost, or the directory come back. */
+  void pursue(long nowMs) {
+    if (!asking && waiting.due(nowMs)) {
+      waiting.wake();
+    }
+  }
+
+  private void lookUp() {
+    if (asking) {
+      return;
+    }
+    asking = true;
+    shard.site().directory().lookUp(id, home.<Result<Location>>pinned(this::lookedUp));
+  }
+
+  private void lookedUp(Result<Location> result) {
+    asking = false;
+    lookedUp = true;
+    if (result instanceof Result.Ok<Location> ok) {
+      home.learn(ok.value());
+    }
+    waiting.wake();
+  }
+
+  private void claim() {
+    if (asking || (!mayCreate() && home.region() != 0)) {
+      return;
+    }
+    asking = true;
+    shard.site().stats().add(Stats.Event.CLAIM);
+    int claimant = shard.sealed() ? shard.heir() : shard.site().cluster().region();
+    shard.site().directory().claim(id, claimant, home.<Result<Location>>pinned(this::claimed));
+  }
+
+  private void claimed(Result<Location> result) {
+    if (result instanceof Result.Ok<Location> ok) {
+      home.learn(ok.value());
+      if (ok.value().generation() == 1 && dueHere() && mayCreate()) {
+        home.create();
+      }
+    }
+    asking = false;
+  }
+
+  /** Whether, for all that is known, the actor is this region's to create. */
+  private boolean dueHere() {
+    return home.region() == shard.site().cluster().region() && home.location().generation() == 1;
+  }
+
+  /**
+   * A sealed shard leaves an unused claim to its heir, which may use it once the region has left.
+   * But the region cannot leave while its own journal waits for that very actor. The same journal
+   * then keeps the shard from counting as empty until the heir has taken the actor.
+   */
+  private boolean mayCreate() {
+    return !shard.sealed() || journalWaits;
+  }
+}

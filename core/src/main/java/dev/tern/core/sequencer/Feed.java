@@ -1,0 +1,288 @@
+package dev.tern.core.sequencer;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.activation.Pace;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardMessage.Cached;
+import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Step;
+import dev.tern.core.link.ShardMessage.Subscribe;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Image;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a sequencer's confirmed states and verdicts to the copies, until each has acknowledged
+ * them.
+ */
+public final class Feed {
+  /** Shared evenly among the regions, so that one that is catching up cannot crowd out the rest. */
+  private static final int CREDIT_BYTES = 24 << 20;
+
+  private final Shard shard;
+  private final ActorId id;
+  private final Sequencer.Seat seat;
+  private final Pace pace;
+  private final List<Follower> followers = new ArrayList<>(4);
+  private final Tail tail = new Tail();
+  private boolean headerChanged;
+
+  /** Whether the outbox holds the mark that makes the shard's next owner resume this feed. */
+  private boolean marked;
+
+  Feed(Shard shard, ActorId id, Sequencer.Seat seat, Pace pace) {
+    this.shard = shard;
+    this.id = id;
+    this.seat = seat;
+    this.pace = pace;
+  }
+
+  public void readHeader(Input in) {
+    followers.addAll(in.readList(each -> Follower.read(each, seat.savedVersion())));
+  }
+
+  public void writeHeader(Output out) {
+    out.writeList(followers, Follower::write);
+  }
+
+  /** Takes up a page of verdicts that lies in the outbox. */
+  public void restore(byte[] page) {
+    Verdicts verdicts = Verdicts.of(page);
+    follower(verdicts.region()).keep(verdicts);
+  }
+
+  /** Takes up the verdicts that came with a handover, and puts them in the outbox. */
+  public void adopt(List<byte[]> pages) {
+    for (byte[] page : pages) {
+      restore(page);
+      shard.put(key(Verdicts.of(page)), page);
+    }
+    shard.put(Keys.outbox(Keys.Role.HOME, id), Image.NO_BYTES);
+    resume();
+  }
+
+  /**
+   * Carries on from another owner, who may have died before telling the copies of its last commit.
+   */
+  public void resume() {
+    marked = true;
+    for (Follower follower : followers) {
+      follower.cachedVersion = Follower.UNKNOWN;
+      follower.baseVersion = Follower.UNKNOWN;
+      follower.catchingUp = true;
+      follower.retry.restart(shard.site().loop().millis());
+    }
+    pace.request();
+  }
+
+  public boolean unfinished() {
+    return marked;
+  }
+
+  /** Pushes again to each copy that has been silent for too long. */
+  public void pursue(long nowMs) {
+    Topology topology = shard.site().cluster().topology();
+    for (Follower follower : followers) {
+      if (!follower.behind(seat.savedVersion())) {
+        continue;
+      }
+      if (topology.is(follower.region, Topology.Standing.LEFT)) {
+        follower.following = false;
+        headerChanged = true;
+        take(follower, follower.position);
+      } else if (!shard.reaches(follower.region)) {
+        follower.retry.expedite();
+      } else if (follower.retry.fire(nowMs)) {
+        follower.baseVersion = follower.cachedVersion;
+        follower.catchingUp = true;
+        pace.request();
+      }
+    }
+    unmarkIfDone();
+  }
+
+  /** The verdicts that must go with a handover. */
+  public List<byte[]> untaken() {
+    return followers.stream()
+        .flatMap(follower -> follower.untaken.stream())
+        .map(Verdicts::bytes)
+        .toList();
+  }
+
+  /** Deletes those verdicts here, once the next region has them. */
+  public void clearOutbox() {
+    followers.forEach(follower -> take(follower, Long.MAX_VALUE));
+  }
+
+  List<Follower> followers() {
+    return followers;
+  }
+
+  Follower follower(int region) {
+    for (Follower follower : followers) {
+      if (follower.region == region) {
+        return follower;
+      }
+    }
+    followers.add(new Follower(region, Follower.UNKNOWN));
+    return followers.getLast();
+  }
+
+  boolean headerChanged() {
+    return headerChanged;
+  }
+
+  void subscribe(Follower follower, Subscribe message) {
+    enrol(follower, message.subscription());
+    follower.cachedVersion = Math.min(follower.cachedVersion, message.version());
+    follower.baseVersion = message.version();
+    follower.retry.restart(shard.site().loop().millis());
+    follower.catchingUp = true;
+    pace.request();
+  }
+
+  void enrol(Follower follower, long subscription) {
+    if (!follower.following) {
+      follower.cachedVersion = Follower.UNKNOWN;
+      follower.baseVersion = Follower.UNKNOWN;
+    }
+    headerChanged |= !follower.following || subscription > follower.subscription;
+    follower.following = true;
+    follower.subscription = Math.max(follower.subscription, subscription);
+  }
+
+  void cached(Follower follower, Cached message) {
+    long untakenBefore = follower.untakenBytes;
+    take(follower, message.position());
+    if (message.version() > follower.cachedVersion || follower.untakenBytes < untakenBefore) {
+      follower.cachedVersion = Math.max(follower.cachedVersion, message.version());
+      follower.retry.restart(shard.site().loop().millis());
+    }
+    if (!message.following()
+        && follower.following
+        && message.subscription() == follower.subscription) {
+      follower.following = false;
+      headerChanged = true;
+      pace.request();
+    }
+    unmarkIfDone();
+  }
+
+  /** A copy that owed nothing until now has its full time to answer the coming push. */
+  void restartWaits() {
+    for (Follower follower : followers) {
+      if (!marked || !follower.behind(seat.savedVersion())) {
+        follower.retry.restart(shard.site().loop().millis());
+      }
+    }
+  }
+
+  /** Adds the verdicts given since the last save to the open batch. */
+  void saveVerdicts() {
+    for (Follower follower : followers) {
+      if (follower.unsaved != null) {
+        Verdicts page = follower.unsaved.build();
+        follower.unsaved = null;
+        follower.position = page.last();
+        follower.keep(page);
+        follower.unpushed = page;
+        shard.put(key(page), page.bytes());
+      }
+    }
+  }
+
+  /** Says that the header and state are in the open batch. */
+  void saved(long versionBefore, byte @Nullable [] change) {
+    if (seat.savedVersion() != versionBefore) {
+      tail.add(versionBefore, change, seat.savedState().length);
+    }
+    headerChanged = false;
+  }
+
+  /** Holds at the gate a push for each copy that lacks something. */
+  void push() {
+    int checksum = Push.checksum(seat.savedState());
+    followers.forEach(follower -> push(follower, checksum));
+    if (!marked && anyBehind()) {
+      marked = true;
+      shard.put(Keys.outbox(Keys.Role.HOME, id), Image.NO_BYTES);
+    }
+  }
+
+  private void push(Follower follower, int checksum) {
+    long version = seat.savedVersion();
+    Verdicts fresh = follower.unpushed;
+    follower.unpushed = null;
+    boolean news = follower.catchingUp || fresh != null || follower.baseVersion != version;
+    if (!news || (!follower.following && follower.untaken.isEmpty())) {
+      return;
+    }
+    if (!shard.reaches(follower.region)) {
+      follower.catchingUp = true;
+      return;
+    }
+    Collection<Verdicts> pages =
+        follower.catchingUp ? follower.untaken : fresh == null ? List.of() : List.of(fresh);
+    List<Step> steps = follower.baseVersion == version ? List.of() : stepsSince(follower);
+    Push push =
+        new Push(
+            id,
+            seat.location(),
+            follower.subscription,
+            version,
+            checksum,
+            steps,
+            follower.position,
+            pages.stream().map(Verdicts::bytes).toList(),
+            CREDIT_BYTES / Math.max(4, followers.size()));
+    follower.baseVersion = version;
+    follower.catchingUp = false;
+    shard.afterCommit(() -> shard.send(follower.region, push));
+  }
+
+  private List<Step> stepsSince(Follower follower) {
+    List<Step> steps = tail.since(follower.baseVersion);
+    if (follower.catchingUp) {
+      shard
+          .site()
+          .stats()
+          .add(steps.isEmpty() ? Stats.Event.PUSH_FROM_SNAPSHOT : Stats.Event.PUSH_FROM_TAIL);
+    }
+    return steps.isEmpty() ? List.of(new Step(Step.NO_BASE, seat.savedState())) : steps;
+  }
+
+  private void take(Follower follower, long position) {
+    while (!follower.untaken.isEmpty() && follower.untaken.element().last() <= position) {
+      Verdicts page = follower.untaken.remove();
+      follower.untakenBytes -= page.bytes().length;
+      shard.delete(key(page));
+    }
+  }
+
+  private void unmarkIfDone() {
+    if (marked && !anyBehind()) {
+      marked = false;
+      shard.delete(Keys.outbox(Keys.Role.HOME, id));
+    }
+  }
+
+  private boolean anyBehind() {
+    for (Follower follower : followers) {
+      if (follower.behind(seat.savedVersion())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private byte[] key(Verdicts page) {
+    return Keys.outbox(Keys.Role.HOME, id, page.region(), page.first());
+  }
+}
