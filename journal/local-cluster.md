@@ -75,5 +75,22 @@ In the first runs of a cut-off region with a killed node, none of 4,188 receipts
 window between answering and journaling is a few milliseconds, so the branch that matters was never
 reached. Isolating the node for a second before killing it got 232 of 1,056 rejected.
 
+## What random faults found
+
+The scripted tests all passed while the system still had a flaw. `MixedFaultsIT`, which overlaps faults
+of nodes and links at random, found it twice with its first seed: a tentative view that lacked an
+update which the same region had already accepted, and which was later confirmed.
+
+1. An isolated host was replaced after about 0.8 s, but went on answering for its copies until 1.5 s, and
+   a coordinator for longer. It now stops at 750 ms. The price is that when a coordinator freezes, its
+   healthy neighbours also hold back their copies until they have elected another.
+2. With that mended, a paused coordinator woke, read the heartbeats that had waited in its sockets, and
+   took them for proof that it was still in touch. It now stays silent for one more heartbeat.
+
+Both rest on timing, and docs/promises.md says so. The alternative is a fence check for each
+tentative answer, which would end tentative service whenever the store is down.
+
+## A test that was wrong
+
 One early failure was the test's own. It asked the oldest region for a departed region's receipts,
 but the heir is the nearest. Nothing had said so, so `tern region leave` now names the heir.

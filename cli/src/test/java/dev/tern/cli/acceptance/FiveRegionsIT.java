@@ -287,11 +287,13 @@ class FiveRegionsIT {
     try (var load = new MultiLoad(sequencedIn("frankfurt", keys("doubled", 60)))) {
       load.callers(cluster.http("sydney"), 300);
       for (HttpEntrance node : cluster.http("sydney")) {
-        load.awaitAllServedSince(System.nanoTime(), "sydney");
-        cluster.run("fault isolate " + node.name());
-        sleepMs(2000);
-        cluster.mend();
-        sleepMs(2000);
+        for (String fault : List.of("isolate", "pause")) {
+          load.awaitAllServedSince(System.nanoTime(), "sydney");
+          cluster.run("fault " + fault + " " + node.name());
+          sleepMs(2000);
+          cluster.mend();
+          sleepMs(2000);
+        }
       }
       load.assertOneOrder(region -> cluster.http(region).getFirst());
     }

@@ -212,6 +212,16 @@ final class FailoverTest {
   }
 
   @RepeatedTest(SEEDS)
+  void aPausedCoordinatorIsNotReassuredByHeartbeatsThatWaitedForIt() {
+    leader.pause(2000);
+    world.run(1999);
+    world.throughout(
+        150, () -> leader.hosts.stream().allMatch(host -> host.membership.mayBeReplaced()));
+    world.within(
+        1000, () -> leader.hosts.stream().noneMatch(host -> host.membership.mayBeReplaced()));
+  }
+
+  @RepeatedTest(SEEDS)
   void anIsolatedNodeKnowsItAndDisturbsNobodyWhenItReturns() {
     world.isolate(leader);
     store.unreachableFrom = leader::has;
