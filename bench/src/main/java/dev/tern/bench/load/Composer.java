@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
  */
 final class Composer {
   private static final int VISIT_BYTES = 64;
+  private static final int ANY_SESSION = 0;
 
   private final Lane lane;
   private final World world;
@@ -45,7 +46,8 @@ final class Composer {
   void call(int opIndex, double scheduledMs, Situation situation, RandomGenerator random) {
     Op op = world.workload().ops().get(opIndex);
     int timeMs = (int) scheduledMs;
-    int session = world.sessions().draw(lane.region(), timeMs, random);
+    int session =
+        mindsCaller(op) ? world.sessions().draw(lane.region(), timeMs, random) : ANY_SESSION;
     Draft draft =
         new Draft(
             session,
@@ -86,6 +88,17 @@ final class Composer {
         entry(op, visit.atMs(), itinerary, lane.stage().rulebook().logoutDeadlineMs());
     lane.send(
         entry, request, new Call(lane, entry, new Trace(lane, player, id, Ledger.NO_CLAIM, false)));
+  }
+
+  /**
+   * Drawing a caller misses the cache several times, so it is left out where all callers are alike.
+   */
+  private boolean mindsCaller(Op op) {
+    Op.Choice choice = op.target().choice();
+    return choice == Op.Choice.OWN
+        || choice == Op.Choice.ROSTER
+        || !op.then().isEmpty()
+        || world.sessions().hasDoubleLogins();
   }
 
   private Scorecard.Entry entry(

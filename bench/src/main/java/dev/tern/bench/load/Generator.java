@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 /** Makes one part of a run's calls, over as many lanes as its rate needs. */
 public final class Generator implements AutoCloseable {
   /** Fewer lanes make fuller messages, but a lane must never be too busy to keep its schedule. */
-  private static final int CALLS_PER_LANE_S = 100_000;
+  private static final int CALLS_PER_LANE_S = 60_000;
 
   private static final int MOST_LANES = 64;
   private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(3);

@@ -36,6 +36,7 @@ final class Drive implements AutoCloseable {
     this.checker = checker;
     this.generator = new Generator(world, roll, part, site, checker);
     this.say = say;
+    SoftHeapLimit.follow();
   }
 
   /**
@@ -63,6 +64,7 @@ final class Drive implements AutoCloseable {
       // A second later, so that most of the calls have had their answers.
       clock.sleepUntil((until + 1) * 1000.0);
       report(until - REPORT_EVERY_S, until);
+      SoftHeapLimit.follow();
     }
     clock.sleepUntil(world.timeline().endMs());
     double drainedByMs = world.timeline().endMs() + world.workload().pass().drainS() * 1000;

@@ -97,6 +97,10 @@ public final class Sessions {
     return doubled.get(session);
   }
 
+  public boolean hasDoubleLogins() {
+    return !doubled.isEmpty();
+  }
+
   int size() {
     return players.size();
   }

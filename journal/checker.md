@@ -1,0 +1,63 @@
+# Checking every answer at two million calls a second
+
+## The problem
+
+The bench must decide five safety rules for hundreds of millions of calls while they are being made, on a
+machine that it shares with fifteen servers. One actor takes 750,000 updates a second, and a partition
+leaves tens of millions of them tentative, so a view can have a suffix of that length.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| Record the history and search for a linearization | Not tried. Such searches manage thousands of operations on one object, and the record alone would be gigabytes. |
+| A cryptographic chain, replayed by the checker | Not tried. Each rebase of a copy would mean replaying its whole suffix, and a gap says nothing about what is in it. |
+| A polynomial chain that can be undone | Chosen. All that follows comes from its algebra. It resists accidents, not adversaries, which is all that is needed. |
+
+With `chain = chain * B + scramble(id)` modulo 2^64:
+
+- A confirmed write pins the chain at its own version and at the one before. Answers can then be taken in any
+  order, and a fork is two pins that disagree. Real-time order needs no clock: each call notes the highest version
+  that anyone has been told of, and must not answer below it.
+- A version that no confirmed write claims gives away the id that made it. That id must be of a write that ended in
+  doubt, once. Longer gaps are searched if that takes at most 200,000 tries.
+- A region's tentative updates are hashed into a chain of their own, so any suffix is cut off a view with one power of
+  `B`. What is left pins the confirmed chain at the view's prefix. Checking a view never waits for a verdict.
+- Across generators, each write adds a hash of where it ends less a hash of where it starts. The sum telescopes to what
+  is read back only if all writes form one order. 16,384 such sums make a result of about 150 KB.
+
+## Measured
+
+On 32 cores with a load average of 50 to 80, so as CPU time and not as rates.
+
+| what | cost |
+| --- | --- |
+| One hot actor, 60 million updates, 7.5 million of them tentative at a time; three observations an update | 320 and 470 ns an update on one thread, in two runs. 585 MiB live at the end, with a 20 s horizon at 750,000 a second. |
+| 30 million calls, half of them writes, evenly over 2 million actors | 1,140 ns a call, so 2.3 of the checker's four threads at 2 million a second. 758 MiB live. |
+| The whole generator, clients and checker included, at 400,000 calls a second | 2.2 to 2.9 cores |
+
+Memory is 16 bytes a version, and as much again for a tentative position. Pages of 64 are dropped once the actor has been
+past them for the longest fault plus the longest call plus 20 s. A written actor keeps its last page.
+
+## What escapes
+
+The report counts the first three.
+
+- A view that holds an update whose tentative answer nobody got, or that began in an earlier epoch, is verified only from
+  that update on. In lobby.toml at scale 0.02 that was 4,355 of 5.2 million views.
+- Gaps too long to search are only counted against the writes in doubt: 886 versions in tour.toml, which takes a whole
+  region down, and none in lobby.toml or peak.toml at that scale.
+- An answer that rests on a version older than the horizon.
+- Tentative answers to calls that an actor makes, whose region the generator does not know. Their verdicts are checked.
+- A view with no tentative update in it cannot show that one has vanished, since a crash may lose one and say so later.
+- Payloads of replies. Bodies are checked against a checksum, and only when they are read back.
+
+## Wrong guesses
+
+- *100,000 calls a second would be an easy share for one generator thread.* It takes over half a core, mostly in cache
+  misses. On a busy machine the thread got less than that, fell 10 s behind and never recovered. A lane now takes
+  60,000. That is not free: in single runs of players.toml at scale 4 the servers used 6.5 cores for seven lanes, and 4.7 for four
+  lanes that were lagging. Compare versions at the same `--lanes`.
+- *The lag was the collector's.* Generational Shenandoah on huge pages, and ZGC on pre-touched memory, lagged just as far.
+  But left alone, ZGC did spread over 12 GB and cost each lane 450,000 page faults, so its soft limit now follows the
+  live heap, and the same run stays at 3.5 GB.
