@@ -39,6 +39,9 @@ On 32 cores with a load average of 50 to 80, so as CPU time and not as rates.
 Memory is 16 bytes a version, and as much again for a tentative position. Pages of 64 are dropped once the actor has been
 past them for the longest fault plus the longest call plus 20 s. A written actor keeps its last page.
 
+Its tests feed it each kind of violation. To try the whole path as well, two bugs were planted in the actors for one run
+of the small test workload: a claim that wins a tie, and a wrong chain in about one read in a hundred. It reported 102 violations.
+
 ## What escapes
 
 The report counts the first three.
