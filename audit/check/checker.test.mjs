@@ -109,6 +109,18 @@ for (const [type, flaw, rule, changes] of DOCTORED) {
   test(`${type}: catches ${flaw}`, () => assert.ok(brokenRules(type, changes).includes(rule)));
 }
 
+test('in a failover, a view binds the order of just those updates that were acknowledged', () => {
+  const failover = [{ nodes: ['east-2'], startMs: 0, endMs: 1000 }];
+  const swapped = {
+    late: null, copy: null, ...finalRead(list('wba')),
+    aDone: receipt('a', confirmed(3)), bDone: receipt('b', confirmed(2)),
+  };
+  const unacknowledged = { ...swapped, a: write('a', { status: 'in_doubt' }) };
+  assert.deepEqual(brokenRules('MultiLog', swapped, failover), ['order-in-failover']);
+  assert.deepEqual(brokenRules('MultiLog', unacknowledged, failover), []);
+  assert.deepEqual(brokenRules('MultiLog', unacknowledged), ['submission-order']);
+});
+
 function isMet(name, records, faults = [], changes = {}) {
   return checkService(records, new Timeline({ ...run, ...changes }, faults)).find((f) => f.name === name).met;
 }

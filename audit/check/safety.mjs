@@ -104,7 +104,7 @@ function checkPrefix(read, last, report) {
   if (!sound) report('prefix', read, last);
 }
 
-function checkTentativeView(read, updates, own, mayLag, report) {
+function checkTentativeView(read, updates, own, inFailover, report) {
   const suffix = read.result.slice(read.version).map((id) => updates.get(id));
   const isOwn = (u) => u?.region === read.region && u.began?.startMs < read.endMs;
   if (!suffix.every(isOwn)) return report('own-suffix', read);
@@ -112,8 +112,12 @@ function checkTentativeView(read, updates, own, mayLag, report) {
   if (shown.size < suffix.length || suffix.some((u) => u.version <= read.version)) {
     return report('applied-once', read);
   }
-  const versions = suffix.map(({ version }) => version).filter(Boolean);
-  if (versions.some((version, i) => version < versions[i - 1])) report('submission-order', read);
+  // What a failing host showed but never acknowledged may die with it, and a retry then starts anew.
+  const failing = inFailover(read);
+  const binding = suffix.filter((u) => u.version && (!failing || u.accepted?.endMs <= read.endMs));
+  const versions = binding.map(({ version }) => version);
+  const reordered = versions.some((version, i) => version < versions[i - 1]);
+  if (reordered) report(failing ? 'order-in-failover' : 'submission-order', read);
   const steps = suffix.map((u, place) => ({ place, start: u.began, end: u.accepted }));
   checkRealTime(steps, (first, second) => report('submission-order', read, first, second));
 
@@ -121,12 +125,12 @@ function checkTentativeView(read, updates, own, mayLag, report) {
   const hidden = own.filter((u) => u.version > read.version && u.ifVersion === undefined && !shown.has(u));
   const skipped = hidden.find(({ version }) => version < versions.at(-1));
   const missing = hidden.find(({ accepted }) => accepted?.endMs < read.startMs);
-  if (skipped) report('own-updates-shown', skipped.began, read);
-  else if (missing) report(mayLag(read) ? 'note: own update hidden in a failover' : 'own-updates-shown', missing.accepted, read);
+  if (skipped) report(failing ? 'order-in-failover' : 'own-updates-shown', skipped.began, read);
+  else if (missing) report(failing ? 'note: own update hidden in a failover' : 'own-updates-shown', missing.accepted, read);
 }
 
-/** Checks all attempts on one actor. `mayLag` says if a replaced host may have given an answer. */
-export function checkActor(attempts, mayLag, report) {
+/** Checks all attempts on one actor. `inFailover` says if a replaced host may have given an answer. */
+export function checkActor(attempts, inFailover, report) {
   const multi = attempts[0].type === 'MultiLog';
   for (const attempt of attempts.filter(({ code }) => code)) {
     const { status, code, op, view } = attempt;
@@ -157,10 +161,11 @@ export function checkActor(attempts, mayLag, report) {
   const byRegion = groupBy(applied, ({ region }) => region);
   for (const own of byRegion.values()) {
     const inOrder = own.map((u) => ({ place: u.version, start: u.began, end: u.accepted }));
-    checkRealTime(inOrder, (first, second) => report('submission-order', first, second));
+    checkRealTime(inOrder, (first, second) =>
+      report(inFailover(first) ? 'order-in-failover' : 'submission-order', first, second));
   }
   const views = reads.filter(({ view }) => view === 'tentative');
-  views.forEach((read) => checkTentativeView(read, updates, byRegion.get(read.region) ?? [], mayLag, report));
+  views.forEach((read) => checkTentativeView(read, updates, byRegion.get(read.region) ?? [], inFailover, report));
   const copies = attempts.filter((a) => a.readBack && a.view === 'tentative');
   for (const tries of groupBy(copies, ({ region }) => region).values()) {
     const view = tries.at(-1);

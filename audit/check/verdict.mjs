@@ -11,13 +11,13 @@ const FAILOVER_MS = 3000;
 /** Returns, for each rule that was broken, how often, and the attempts that show it. */
 export function checkSafety(records, timeline) {
   const broken = {};
-  const mayLag = (read) => timeline.hurtNodes(read.region, read, FAILOVER_MS).size > 0;
+  const inFailover = (read) => timeline.hurtNodes(read.region, read, FAILOVER_MS).size > 0;
   const report = (rule, ...attempts) => {
     const entry = (broken[rule] ??= { count: 0, examples: [] });
     if (entry.count++ < EXAMPLES) entry.examples.push(attempts);
   };
   const calls = records.filter(({ key }) => key).sort((a, b) => a.startMs - b.startMs);
-  groupBy(calls, ({ type, key }) => `${type}/${key}`).forEach((actor) => checkActor(actor, mayLag, report));
+  groupBy(calls, ({ type, key }) => `${type}/${key}`).forEach((actor) => checkActor(actor, inFailover, report));
   return broken;
 }
 

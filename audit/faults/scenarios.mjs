@@ -138,6 +138,35 @@ export const SCENARIOS = {
       (c) => between(c, 'slow-disk oregon-1 3000', 'slow-disk oregon-1 0', { nodes: ['oregon-1'] }, () => seconds(12)),
     ),
   },
+  // Tentative updates are at their weakest while their region's store cannot journal them.
+  'stalled-store': {
+    regions: 3,
+    play: inTurn(
+      (c) => c.during('slow disks in virginia', { nodes: c.names('virginia') }, async () => {
+        for (const node of c.names('virginia')) await c.fault('slow-disk', node, 3000);
+        await seconds(8);
+        await crash(c, 'virginia-1', 4);
+        for (const node of c.names('virginia')) await c.fault('slow-disk', node, 0);
+      }),
+      (c) => pause(c, ['oregon-1', 'oregon-2'], 10),
+      (c) => cut(c, 'frankfurt', () =>
+        Promise.all([isolate(c, 'frankfurt-1', 10), seconds(3).then(() => powerLoss(c, ['frankfurt-2'], 3))])),
+    ),
+  },
+  // A rolling restart. Then two founders of virginia are replaced, and a crash falls in each drain.
+  'new-nodes': {
+    regions: 2,
+    play: async (c) => {
+      for (const node of c.names('oregon')) {
+        await c.during(`stop ${node}`, silent(node), () => c.fault('stop', node).then(() => c.start(node)));
+      }
+      for (const [founder, newcomer] of [['virginia-1', 'virginia-4'], ['virginia-2', 'virginia-5']]) {
+        await changeRegions(c, 'add-node', 'virginia');
+        await c.during(`drain ${founder}`, silent(founder), () =>
+          crashingThroughout(c, [newcomer], changeRegions(c, 'drain-node', founder)));
+      }
+    },
+  },
   clocks: {
     regions: 3,
     play: inTurn(

@@ -6,7 +6,7 @@ import { readJson, readRecords } from './run.mjs';
 const PATIENCE_MS = 120_000;
 const REPEATS = 2000;
 // Receipts and idempotency keys are promised for 15 minutes.
-const REMEMBERED_MS = 12 * 60_000;
+const REMEMBERED_MS = 14.5 * 60_000;
 
 async function inParallel(items, work) {
   const queue = items.values();
@@ -40,7 +40,10 @@ export async function readBack(folder) {
     await Promise.all(regions.map((r) => insist(r, { ...actor, op: 'read', view: 'tentative' }, caughtUp)));
   });
 
-  const decided = calls.filter((c) => c.id && isFinal(c) && client.nowMs() - c.endMs < REMEMBERED_MS);
+  // The 15 minutes surely began no earlier than the first attempt.
+  const firstMs = new Map();
+  for (const { id, startMs } of calls) firstMs.set(id, Math.min(startMs, firstMs.get(id) ?? Infinity));
+  const decided = calls.filter((c) => c.id && isFinal(c) && client.nowMs() - firstMs.get(c.id) < REMEMBERED_MS);
   const sample = decided.filter((c) => c.lost || Math.random() < REPEATS / decided.length);
   await inParallel(sample, async ({ op, type, key, id, receipt, ifVersion, region }) => {
     const heir = run.heirs?.[region];

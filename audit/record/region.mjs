@@ -23,7 +23,9 @@ const nextId = () => `${here}.${(serial++).toString(36)}`;
 const patient = () => client.nowMs() < giveUpMs;
 const backOff = (tries) => sleep(Math.min(4000, 250 * 2 ** tries) * (0.5 + Math.random()));
 const launch = (work) => (open++, work.finally(() => open--));
-const regionOrHeir = () => (client.pickNode(region) ? region : (run.heirs?.[region] ?? region));
+// A caller learns that its region has left when no node there takes the connection.
+const regionAfter = ({ status, region: tried }) =>
+  (status === 'unsent' && tried === region && run.heirs?.[region]) || region;
 
 /** Keys are replaced in turn, so that claims never stop and whole lists stay cheap to record. */
 function rollingKey(prefix, slot) {
@@ -38,10 +40,11 @@ async function read(call) {
   if (answer.version !== undefined) versionsSeen.set(call.key, answer.version);
 }
 
-async function pursueReceipt({ type, key, id, receipt }) {
+async function pursueReceipt(answer) {
+  const { type, key, id, receipt } = answer;
   for (let tries = 1; patient(); tries++) {
     await backOff(tries);
-    const answer = await client.attempt(regionOrHeir(), { op: 'receipt', type, key, id, receipt });
+    answer = await client.attempt(regionAfter(answer), { op: 'receipt', type, key, id, receipt });
     if (isFinal(answer)) return;
   }
 }
@@ -58,7 +61,7 @@ async function write(options) {
   const { move, ...repeat } = call;
   for (let tries = 0; !settled() && patient(); tries++) {
     await backOff(tries);
-    const through = regionOrHeir();
+    const through = regionAfter(answer);
     if (multi && through !== region) return;
     answer = await client.attempt(through, { ...repeat, retry: true });
   }
