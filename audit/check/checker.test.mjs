@@ -116,9 +116,24 @@ test('in a failover, a view binds the order of just those updates that were ackn
     aDone: receipt('a', confirmed(3)), bDone: receipt('b', confirmed(2)),
   };
   const unacknowledged = { ...swapped, a: write('a', { status: 'in_doubt' }) };
-  assert.deepEqual(brokenRules('MultiLog', swapped, failover), ['order-in-failover']);
+  assert.deepEqual(brokenRules('MultiLog', swapped, failover), ['submission-order']);
   assert.deepEqual(brokenRules('MultiLog', unacknowledged, failover), []);
   assert.deepEqual(brokenRules('MultiLog', unacknowledged), ['submission-order']);
+});
+
+test('an acknowledged update may lose its place only if it was sent again, undecided, in a failover', () => {
+  const failover = (node) => [{ nodes: [node], startMs: 0, endMs: 1000 }];
+  const swapped = (again) => ({
+    late: null, copy: null, ...finalRead(list('wba')),
+    aDone: receipt('a', confirmed(3)), bDone: receipt('b', confirmed(2)), again,
+  });
+  const undecided = swapped({ ...accepted('a'), startMs: 16, endMs: 18 });
+  const refused = swapped({ ...write('a', { status: 'refused' }), startMs: 16, endMs: 18 });
+  const decided = swapped(write('a', confirmed(3)));
+  assert.deepEqual(brokenRules('MultiLog', undecided, failover('east-2')), []);
+  assert.deepEqual(brokenRules('MultiLog', undecided, failover('west-2')), ['submission-order']);
+  assert.deepEqual(brokenRules('MultiLog', refused, failover('east-2')), ['submission-order']);
+  assert.deepEqual(brokenRules('MultiLog', decided, failover('east-2')), ['submission-order']);
 });
 
 function isMet(name, records, faults = [], changes = {}) {

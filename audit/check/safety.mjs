@@ -14,8 +14,13 @@ const earliest = (items, field) => items.reduce((a, b) => (!a || b[field] < a[fi
 const answered = ({ status }) => status === 'confirmed' || status === 'tentative';
 
 /** Gathers all that was said about one id. */
-function describeUpdate(id, attempts) {
+function describeUpdate(id, attempts, inFailover) {
   const sent = attempts.filter(({ op }) => op === 'write');
+  const verdict = earliest(attempts.filter(isFinal), 'endMs');
+  const open = sent.filter((attempt) => !isUnapplied(attempt) && !(attempt.startMs > verdict?.endMs));
+  // If the host that took it was replaced, a second sending is accepted anew, at a later place.
+  const resent = open.length > 1 && inFailover({ ...open[0], endMs: open.at(-1).endMs });
+  const accepted = earliest(sent.filter(answered), 'endMs');
   return {
     id,
     attempts,
@@ -23,8 +28,11 @@ function describeUpdate(id, attempts) {
     ifVersion: sent[0].ifVersion,
     // A refused attempt applied nothing, so the update cannot have happened before this one.
     began: earliest(sent.filter((attempt) => !isUnapplied(attempt)), 'startMs'),
-    accepted: earliest(sent.filter(answered), 'endMs'),
-    verdict: earliest(attempts.filter(isFinal), 'endMs'),
+    accepted,
+    resent,
+    // The answer after which its place among its region's updates can no longer change.
+    placed: resent ? verdict : accepted,
+    verdict,
   };
 }
 
@@ -112,20 +120,20 @@ function checkTentativeView(read, updates, own, inFailover, report) {
   if (shown.size < suffix.length || suffix.some((u) => u.version <= read.version)) {
     return report('applied-once', read);
   }
-  // What a failing host showed but never acknowledged may die with it, and a retry then starts anew.
+  // What a failing host showed may die with it. If it was unacknowledged or resent, it then starts anew.
   const failing = inFailover(read);
-  const binding = suffix.filter((u) => u.version && (!failing || u.accepted?.endMs <= read.endMs));
+  const isFixed = (u) => !u.resent && u.accepted?.endMs <= read.endMs;
+  const binding = suffix.filter((u) => u.version && (!failing || isFixed(u)));
   const versions = binding.map(({ version }) => version);
-  const reordered = versions.some((version, i) => version < versions[i - 1]);
-  if (reordered) report(failing ? 'order-in-failover' : 'submission-order', read);
-  const steps = suffix.map((u, place) => ({ place, start: u.began, end: u.accepted }));
+  if (versions.some((version, i) => version < versions[i - 1])) report('submission-order', read);
+  const steps = suffix.map((u, place) => ({ place, start: u.began, end: u.placed }));
   checkRealTime(steps, (first, second) => report('submission-order', read, first, second));
 
   // A conditional update may fail in a view and still be confirmed, so it need not show.
   const hidden = own.filter((u) => u.version > read.version && u.ifVersion === undefined && !shown.has(u));
   const skipped = hidden.find(({ version }) => version < versions.at(-1));
   const missing = hidden.find(({ accepted }) => accepted?.endMs < read.startMs);
-  if (skipped) report(failing ? 'order-in-failover' : 'own-updates-shown', skipped.began, read);
+  if (skipped) report('own-updates-shown', skipped.began, read);
   else if (missing) report(failing ? 'note: own update hidden in a failover' : 'own-updates-shown', missing.accepted, read);
 }
 
@@ -139,7 +147,7 @@ export function checkActor(attempts, inFailover, report) {
     if (!fits || !CODES[status]?.includes(code)) report('well-formed', attempt);
   }
   const byId = groupBy(attempts.filter(({ id }) => id), ({ id }) => id);
-  const updates = new Map([...byId].map(([id, group]) => [id, describeUpdate(id, group)]));
+  const updates = new Map([...byId].map(([id, group]) => [id, describeUpdate(id, group, inFailover)]));
   updates.forEach((update) => checkOutcomes(update, report));
 
   const reads = attempts.filter((attempt) => attempt.op === 'read' && answered(attempt));
@@ -160,9 +168,8 @@ export function checkActor(attempts, inFailover, report) {
 
   const byRegion = groupBy(applied, ({ region }) => region);
   for (const own of byRegion.values()) {
-    const inOrder = own.map((u) => ({ place: u.version, start: u.began, end: u.accepted }));
-    checkRealTime(inOrder, (first, second) =>
-      report(inFailover(first) ? 'order-in-failover' : 'submission-order', first, second));
+    const inOrder = own.map((u) => ({ place: u.version, start: u.began, end: u.placed }));
+    checkRealTime(inOrder, (first, second) => report('submission-order', first, second));
   }
   const views = reads.filter(({ view }) => view === 'tentative');
   views.forEach((read) => checkTentativeView(read, updates, byRegion.get(read.region) ?? [], inFailover, report));
