@@ -6,6 +6,13 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | --- | --- | --- | --- |
 | seeds 128 and 1500 of the first 1,500 | A region could never finish leaving. It had won the claim of a multi-instance actor without hearing so, and had journaled updates for it. Its sealed shard would not create the actor, its heir could not until it had left, and it could not leave until the journal drained. | A sealed shard creates an actor that its own journal waits for, and hands it over in the same batch. | `RegressionTest` |
 | reading the rule for old receipts | After 19 minutes of partition, an update lost in a crash ended in doubt instead of rejected, because its age was judged by the client's oldest open update. By the code, its receipt would then have read as confirmed once the client's floor passed it. | A copy never forgets a client that has an update queued, and so knows that a later number is lost. A verdict of "in doubt" is stored. | `RetentionTest` |
+| reading the shard clock | An update lost in a crash later read as **confirmed**. A shard's clock is saved only with a write, so after a lull a crash set it back by the whole lull. The receipt then still seemed recent when its rejection had expired and its client's floor had passed it. | A receipt's time is at most 55 s past the clock that the store has confirmed. The first update after a lull waits, at most 250 ms, for the clock to be saved. | `RetentionTest` |
+| reading against the largest message | Nothing bounded a shard's batch. Eighty results of 1 MiB, or 80,000 rejections under a long key, made a commit of over 80 MB, which no message can carry. | A run of calls, a journal batch, a page of verdicts and a save are each bounded by what they will write. A shard with 12 MiB in its open batch defers or refuses more, and one near the limit gives up its epoch. | `WaywardActorTest` |
+| the same | Results that clients had not acknowledged piled up in the actor's header. Twenty clients with 4 MiB each crashed its shard. | Past 8 MiB the oldest results and reasons are dropped. The outcome and version stay. | `WaywardActorTest` |
+| reading the undo | An update that throws is undone by running the earlier ones again. A nondeterministic one among them was then saved with another effect than it had been answered with. | The undo compares results. If one differs, the calls are run afresh with a checkpoint after each. | `WaywardActorTest` |
+| the same | An update that changed the state and then threw `Malformed` was answered as invalid, and its change was kept. | It is undone like any other. | `WaywardActorTest` |
+| deploying an actor under the other kind | Single to multi: every call crashed the shard. Multi to single: the next update silently dropped the sequencer's record of its copies. | The first now works. The second refuses calls, and loses nothing. | `WaywardActorTest` |
+| reading tasks | A task ignored `ifVersion`, and its result had no limit. | Both are invalid. | `WaywardActorTest` |
 
 ## Known, and not fixed
 

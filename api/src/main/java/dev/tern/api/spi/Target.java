@@ -154,7 +154,7 @@ public record Target(
   private static <R> R decode(TypedMethod<R> method, byte @Nullable [] result) {
     if (result == null && method.result() != Shape.Primitive.VOID) {
       throw new IllegalStateException(
-          method + " was applied, but an earlier call took its result; query the actor instead");
+          method + " was applied, but its result is no longer kept; query the actor instead");
     }
     return method.decode(result == null ? NOTHING : result);
   }

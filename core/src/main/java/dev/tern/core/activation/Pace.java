@@ -46,14 +46,18 @@ public final class Pace {
   }
 
   private void save() {
+    if (owner.shard.batchFull()) {
+      owner.shard.afterCommit(owner.pinned(this::finish));
+      return;
+    }
     wanted = false;
     notBeforeMs =
         owner.site.loop().millis() + Math.min(save.getAsInt() / BYTES_A_MS, LONGEST_GAP_MS);
-    owner.shard.afterCommit(
-        owner.pinned(
-            () -> {
-              busy = false;
-              advance();
-            }));
+    owner.shard.afterCommit(owner.pinned(this::finish));
+  }
+
+  private void finish() {
+    busy = false;
+    advance();
   }
 }

@@ -55,6 +55,16 @@ public final class Answers {
     };
   }
 
+  /** About how much of an answer is its result or reason. */
+  public static int payloadBytes(Answer answer) {
+    return switch (answer) {
+      case Answer.Confirmed it -> it.result() == null ? 0 : it.result().length;
+      case Answer.Tentative it -> it.result() == null ? 0 : it.result().length;
+      case Answer.Rejected it -> it.reason().length();
+      case Answer.Refused _, Answer.InDoubt _, Answer.Invalid _ -> 0;
+    };
+  }
+
   private static void writeResult(byte @Nullable [] result, Output out) {
     out.writeVarLong(result == null ? 0 : result.length + 1L);
     if (result != null) {

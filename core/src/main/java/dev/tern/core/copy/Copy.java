@@ -24,7 +24,6 @@ import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +40,8 @@ public final class Copy extends Activation {
   private final TentativeView view;
   private final Receipts receipts;
   private final Subscription subscription;
+  private final Anteroom anteroom;
   private final Pace pace = new Pace(this, this::persist);
-
-  /** Calls that wait for a cold copy's first push. */
-  private final List<Attempt> cold = new ArrayList<>();
 
   private long usedAtS;
   private long savedUsedAtS;
@@ -65,6 +62,7 @@ public final class Copy extends Activation {
             batch -> subscription.send(new Submit(id, subscription.number(), batch.bytes())));
     view = new TentativeView(shard, this, journal, prefix::instantiate);
     receipts = new Receipts(shard, id, journal.ids());
+    anteroom = new Anteroom(shard, this, subscription, this::serve);
   }
 
   /** Runs an update, or a query of the tentative or confirmed view. */
@@ -74,11 +72,7 @@ public final class Copy extends Activation {
       saveSoon();
     }
     subscription.begin(prefix.version());
-    if (subscription.worthWaiting() || !cold.isEmpty()) {
-      cold.add(attempt);
-    } else {
-      serve(attempt);
-    }
+    anteroom.enter(attempt);
   }
 
   public void track(CallMessage.Track track, Peer from) {
@@ -111,7 +105,7 @@ public final class Copy extends Activation {
         subscription.ask(prefix.version());
       }
       journal.rewind();
-      thaw();
+      anteroom.thaw();
     }
   }
 
@@ -137,7 +131,7 @@ public final class Copy extends Activation {
     }
     owedAck = Math.max(owedAck, push.subscription());
     pace.request();
-    thaw();
+    anteroom.thaw();
   }
 
   /**
@@ -175,12 +169,12 @@ public final class Copy extends Activation {
 
   @Override
   protected boolean unfinished() {
-    return !journal.isEmpty() || subscription.awaited() || !cold.isEmpty();
+    return !journal.isEmpty() || subscription.awaited() || !anteroom.isEmpty();
   }
 
   @Override
   protected void pursue(long nowMs) {
-    thaw();
+    anteroom.thaw();
     if (subscription.awaited() && journal.isEmpty() && shard.clockS() - usedAtS > ASKS_FOR_S) {
       subscription.end();
     }
@@ -193,14 +187,6 @@ public final class Copy extends Activation {
   protected void discard() {
     super.discard();
     journal.discard();
-  }
-
-  private void thaw() {
-    if (!cold.isEmpty() && !subscription.worthWaiting()) {
-      site.stats().add(Stats.Event.COLD_COPY_SERVED, subscription.current() ? 0 : 1);
-      cold.forEach(this::serve);
-      cold.clear();
-    }
   }
 
   private void serve(Attempt attempt) {
@@ -264,7 +250,7 @@ public final class Copy extends Activation {
       if (call.named()) {
         receipts.watch(call, attempt.from());
       }
-      attempt.answer(answer, issuedAtS);
+      attempt.answer(answer, shard.receiptTimeS(issuedAtS));
     } else if (earlier == null) {
       attempt.answer(answer);
     } else {
@@ -286,7 +272,7 @@ public final class Copy extends Activation {
         return invalid;
       }
     }
-    journal.add(update);
+    journal.add(update, answer);
     if (update.id().named()) {
       shard.memories().keep(receipts.key(update.id()), update.method(), answer);
     }

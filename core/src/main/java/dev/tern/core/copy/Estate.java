@@ -31,7 +31,7 @@ public final class Estate {
           "this receipt has expired or was not issued here; ask the region that issued it, within 15 minutes of the verdict");
 
   /** Less than outcomes are kept, by more than a crash can set a shard's clock back. */
-  private static final long RECENT_S = Outcomes.KEPT_S - 60;
+  private static final long RECENT_S = Outcomes.KEPT_S - Shard.CLOCK_SLACK_S - 5;
 
   private Estate() {}
 

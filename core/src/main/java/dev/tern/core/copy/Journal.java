@@ -3,6 +3,7 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.activation.Activation;
+import dev.tern.core.call.Answers;
 import dev.tern.core.link.Retry;
 import dev.tern.core.sequencer.Batch;
 import dev.tern.core.sequencer.Verdicts;
@@ -26,6 +27,10 @@ final class Journal {
 
   private static final int MAX_RESIDENT_BYTES = 16 << 20;
   private static final int BATCH_BYTES = 64 << 10;
+
+  /** The sequencer orders a batch whole, so its verdicts, too, must not be many megabytes. */
+  private static final int BATCH_VERDICT_BYTES = 1 << 20;
+
   private static final int REFILL_BYTES = 512 << 10;
 
   /** Until the sequencer has granted any. */
@@ -59,6 +64,7 @@ final class Journal {
   private @Nullable Entry newest;
   private @Nullable Entry unsent;
   private Batch.@Nullable Builder open;
+  private int openVerdictBytes;
 
   /** Positions: of the last update with a verdict, and of the last one accepted. */
   private long resolved;
@@ -141,14 +147,16 @@ final class Journal {
     journaled(link(batch));
   }
 
-  void add(Update update) {
+  void add(Update update, Answer forecast) {
     if (open == null) {
       open = new Batch.Builder(accepted + 1);
+      openVerdictBytes = 0;
       shard.beforeCommit(activation.pinned(this::closeBatch));
     }
     open.add(update);
     note(update);
-    if (open.sizeBytes() >= BATCH_BYTES) {
+    openVerdictBytes += id.keyBytes() + Answers.payloadBytes(forecast);
+    if (open.sizeBytes() >= BATCH_BYTES || openVerdictBytes >= BATCH_VERDICT_BYTES) {
       closeBatch();
     }
   }

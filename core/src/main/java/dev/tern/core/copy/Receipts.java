@@ -141,9 +141,12 @@ final class Receipts {
     return unsent.size() > before;
   }
 
-  /** Drops the outcomes of clients that have long been silent and await nothing. */
+  /**
+   * Drops the outcomes of clients that have long been silent and await nothing, and excess results.
+   */
   void forgetExpired() {
     outcomes.forgetExpired(shard.clockS(), queued::hasAny);
+    outcomes.shedResults();
   }
 
   private void loseOrForget(CallId call, boolean remembered) {

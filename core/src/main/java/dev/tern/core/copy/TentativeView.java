@@ -119,9 +119,7 @@ final class TentativeView {
       return refusal;
     }
     Answer answer = state.apply(update);
-    if (state.checkpointDue()) {
-      state.encode();
-    }
+    state.checkpointIfDue();
     return answer;
   }
 

@@ -10,6 +10,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.shard.Attempt;
@@ -51,6 +52,12 @@ final class Task implements TaskContext {
 
   void start() {
     shard.site().stats().add(Stats.Event.TASK);
+    if (call.ifVersion() != Request.ANY_VERSION) {
+      attempt.answer(
+          new Answer.Invalid(
+              Answer.Flaw.MALFORMED, "a task is not atomic; put ifVersion on one of its updates"));
+      return;
+    }
     unlessRemembered(this::run);
   }
 
@@ -125,8 +132,7 @@ final class Task implements TaskContext {
               "an actor that the task called did not answer; retry with the same id"));
       return;
     }
-    Answer answer =
-        cause == null ? new Answer.Confirmed(version, result) : LiveState.rejection(cause);
+    Answer answer = cause == null ? success(result) : LiveState.rejection(cause);
     if (!call.id().named()) {
       attempt.answer(answer);
       return;
@@ -136,6 +142,12 @@ final class Task implements TaskContext {
           shard.memories().keep(memoryKey(), call.method(), answer);
           attempt.answerAfterCommit(answer);
         });
+  }
+
+  private Answer success(byte @Nullable [] result) {
+    return result != null && result.length > Limits.RESULT_BYTES
+        ? LiveState.RESULT_TOO_LARGE
+        : new Answer.Confirmed(version, result);
   }
 
   private void unlessRemembered(Runnable otherwise) {

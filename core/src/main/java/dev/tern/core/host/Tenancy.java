@@ -70,6 +70,11 @@ final class Tenancy {
     } else if (type.instances() == Instances.SINGLE
         || (attempt.isQuery() && call.view() == View.LATEST)) {
       ownership.call(attempt);
+    } else if (attempt.forwarded()) {
+      // A copy here would issue a receipt that the caller's region knows nothing of.
+      attempt.refuse(
+          Answer.Cause.REGION_UNREACHABLE,
+          "this actor is multi-instance in its own region; deploy that build here too");
     } else if (shard.site().cluster().mayBeReplaced()) {
       // A tentative answer passes no fence, so here it could miss what a successor has accepted.
       attempt.refuse(Answer.Cause.NOT_OWNER, "this host is cut off from its region; call another");
@@ -119,7 +124,9 @@ final class Tenancy {
       return;
     }
     if (message instanceof ShardMessage.Push push) {
-      visitCopy(push.actor(), copy -> copy.receive(push));
+      if (!shard.batchFull()) {
+        visitCopy(push.actor(), copy -> copy.receive(push));
+      }
       return;
     }
     if (message instanceof ShardMessage.Moved moved && copies.active(moved.actor()) != null) {

@@ -26,6 +26,9 @@ import java.util.function.Consumer;
 public final class Ownership {
   private record Forwarded(Attempt attempt, Location believed) {}
 
+  /** Far less than outcomes are kept, so that a host back from a pause forwards no old call. */
+  private static final long FORWARDS_UNCONFIRMED_FOR_S = 300;
+
   private final Shard shard;
   private final Catalog catalog;
   private final Activations<Home> homes;
@@ -95,6 +98,10 @@ public final class Ownership {
       forwarded.removeFirst();
     }
     if (attempt.answered()) {
+      return;
+    }
+    if (shard.unconfirmedS() > FORWARDS_UNCONFIRMED_FOR_S) {
+      shard.confirmClock(() -> forward(attempt, region, believed));
       return;
     }
     long ticket = shard.nextTicket();

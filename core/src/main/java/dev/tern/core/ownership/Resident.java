@@ -7,6 +7,8 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Limits;
+import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Location;
 import dev.tern.core.sequencer.Sequencer;
@@ -28,11 +30,17 @@ import org.jspecify.annotations.Nullable;
 
 /** An actor that this region owns: its state, its outcomes, and the calls about to run on it. */
 final class Resident implements Sequencer.Seat {
+  private static final Answer TOO_MUCH_AT_ONCE =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED, "the calls before this one returned too much; try again");
+
   private final Home home;
   private final Shard shard;
   private final ActorType<?> type;
   private final ActorId id;
-  private final @Nullable Sequencer sequencer;
+
+  /** A build in which the actor is single-instance keeps the sequencer that it finds stored. */
+  private @Nullable Sequencer sequencer;
 
   private long version;
   private Outcomes outcomes = new Outcomes();
@@ -60,13 +68,15 @@ final class Resident implements Sequencer.Seat {
     memoriesUntilS = untilS == 0 ? 0 : Math.max(0, untilS + shiftS);
     outcomes = Outcomes.read(in);
     outcomes.shiftClock(shiftS);
-    if (sequencer != null) {
+    if (in.remaining() > 0) {
+      sequencer = sequencer != null ? sequencer : new Sequencer(shard, id, home, this);
       sequencer.feed().readHeader(in);
     }
   }
 
   void writeHeader(Output out) {
     outcomes.forgetExpired(shard.clockS(), _ -> false);
+    outcomes.shedResults();
     outcomes.write(out.writeVarLong(version).writeVarLong(memoriesUntilS));
     if (sequencer != null) {
       sequencer.feed().writeHeader(out);
@@ -85,6 +95,13 @@ final class Resident implements Sequencer.Seat {
   void call(Attempt attempt) {
     if (shard.storeTrouble() instanceof Answer.Refused trouble) {
       attempt.answer(trouble);
+      return;
+    }
+    if (sequencer != null && type.instances() == Instances.SINGLE) {
+      attempt.refuse(
+          Answer.Cause.STORE_UNAVAILABLE,
+          type.name()
+              + " is stored as multi-instance, and may have copies; deploy it as that again");
       return;
     }
     if (attempt.isQuery() || !attempt.call().id().named()) {
@@ -180,9 +197,9 @@ final class Resident implements Sequencer.Seat {
     List<Attempt> attempts = queued;
     queued = new ArrayList<>(1);
     attempts.removeIf(Attempt::answered);
-    Answer unreadable = live().unreadable();
-    if (unreadable != null) {
-      attempts.forEach(attempt -> attempt.answer(unreadable));
+    Answer refusal = shard.batchFull() ? shard.backlog() : live().unreadable();
+    if (refusal != null) {
+      attempts.forEach(attempt -> attempt.answer(refusal));
       return;
     }
     Run run = new Run(attempts, false);
@@ -197,7 +214,9 @@ final class Resident implements Sequencer.Seat {
       saveLive(state, Image.change(savedState(), state));
     }
     for (int i = 0; i < attempts.size(); i++) {
-      attempts.get(i).expose();
+      if (!(run.answers[i] instanceof Answer.Refused)) {
+        attempts.get(i).expose();
+      }
       attempts.get(i).answerAfterCommit(run.answers[i]);
     }
   }
@@ -215,12 +234,18 @@ final class Resident implements Sequencer.Seat {
       this.answers = new Answer[attempts.size()];
       this.ran = new LinkedHashMap<>(2 * attempts.size());
       long wallMs = shard.site().loop().wallMs();
+      long resultBytes = 0;
       for (int i = 0; i < answers.length; i++) {
+        if (resultBytes > Limits.RESULT_BYTES) {
+          answers[i] = TOO_MUCH_AT_ONCE;
+          continue;
+        }
         CallMessage.Call call = attempts.get(i).call();
         answers[i] =
             attempts.get(i).isQuery()
                 ? live().query(call.method(), call.arguments(), wallMs)
                 : update(i, Update.of(call, wallMs), checkingSize);
+        resultBytes += Answers.payloadBytes(answers[i]);
       }
     }
 
@@ -243,7 +268,9 @@ final class Resident implements Sequencer.Seat {
       long nowS = ran.isEmpty() ? 0 : shard.clockS();
       for (int index : ran.values()) {
         CallMessage.Call call = attempts.get(index).call();
-        if (answers[index] instanceof Answer.Invalid it && it.flaw() == Answer.Flaw.MALFORMED) {
+        if (answers[index] instanceof Answer.Refused
+            || (answers[index] instanceof Answer.Invalid it
+                && it.flaw() == Answer.Flaw.MALFORMED)) {
           continue;
         }
         any = true;

@@ -261,7 +261,7 @@ public final class Feed {
   private void take(Follower follower, long position) {
     while (!follower.untaken.isEmpty() && follower.untaken.element().last() <= position) {
       Verdicts page = follower.untaken.remove();
-      follower.untakenBytes -= page.bytes().length;
+      follower.untakenBytes -= page.weightBytes();
       shard.delete(key(page));
     }
   }

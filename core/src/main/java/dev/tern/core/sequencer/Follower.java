@@ -75,6 +75,10 @@ final class Follower {
 
   void keep(Verdicts page) {
     untaken.add(page);
-    untakenBytes += page.bytes().length;
+    untakenBytes += page.weightBytes();
+  }
+
+  int unsavedBytes() {
+    return unsaved == null ? 0 : unsaved.weightBytes();
   }
 }

@@ -13,6 +13,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Update;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -42,10 +43,19 @@ public final class Sequencer {
   }
 
   private static final int MAX_UNTAKEN_BYTES = 12 << 20;
+  private static final int MAX_UNSAVED_BYTES = 8 << 20;
+
+  /** A copy ends a batch well before this, unless the results that it foresaw were far smaller. */
+  private static final int MAX_BATCH_VERDICT_BYTES = 8 << 20;
+
+  private static final Answer TOO_MUCH_AT_ONCE =
+      new Answer.Rejected("the updates before this one returned too much; submit it again", false);
+
   private static final long SLICE_NANOS = 500_000;
   private static final int SLICE_BATCHES = 64;
 
   private final Shard shard;
+  private final ActorId id;
   private final Activation activation;
   private final Seat seat;
   private final Pace pace;
@@ -54,6 +64,7 @@ public final class Sequencer {
   /** What has been ordered since the last save, in case it has to be done again. */
   private final List<Ordered> unsaved = new ArrayList<>();
 
+  private long unsavedBytes;
   private boolean sliceScheduled;
   private int nextFollower;
   private boolean retired;
@@ -62,6 +73,7 @@ public final class Sequencer {
 
   public Sequencer(Shard shard, ActorId id, Activation activation, Seat seat) {
     this.shard = shard;
+    this.id = id;
     this.activation = activation;
     this.seat = seat;
     this.pace = new Pace(activation, this::publish);
@@ -126,11 +138,10 @@ public final class Sequencer {
     long endNanos = shard.site().loop().nanos() + SLICE_NANOS;
     List<Follower> followers = feed.followers();
     int ordered = 0;
-    for (int idle = 0; idle < followers.size(); ) {
+    for (int idle = 0; idle < followers.size() && unsavedBytes <= MAX_UNSAVED_BYTES; ) {
       Follower follower = followers.get(nextFollower);
       nextFollower = (nextFollower + 1) % followers.size();
-      long heldBytes =
-          follower.untakenBytes + (follower.unsaved == null ? 0 : follower.unsaved.sizeBytes());
+      long heldBytes = follower.untakenBytes + follower.unsavedBytes();
       if (follower.inbox.isEmpty() || heldBytes > MAX_UNTAKEN_BYTES) {
         idle++;
         continue;
@@ -150,21 +161,26 @@ public final class Sequencer {
   private void order(Ordered next, boolean checkingSize) {
     Follower from = next.from();
     if (from.unsaved == null) {
-      from.unsaved = new Verdicts.Builder(from.region, next.batch().first());
+      from.unsaved = new Verdicts.Builder(id, from.region, next.batch().first());
     }
     Verdicts.Builder verdicts = from.unsaved;
-    LiveState live = seat.live();
+    int bytesBefore = verdicts.weightBytes();
     next.batch()
         .forEach(
             update -> {
-              Answer answer = checkingSize ? live.applyAndEncode(update) : live.apply(update);
-              verdicts.add(
-                  update,
-                  answer instanceof Answer.Invalid it
-                      ? new Answer.Rejected(it.reason(), false)
-                      : answer);
+              boolean room = verdicts.weightBytes() - bytesBefore <= MAX_BATCH_VERDICT_BYTES;
+              verdicts.add(update, room ? judge(update, checkingSize) : TOO_MUCH_AT_ONCE);
             });
+    unsavedBytes += verdicts.weightBytes() - bytesBefore;
     shard.site().stats().add(Stats.Event.UPDATE_SEQUENCED, next.batch().count());
+  }
+
+  private Answer judge(Update update, boolean checkingSize) {
+    return switch (checkingSize ? seat.live().applyAndEncode(update) : seat.live().apply(update)) {
+      case Answer.Invalid it -> new Answer.Rejected(it.reason(), false);
+      case Answer.Refused it -> new Answer.Rejected(it.reason(), false);
+      case Answer verdict -> verdict;
+    };
   }
 
   /**
@@ -196,6 +212,10 @@ public final class Sequencer {
     seat.saveLive(state, change);
     feed.saved(versionBefore, change);
     unsaved.clear();
+    if (unsavedBytes > MAX_UNSAVED_BYTES) {
+      scheduleSlice();
+    }
+    unsavedBytes = 0;
     return change == null ? state.length : change.length;
   }
 }

@@ -2,6 +2,7 @@ package dev.tern.core.shard;
 
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
+import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.Envelope;
@@ -110,6 +111,9 @@ public final class Attempt implements Runnable {
 
   /** Answers through the shard's output gate. */
   public void answerAfterCommit(Answer answer) {
+    if (list != null) {
+      list.hold(Answers.payloadBytes(answer));
+    }
     staged = answer;
     Objects.requireNonNull(shard).afterCommit(this);
   }
@@ -147,7 +151,9 @@ public final class Attempt implements Runnable {
   }
 
   int weightBytes() {
-    return OVERHEAD_BYTES + call.arguments().length;
+    return OVERHEAD_BYTES
+        + call.arguments().length
+        + (staged == null ? 0 : Answers.payloadBytes(staged));
   }
 
   private boolean close(@Nullable Answer answer) {

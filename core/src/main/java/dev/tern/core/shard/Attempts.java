@@ -56,6 +56,11 @@ public final class Attempts {
     }
   }
 
+  /** Counts a result that waits at the gate. */
+  void hold(int resultBytes) {
+    held.take(resultBytes);
+  }
+
   void close(Attempt attempt, @Nullable Answer answer) {
     if (attempt.older == null) {
       oldest = attempt.newer;

@@ -3,6 +3,7 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
@@ -27,6 +28,14 @@ public final class Shard {
    */
   private static final int CLOCK_SAVE_S = 30;
 
+  /** A crash never sets a receipt's time back by more than this; see {@link #receiptTimeS}. */
+  public static final int CLOCK_SLACK_S = 55;
+
+  /** A batch must fit one message. This leaves room for the largest save that may yet join it. */
+  private static final int FULL_BATCH_BYTES = 12 << 20;
+
+  private static final int MAX_BATCH_BYTES = Limits.MESSAGE_BYTES - (6 << 20);
+
   private final Site site;
   private final Lane lane;
   private final int number;
@@ -42,6 +51,7 @@ public final class Shard {
 
   private Meta meta = Meta.FRESH;
   private long clockOriginMs;
+  private long confirmedClockS;
   private long lastTicket;
 
   /**
@@ -79,6 +89,7 @@ public final class Shard {
         this,
         (stored, senders) -> {
           meta = stored;
+          confirmedClockS = stored.clockS();
           clockOriginMs = site.loop().millis() - 1000 * stored.clockS();
           memories.open(stored.hasMemories());
           opened.accept(senders);
@@ -104,6 +115,27 @@ public final class Shard {
   /** Seconds for which the shard has had an owner. It never runs fast, whatever wall clocks do. */
   public long clockS() {
     return (site.loop().millis() - clockOriginMs) / 1000;
+  }
+
+  /** For how long the clock has run since the store last confirmed it, and so the epoch. */
+  public long unconfirmedS() {
+    return clockS() - confirmedClockS;
+  }
+
+  /** Saves the clock, and runs a turn once that is confirmed. */
+  public void confirmClock(Runnable then) {
+    if (meta.clockS() != clockS()) {
+      saveClock();
+    }
+    afterCommit(then);
+  }
+
+  /**
+   * The time for a receipt. If it lay far ahead of what a later epoch starts from, the receipt
+   * would seem recent there long after its outcome had been forgotten.
+   */
+  public long receiptTimeS(long issuedAtS) {
+    return Math.min(issuedAtS, confirmedClockS + CLOCK_SLACK_S);
   }
 
   /** A number above all that this shard has given out, in any epoch. */
@@ -138,9 +170,14 @@ public final class Shard {
 
   /** Null unless so many writes wait for the store that even tentative ones must be refused. */
   public Answer.@Nullable Refused backlog() {
-    return site.unconfirmed().exceeded()
+    return site.unconfirmed().exceeded() || batchFull()
         ? new Answer.Refused(Answer.Cause.OVERLOADED, "too many writes await the store; slow down")
         : null;
+  }
+
+  /** Whether whatever can wait for the next batch should. */
+  public boolean batchFull() {
+    return writes.size() > FULL_BATCH_BYTES;
   }
 
   public void put(byte[] key, byte[] value) {
@@ -153,6 +190,10 @@ public final class Shard {
 
   /** Adds a write to the open batch. */
   public void write(Commit.Operation operation, byte[] key, byte[] value, int valueLength) {
+    if (writes.size() + key.length + valueLength > MAX_BATCH_BYTES) {
+      // Better to lose this epoch than to block the lane, and all its shards, for ever.
+      throw new IllegalStateException("a batch has grown too large for the store");
+    }
     Commit.addWrite(writes, operation, key, value, valueLength);
     touch();
     lane.grew(key.length + valueLength);
@@ -249,7 +290,7 @@ public final class Shard {
     }
     beforeCommit.clear();
     if (writes.size() > 0 && clockS() - meta.clockS() >= CLOCK_SAVE_S) {
-      saveMeta(new Meta(clockS(), meta.hasMemories(), meta.heir()));
+      saveClock();
     }
   }
 
@@ -291,9 +332,14 @@ public final class Shard {
     onLost.accept(this);
   }
 
+  private void saveClock() {
+    saveMeta(new Meta(clockS(), meta.hasMemories(), meta.heir()));
+  }
+
   private void saveMeta(Meta next) {
     meta = next;
     put(Keys.META, next.write().toBytes());
+    afterCommit(() -> confirmedClockS = next.clockS());
   }
 
   private void touch() {

@@ -14,7 +14,9 @@ import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -26,17 +28,32 @@ import org.slf4j.LoggerFactory;
  * and running the good updates since, so one that succeeds pays for no defensive copy.
  */
 public final class LiveState {
+  public static final Answer RESULT_TOO_LARGE =
+      new Answer.Invalid(
+          Answer.Flaw.TOO_LARGE,
+          "the result passes " + Limits.RESULT_BYTES + " bytes; return less");
+
   private static final Logger LOG = LoggerFactory.getLogger(LiveState.class);
   private static final int MAX_REASON_CHARS = 1000;
+
+  /** Bounds the turn that {@link #applyAndEncode} takes, over all its calls on one object. */
+  private static final long MAX_CAREFUL_BYTES = 128 << 20;
+
+  private record Applied(Update update, byte[] result) {}
 
   private final ActorType<Object> type;
   private final ActorId id;
   private final Output scratch;
   private final TurnContext context = new TurnContext();
-  private final List<Update> sinceCheckpoint = new ArrayList<>();
+  private final List<Applied> sinceCheckpoint = new ArrayList<>();
   private byte[] checkpoint;
   private long version;
   private @Nullable Object actor;
+  private long carefulBytes;
+  private int failedCheckpointAt;
+
+  /** Whether an undo ran an update again to another effect than it had been answered with. */
+  private boolean diverged;
 
   /** Nothing is decoded until it is needed. The scratch buffer is used only within a call. */
   @SuppressWarnings("unchecked") // Only objects that the type itself made are passed back to it.
@@ -88,21 +105,31 @@ public final class LiveState {
           "the version is " + version + ", not " + update.ifVersion(), false);
     }
     Answer answer = invoke(update, version + 1);
-    if (answer instanceof Answer.Confirmed) {
+    if (answer instanceof Answer.Confirmed it) {
       version++;
-      sinceCheckpoint.add(update);
+      sinceCheckpoint.add(new Applied(update, Objects.requireNonNull(it.result())));
     } else if (context.tainted) {
       undo();
     }
     return answer;
   }
 
-  /** As {@link #apply}, but also declines an update that leaves a state too large to be saved. */
+  /**
+   * As {@link #apply}, but never runs an update twice, and also declines one that leaves a state
+   * which cannot be saved. That is slow, so after many it answers {@code Refused}.
+   */
   public Answer applyAndEncode(Update update) {
+    carefulBytes += checkpoint.length;
+    if (carefulBytes > MAX_CAREFUL_BYTES) {
+      return new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "another update overfilled the actor, and too many came with it to try each; submit it again");
+    }
     Answer answer = apply(update);
     if (answer instanceof Answer.Confirmed && encode() == null) {
       version--;
       sinceCheckpoint.removeLast();
+      carefulBytes += scratch.size();
       undo();
       return new Answer.Invalid(
           Answer.Flaw.TOO_LARGE,
@@ -113,26 +140,36 @@ public final class LiveState {
     return answer;
   }
 
-  /** The state's bytes, which become the checkpoint, or null if it cannot be saved. */
+  /**
+   * The state's bytes, which become the checkpoint. Null if it cannot be saved, or is not what the
+   * answers so far describe; then start again, with {@link #applyAndEncode}.
+   */
   public byte @Nullable [] encode() {
-    if (!sinceCheckpoint.isEmpty()) {
-      try {
-        type.writeState(actor(), scratch.truncate(0));
-      } catch (RuntimeException | StackOverflowError e) {
-        return null;
-      }
-      if (scratch.size() > Limits.STATE_BYTES) {
-        return null;
-      }
-      checkpoint = scratch.toBytes();
-      sinceCheckpoint.clear();
-    }
-    return checkpoint;
+    return !diverged && checkpoint(Limits.STATE_BYTES) ? checkpoint : null;
   }
 
-  /** Whether an undo would now cost more than a checkpoint. */
-  public boolean checkpointDue() {
-    return sinceCheckpoint.size() > 256 + checkpoint.length / 128;
+  /** For a state that is never saved: takes a checkpoint once an undo would cost more than one. */
+  public void checkpointIfDue() {
+    if (sinceCheckpoint.size() > 256 + checkpoint.length / 128 + 2L * failedCheckpointAt) {
+      failedCheckpointAt = checkpoint(Integer.MAX_VALUE) ? 0 : sinceCheckpoint.size();
+    }
+  }
+
+  private boolean checkpoint(int maxBytes) {
+    if (sinceCheckpoint.isEmpty()) {
+      return checkpoint.length <= maxBytes;
+    }
+    try {
+      type.writeState(actor(), scratch.truncate(0));
+    } catch (RuntimeException | StackOverflowError e) {
+      return false;
+    }
+    if (scratch.size() > maxBytes) {
+      return false;
+    }
+    checkpoint = scratch.toBytes();
+    sinceCheckpoint.clear();
+    return true;
   }
 
   private Answer invoke(Update turn, long versionAfter) {
@@ -141,7 +178,6 @@ public final class LiveState {
     try {
       type.invoke(target, turn.method(), turn.arguments(), context, scratch.truncate(0));
     } catch (Malformed e) {
-      context.tainted = false;
       return new Answer.Invalid(
           Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
     } catch (Rejected e) {
@@ -152,12 +188,9 @@ public final class LiveState {
       LOG.debug("{} '{}' threw", type.name(), id.key(), e);
       return rejection(e);
     }
-    if (scratch.size() > Limits.RESULT_BYTES) {
-      return new Answer.Invalid(
-          Answer.Flaw.TOO_LARGE,
-          "the result passes " + Limits.RESULT_BYTES + " bytes; return less");
-    }
-    return new Answer.Confirmed(versionAfter, scratch.toBytes());
+    return scratch.size() > Limits.RESULT_BYTES
+        ? RESULT_TOO_LARGE
+        : new Answer.Confirmed(versionAfter, scratch.toBytes());
   }
 
   /** What a caller is told when an actor's code throws. */
@@ -172,18 +205,20 @@ public final class LiveState {
 
   private void undo() {
     actor = null;
-    for (Update update : sinceCheckpoint) {
-      if (!(invoke(update, version) instanceof Answer.Confirmed)) {
-        throw new IllegalStateException(
-            "an update of "
-                + type.name()
-                + " '"
-                + id.key()
-                + "' failed when run again; updates must be deterministic");
+    for (Applied applied : sinceCheckpoint) {
+      boolean same =
+          invoke(applied.update(), version) instanceof Answer.Confirmed again
+              && Arrays.equals(again.result(), applied.result());
+      if (!same && !diverged) {
+        LOG.warn(
+            "an update of {} '{}' came out differently when run again; make it deterministic",
+            type.name(),
+            id.key());
+        diverged = true;
       }
     }
     // Or a string of failing updates would each repeat all the good ones.
-    encode();
+    checkpoint(Integer.MAX_VALUE);
   }
 
   private Object actor() {

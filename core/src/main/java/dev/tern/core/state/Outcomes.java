@@ -4,10 +4,12 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
+import dev.tern.core.Limits;
 import dev.tern.core.call.Answers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,8 @@ public final class Outcomes {
 
   /** Beyond this many clients, a map finds one faster than a walk. */
   private static final int FEW_CLIENTS = 8;
+
+  private static final String NO_REASON = "not kept";
 
   private final List<Client> clients = new ArrayList<>(2);
   private @Nullable Long2ObjectOpenHashMap<Client> byId;
@@ -62,6 +66,23 @@ public final class Outcomes {
   public void forgetExpired(long nowS, LongPredicate spared) {
     if (clients.removeIf(client -> client.expiresAtS < nowS && !spared.test(client.id))) {
       byId = null;
+    }
+  }
+
+  /**
+   * Once results and reasons together pass the largest that one may be, drops those of the clients
+   * silent for longest. Whether each call was applied, and at which version, is still known.
+   */
+  public void shedResults() {
+    long excessBytes = -Limits.RESULT_BYTES;
+    for (Client client : clients) {
+      excessBytes += client.payloadBytes;
+    }
+    if (excessBytes > 0) {
+      for (Client client :
+          clients.stream().sorted(Comparator.comparingLong(it -> it.expiresAtS)).toList()) {
+        excessBytes -= client.shed(excessBytes);
+      }
     }
   }
 
@@ -141,6 +162,7 @@ public final class Outcomes {
     Answer[] answers = new Answer[2];
     int start;
     int end;
+    long payloadBytes;
 
     Client(long id) {
       this.id = id;
@@ -154,6 +176,7 @@ public final class Outcomes {
     void raiseFloor(long to) {
       floor = Math.max(floor, to);
       for (; start < end && sequences[start] < floor; start++) {
+        payloadBytes -= droppableBytes(answers[start]);
         answers[start] = null;
       }
     }
@@ -175,6 +198,28 @@ public final class Outcomes {
       sequences[at] = sequence;
       answers[at] = answer;
       end++;
+      payloadBytes += droppableBytes(answer);
+    }
+
+    /** Drops results and reasons, oldest first, and returns how many bytes that freed. */
+    long shed(long wantedBytes) {
+      long freedBytes = 0;
+      for (int i = start; i < end && freedBytes < wantedBytes; i++) {
+        int bytes = droppableBytes(answers[i]);
+        if (bytes > 0) {
+          freedBytes += bytes;
+          answers[i] =
+              answers[i] instanceof Answer.Confirmed it
+                  ? new Answer.Confirmed(it.version(), null)
+                  : new Answer.Rejected(NO_REASON, ((Answer.Rejected) answers[i]).lost());
+        }
+      }
+      payloadBytes -= freedBytes;
+      return freedBytes;
+    }
+
+    private static int droppableBytes(Answer answer) {
+      return Math.max(0, Answers.payloadBytes(answer) - NO_REASON.length());
     }
   }
 }

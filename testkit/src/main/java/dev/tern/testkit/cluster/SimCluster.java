@@ -15,13 +15,14 @@ public final class SimCluster {
   final Links links;
   final Internet internet;
   final SimDirectory directory;
-  final Catalog catalog;
   final Wiring wiring;
 
   /** Of every host that has ever run. */
   final List<Stats> stats = new ArrayList<>();
 
   private final List<SimRegion> regions = new ArrayList<>();
+
+  Catalog catalog;
 
   public SimCluster(World world, Catalog catalog, Wiring wiring) {
     this.world = world;
@@ -42,6 +43,11 @@ public final class SimCluster {
 
   public SimDirectory directory() {
     return directory;
+  }
+
+  /** Gives these actor types to every node that starts from now on. */
+  public void deploy(Catalog build) {
+    catalog = build;
   }
 
   /** Starts a region's nodes, which then ask to join. */

@@ -2,6 +2,7 @@ package dev.tern.testkit.world;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Network;
@@ -204,6 +205,9 @@ public final class Internet {
         return false;
       }
       message.write(scratch.truncate(0));
+      if (scratch.size() > Limits.MESSAGE_BYTES) {
+        throw new IllegalArgumentException("a message has " + scratch.size() + " bytes");
+      }
       Packet packet = new Packet(message.protocol(), scratch.toBytes());
       world.digest(Arrays.hashCode(packet.bytes));
       world.trace(

@@ -1,5 +1,6 @@
 package dev.tern.testkit.world;
 
+import dev.tern.core.Limits;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
@@ -72,6 +73,9 @@ public final class SimStore {
 
     @Override
     public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
+      if (commit.bytes().length > Limits.MESSAGE_BYTES) {
+        throw new IllegalArgumentException("a commit has " + commit.bytes().length + " bytes");
+      }
       Commit sent = new Commit(commit.bytes().clone());
       world.digest(Arrays.hashCode(sent.bytes()));
       writes.run(

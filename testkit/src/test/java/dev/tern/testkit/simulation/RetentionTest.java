@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -16,6 +19,7 @@ import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What takes many minutes to happen, and so lies beyond the half minute of a seed. */
@@ -117,6 +121,64 @@ final class RetentionTest {
     assertThat(version(scenario.call(scenario.inEast, look()))).isEqualTo(4);
   }
 
+  @Test
+  void anUpdateLostAfterALongLullNeverReadsAsConfirmed() {
+    useInBothRegions();
+    scenario.world.runForMs(25 * MINUTE_MS);
+    SimNode node = scenario.east.nodes().getFirst();
+    SimProcess doomed = node.process();
+    scenario
+        .cluster
+        .links()
+        .add((from, to) -> from == doomed && to.role() == SimProcess.Role.STORE);
+    List<Answer> lost = scenario.call(scenario.inEast, append(2));
+    restart(node);
+    scenario.world.runForMs(10_000);
+    assertVerdict(lost, Answer.Rejected.class);
+
+    for (long tag = 10; tag < 18; tag++) {
+      scenario.call(scenario.inEast, append(tag));
+      scenario.world.runForMs(5 * MINUTE_MS);
+      assertThat(inquire(scenario.inEast, receiptIn(lost)))
+          .singleElement()
+          .isInstanceOfAny(Answer.Rejected.class, Answer.Invalid.class);
+    }
+  }
+
+  @Test
+  void aReceiptIssuedAfterAnIdleHourAnswersOnceItsClientHasMovedOn() {
+    useInBothRegions();
+    scenario.world.runForMs(60 * MINUTE_MS);
+    List<Answer> first = scenario.call(scenario.inEast, append(2));
+    scenario.world.runForMs(15 * MINUTE_MS);
+    scenario.call(scenario.inEast, append(3));
+
+    assertVerdict(first, Answer.Confirmed.class);
+  }
+
+  @Test
+  void aHostThatWakesFromALongPauseDoesNotForwardACallThatWasSinceApplied() {
+    SimRegion south = scenario.cluster.start(new RegionShape("south", 3, 1, 1, 1 << 20));
+    SimClient inSouth = south.connect(CallerSettings.defaults().withDeadlineMs(10_000));
+    scenario.world.runForMs(10_000);
+    List<String> keys = IntStream.range(0, 12).mapToObj(i -> "s" + i).toList();
+    for (String key : keys) {
+      scenario.call(scenario.inWest, SingleProbeRef.Requests.append(key, 1, 0));
+      scenario.call(inSouth, SingleProbeRef.Requests.look(key));
+    }
+    south.nodes().getLast().process().pause(26 * MINUTE_MS);
+    // The west's pings are ahead of the calls, so on waking it seems within reach.
+    scenario.world.runForMs(300);
+    keys.forEach(key -> inSouth.caller().call(SingleProbeRef.Requests.append(key, 2, 0), _ -> {}));
+    scenario.world.runForMs(25 * MINUTE_MS);
+    keys.forEach(key -> scenario.call(scenario.inWest, SingleProbeRef.Requests.append(key, 3, 0)));
+    scenario.world.runForMs(6 * MINUTE_MS);
+
+    assertThat(keys)
+        .map(key -> version(scenario.call(scenario.inWest, SingleProbeRef.Requests.look(key))))
+        .containsOnly(3L);
+  }
+
   /** Leaves the sequencer in the west, and a copy in each region. */
   private void useInBothRegions() {
     scenario.call(scenario.inWest, append(1));
@@ -132,9 +194,11 @@ final class RetentionTest {
 
   private void assertVerdict(List<Answer> answers, Class<? extends Answer> verdict) {
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, verdict);
-    String receipt =
-        Objects.requireNonNull(((Answer.Tentative) answers.getFirst()).receipt()).token();
-    assertThat(inquire(scenario.inEast, receipt)).hasExactlyElementsOfTypes(verdict);
+    assertThat(inquire(scenario.inEast, receiptIn(answers))).hasExactlyElementsOfTypes(verdict);
+  }
+
+  private static String receiptIn(List<Answer> answers) {
+    return Objects.requireNonNull(((Answer.Tentative) answers.getFirst()).receipt()).token();
   }
 
   private List<Answer> inquire(SimClient client, String receipt) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.world.Links;
@@ -43,6 +45,21 @@ final class Scenario {
     client.caller().call(request, answers::add);
     world.runUntil(() -> !answers.isEmpty(), 2000);
     return answers;
+  }
+
+  SimClient newClientInWest() {
+    SimClient client = west.connect(CallerSettings.defaults());
+    world.runForMs(1000);
+    return client;
+  }
+
+  /** Crashes every node, and starts it again with another build. */
+  void deploy(Catalog build) {
+    cluster.deploy(build);
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(SimNode::start);
+    assertThat(cluster.awaitReady(10_000)).isTrue();
+    world.runForMs(3000);
   }
 
   void partition() {
