@@ -55,6 +55,13 @@ final class SimCommand implements Callable<Integer> {
   private boolean counters;
 
   @Option(
+      names = "--nodes",
+      paramLabel = "COUNT",
+      description =
+          "Runs each seed on so many nodes in five regions. Default: the few that it draws.")
+  private int nodes;
+
+  @Option(
       names = "--idle-nodes",
       paramLabel = "COUNT",
       description = "Instead, measures what so many idle nodes in five regions send.")
@@ -84,8 +91,12 @@ final class SimCommand implements Callable<Integer> {
     return (trace ? traceOne(first) : runMany(first, count)) ? 0 : 1;
   }
 
+  private Simulation simulation(long ofSeed) {
+    return nodes > 0 ? Simulation.ofNodes(ofSeed, nodes) : new Simulation(ofSeed);
+  }
+
   private boolean traceOne(long only) {
-    Report report = new Simulation(only).traceTo(out()::println).run();
+    Report report = simulation(only).traceTo(out()::println).run();
     describe(report);
     return report.passed();
   }
@@ -93,7 +104,8 @@ final class SimCommand implements Callable<Integer> {
   private boolean runMany(long first, long count) {
     out().printf("Running seeds %d to %d.%n", first, first + count - 1);
     long startNanos = System.nanoTime();
-    Campaign campaign = Campaign.run(first, count, threads, report -> progress(report, count));
+    Campaign campaign =
+        Campaign.run(this::simulation, first, count, threads, report -> progress(report, count));
     if (counters) {
       campaign.seedsReaching().forEach((name, reached) -> out().printf("%9d  %s%n", reached, name));
     }
@@ -132,7 +144,10 @@ final class SimCommand implements Callable<Integer> {
       } else {
         failure.printStackTrace(out());
       }
-      out().printf("  Replay it with: ./tern sim --seed %d --trace%n", report.seed());
+      out()
+          .printf(
+              "  Replay it with: ./tern sim --seed %d%s --trace%n",
+              report.seed(), nodes > 0 ? " --nodes " + nodes : "");
     }
   }
 

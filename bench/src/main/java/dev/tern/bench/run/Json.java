@@ -8,6 +8,7 @@ import dev.tern.bench.report.Report;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 
 /** The files that the bench writes and reads back. */
 public final class Json {
@@ -29,6 +30,13 @@ public final class Json {
 
   public static void write(Object value, Path file) throws IOException {
     MAPPER.writeValue(file.toFile(), value);
+  }
+
+  /** Writes so that a process killed meanwhile leaves the old file whole. */
+  static void replace(Object value, Path file) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".draft");
+    write(value, draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   public static <T> T read(Path file, Class<T> type) throws IOException {

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 /** Measures the CPU and memory of nodes once a second, through however many restarts. */
 final class Meter {
   private static final int BUSIEST_OVER_S = 10;
+  private static final long ENDED_PROCESSES = -1;
 
   private final Supplier<Map<String, Long>> pidsByNode;
   private final Map<String, Map<Long, Double>> cpuSecondsByPid = new HashMap<>();
@@ -22,6 +23,18 @@ final class Meter {
 
   Meter(Supplier<Map<String, Long>> pidsByNode) {
     this.pidsByNode = pidsByNode;
+  }
+
+  /** Carries on from what another meter saw of processes that have all ended since. */
+  synchronized void resume(Usage earlier) {
+    usages.put(
+        earlier.node(),
+        new Usage(
+            earlier.node(),
+            new ArrayList<>(earlier.cpuSeconds()),
+            new ArrayList<>(earlier.residentBytes())));
+    cpuSecondsByPid.put(
+        earlier.node(), new HashMap<>(Map.of(ENDED_PROCESSES, earlier.cpuSeconds().getLast())));
   }
 
   void run(RunClock clock, int seconds) throws InterruptedException {
@@ -59,7 +72,7 @@ final class Meter {
     return List.copyOf(usages.values());
   }
 
-  private synchronized void sample(int second) {
+  synchronized void sample(int second) {
     Map<String, Long> pids = refresh();
     cpuSecondsByPid.forEach(
         (node, processes) -> {
@@ -67,7 +80,9 @@ final class Meter {
               usages.computeIfAbsent(
                   node, _ -> new Usage(node, new ArrayList<>(), new ArrayList<>()));
           while (usage.cpuSeconds().size() < second) {
-            usage.cpuSeconds().add(0.0);
+            usage
+                .cpuSeconds()
+                .add(usage.cpuSeconds().isEmpty() ? 0.0 : usage.cpuSeconds().getLast());
             usage.residentBytes().add(0L);
           }
           usage.cpuSeconds().add(processes.values().stream().mapToDouble(it -> it).sum());

@@ -42,10 +42,11 @@ public final class RemoteRun {
 
   /**
    * Measures the node that runs on this machine with the given configuration file, until the run
-   * ends.
+   * ends. The file is kept up to date, so a meter that is started again during the run, as after a
+   * power cut, carries on from what it finds there.
    */
-  public static Usage meter(Workload workload, Instant start, Path config)
-      throws InterruptedException {
+  public static void meter(Workload workload, Instant start, Path config, Path file)
+      throws IOException, InterruptedException {
     String name = config.getFileName().toString();
     Meter meter =
         new Meter(
@@ -55,13 +56,24 @@ public final class RemoteRun {
                     .findFirst()
                     .map(it -> Map.of(name, it.pid()))
                     .orElse(Map.of()));
-    meter.run(RunClock.startingAt(start), Math.ceilDiv(workload.durationMs(), 1000));
-    return meter.usages().stream()
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new BadWorkload(
-                    "no 'tern node --config " + config + "' ran on this machine during the run"));
+    RunClock clock = RunClock.startingAt(start);
+    if (clock.nowMs() > 0 && Files.exists(file)) {
+      meter.resume(Json.read(file, Usage.class));
+    }
+    int seconds = Math.ceilDiv(workload.durationMs(), 1000);
+    for (int second = (int) Math.max(0, Math.ceil(clock.nowMs() / 1000));
+        second <= seconds;
+        second++) {
+      clock.sleepUntil(second * 1000.0);
+      meter.sample(second);
+      for (Usage usage : meter.usages()) {
+        Json.replace(usage, file);
+      }
+    }
+    if (meter.usages().isEmpty()) {
+      throw new BadWorkload(
+          "no 'tern node --config " + config + "' ran on this machine during the run");
+    }
   }
 
   static String fingerprint(Workload workload, Scale scale) {

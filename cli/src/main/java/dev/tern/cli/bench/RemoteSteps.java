@@ -167,7 +167,7 @@ final class RemoteSteps {
 
     @Override
     boolean run() throws IOException, InterruptedException {
-      Json.write(RemoteRun.meter(given.workload(), Instant.ofEpochSecond(startS), config), usage);
+      RemoteRun.meter(given.workload(), Instant.ofEpochSecond(startS), config, usage);
       return true;
     }
   }

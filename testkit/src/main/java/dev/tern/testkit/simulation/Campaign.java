@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** A run of consecutive seeds, each on one of several threads, and the sum of their reports. */
@@ -26,13 +27,18 @@ public final class Campaign {
   private Campaign() {}
 
   /** Runs the seeds. {@code progress} gets each report as it is made, one at a time. */
-  public static Campaign run(long firstSeed, long count, int threads, Consumer<Report> progress) {
+  public static Campaign run(
+      LongFunction<Simulation> simulations,
+      long firstSeed,
+      long count,
+      int threads,
+      Consumer<Report> progress) {
     Campaign campaign = new Campaign();
     AtomicLong taken = new AtomicLong();
     Runnable work =
         () -> {
           for (long i = taken.getAndIncrement(); i < count; i = taken.getAndIncrement()) {
-            campaign.add(new Simulation(firstSeed + i).run(), progress);
+            campaign.add(simulations.apply(firstSeed + i).run(), progress);
           }
         };
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {

@@ -32,5 +32,21 @@ enum Fault {
   FLAP,
   JOIN,
   /** A region leaves, and is deleted once the topology says that it has left. */
-  LEAVE
+  LEAVE;
+
+  boolean strikesOneNode() {
+    return switch (this) {
+      case CRASH,
+          POWER_LOSS,
+          RESTART,
+          PAUSE,
+          CLOCK_STEP,
+          ISOLATE,
+          LOSE_PEERS,
+          LOSE_STORE,
+          CUT_NODES ->
+          true;
+      default -> false;
+    };
+  }
 }

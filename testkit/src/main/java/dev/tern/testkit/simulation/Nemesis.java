@@ -84,6 +84,13 @@ final class Nemesis {
 
   private void deal() {
     Fault fault = pick(List.copyOf(shape.faults()));
+    for (int i = fault.strikesOneNode() ? shape.magnitude() : 1; i > 0; i--) {
+      strike(fault);
+    }
+    dealLater();
+  }
+
+  private void strike(Fault fault) {
     SimRegion region = pick(cluster.regions());
     SimRegion other = pick(cluster.regions());
     SimNode node = pick(region.nodes());
@@ -155,7 +162,6 @@ final class Nemesis {
       case JOIN -> join();
       case LEAVE -> leave(region, other);
     }
-    dealLater();
   }
 
   private void takeDown(SimNode node, long ms, Consumer<SimNode> how) {

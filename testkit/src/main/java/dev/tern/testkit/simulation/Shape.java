@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
  *
  * @param latecomer a region that may join during the storm
  * @param faultGapMs the mean time between two faults
+ * @param magnitude multiplies the actors, the calls, and the nodes that one fault strikes
  */
 record Shape(
     List<RegionShape> regions,
@@ -22,11 +23,15 @@ record Shape(
     Set<Fault> faults,
     Mishaps mishaps,
     long stormMs,
-    long faultGapMs) {
+    long faultGapMs,
+    int magnitude) {
   private static final List<String> NAMES =
       List.of("virginia", "frankfurt", "tokyo", "sydney", "saopaulo");
   private static final int[] REGION_COUNTS = {1, 1, 2, 2, 2, 3, 3, 3, 3, 4, 5};
   private static final long[] MEMORY_BYTES = {1 << 10, 8 << 10, 128 << 10, 64 << 20, 64 << 20};
+
+  private static final int NODES_A_GROUP = 12;
+  private static final int NODES_A_MAGNITUDE = 5;
 
   static Shape draw(RandomGenerator random) {
     List<RegionShape> regions = new ArrayList<>();
@@ -61,7 +66,26 @@ record Shape(
         faults,
         mishaps,
         random.nextLong(3_000, 15_000),
-        200L << random.nextInt(4));
+        200L << random.nextInt(4),
+        1);
+  }
+
+  /** The same troubles, on so many one-loop nodes in five regions. */
+  Shape grownTo(int nodes) {
+    int each = Math.ceilDiv(nodes, NAMES.size());
+    long memoryBytes = regions.getFirst().memoryBytes();
+    return new Shape(
+        NAMES.stream()
+            .map(
+                name ->
+                    new RegionShape(name, each, 1, Math.ceilDiv(each, NODES_A_GROUP), memoryBytes))
+            .toList(),
+        latecomer,
+        faults,
+        mishaps,
+        stormMs,
+        faultGapMs,
+        Math.ceilDiv(each, NODES_A_MAGNITUDE));
   }
 
   private static RegionShape region(String name, RandomGenerator random) {

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** One seed's run, from an empty world to its report. */
 public final class Simulation {
@@ -58,12 +59,21 @@ public final class Simulation {
   }
 
   public Simulation(long seed, Wiring wiring) {
+    this(seed, wiring, identity());
+  }
+
+  /** The seed's troubles on so many nodes in five regions, with more actors and calls to match. */
+  public static Simulation ofNodes(long seed, int nodes) {
+    return new Simulation(seed, Wiring.DIRECT, shape -> shape.grownTo(nodes));
+  }
+
+  private Simulation(long seed, Wiring wiring, UnaryOperator<Shape> resize) {
     this.seed = seed;
     this.world = new World(seed);
-    this.shape = Shape.draw(world.random());
+    this.shape = resize.apply(Shape.draw(world.random()));
     this.cluster = new SimCluster(world, PROBES, wiring);
     this.recorder = new Recorder(world);
-    this.workload = new Workload(world, recorder);
+    this.workload = new Workload(world, recorder, shape.magnitude());
     this.nemesis = new Nemesis(cluster, shape, workload::connect);
   }
 

@@ -45,7 +45,8 @@ final class Workload {
   /** Each kind of step appears as often as its weight, which may be zero. */
   private final List<Consumer<SimClient>> steps = new ArrayList<>();
 
-  private final long gapMs;
+  private final double gapMs;
+  private final int maxSubjects;
   private final double moveShare;
   private final double namedShare;
   private final double paddedShare;
@@ -54,10 +55,11 @@ final class Workload {
   private long lastTag;
   private int lastName;
 
-  Workload(World world, Recorder recorder) {
+  Workload(World world, Recorder recorder, int magnitude) {
     this.world = world;
     this.recorder = recorder;
-    this.gapMs = 20L << world.random().nextInt(3);
+    this.gapMs = (double) (20L << world.random().nextInt(3)) / magnitude;
+    this.maxSubjects = MAX_SUBJECTS * magnitude;
     this.moveShare = share();
     this.namedShare = share();
     this.paddedShare = share();
@@ -71,7 +73,7 @@ final class Workload {
       addSteps(world.random().nextInt(2), step);
     }
     for (Instances instances : Instances.values()) {
-      for (int i = world.random().nextInt(1, 4); i > 0; i--) {
+      for (int i = world.random().nextInt(1, 4) * magnitude; i > 0; i--) {
         newSubject(instances);
       }
     }
@@ -202,7 +204,7 @@ final class Workload {
 
   /** Every client uses one new name at once. */
   private void race(SimClient first) {
-    if (subjects.size() < MAX_SUBJECTS && world.chance(0.3)) {
+    if (subjects.size() < maxSubjects && world.chance(0.3)) {
       Subject subject = newSubject(world.chance(0.25) ? Instances.MULTI : Instances.SINGLE);
       clients().forEach(client -> append(client, subject));
     } else {
@@ -211,7 +213,7 @@ final class Workload {
   }
 
   private void mint(SimClient client) {
-    if (subjects.size() < MAX_SUBJECTS && world.chance(0.3)) {
+    if (subjects.size() < maxSubjects && world.chance(0.3)) {
       subjects.add(
           new Subject(
               world.chance(0.25) ? Instances.MULTI : Instances.SINGLE, client.caller().mintKey()));

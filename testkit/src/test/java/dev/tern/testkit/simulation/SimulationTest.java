@@ -22,7 +22,12 @@ final class SimulationTest {
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {
     Campaign campaign =
-        Campaign.run(1, SEEDS, Math.min(8, Runtime.getRuntime().availableProcessors()), _ -> {});
+        Campaign.run(
+            Simulation::new,
+            1,
+            SEEDS,
+            Math.min(8, Runtime.getRuntime().availableProcessors()),
+            _ -> {});
 
     assertThat(campaign.failures())
         .extracting(it -> "./tern sim --seed " + it.seed() + " shows " + it.failure())
