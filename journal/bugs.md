@@ -7,8 +7,10 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | seeds 128 and 1500 of the first 1,500 | A region could never finish leaving. It had won the claim of a multi-instance actor without hearing so, and had journaled updates for it. Its sealed shard would not create the actor, its heir could not until it had left, and it could not leave until the journal drained. | A sealed shard creates an actor that its own journal waits for, and hands it over in the same batch. | `RegressionTest` |
 | reading the rule for old receipts | After 19 minutes of partition, an update lost in a crash ended in doubt instead of rejected, because its age was judged by the client's oldest open update. By the code, its receipt would then have read as confirmed once the client's floor passed it. | A copy never forgets a client that has an update queued, and so knows that a later number is lost. A verdict of "in doubt" is stored. | `RetentionTest` |
 | reading the shard clock | An update lost in a crash later read as **confirmed**. A shard's clock is saved only with a write, so after a lull a crash set it back by the whole lull. The receipt then still seemed recent when its rejection had expired and its client's floor had passed it. | A receipt's time is at most 55 s past the clock that the store has confirmed. The first update after a lull waits, at most 250 ms, for the clock to be saved. | `RetentionTest` |
+| reading what passes no gate | A call was **applied twice**. It lay in the socket of a host that was paused for 26 minutes, while its retry was applied and then forgotten. On waking the host forwarded it, or ran it as a task, and neither needs a commit. | A shard that the store has not confirmed for 5 minutes commits before it lets a call go on. | `RetentionTest` |
 | reading against the largest message | Nothing bounded a shard's batch. Eighty results of 1 MiB, or 80,000 rejections under a long key, made a commit of over 80 MB, which no message can carry. | A run of calls, a journal batch, a page of verdicts and a save are each bounded by what they will write. A shard with 12 MiB in its open batch defers or refuses more, and one near the limit gives up its epoch. | `WaywardActorTest` |
 | the same | Results that clients had not acknowledged piled up in the actor's header. Twenty clients with 4 MiB each crashed its shard. | Past 8 MiB the oldest results and reasons are dropped. The outcome and version stay. | `WaywardActorTest` |
+| the same | Only a new call raised a client's floor. So while the backlog of a client that had stopped calling drained, every result stayed in the copy's header, which each save encodes. | The client also sends its floor after each 32,768 verdicts. | `WaywardActorTest` |
 | reading the undo | An update that throws is undone by running the earlier ones again. A nondeterministic one among them was then saved with another effect than it had been answered with. | The undo compares results. If one differs, the calls are run afresh with a checkpoint after each. | `WaywardActorTest` |
 | the same | An update that changed the state and then threw `Malformed` was answered as invalid, and its change was kept. | It is undone like any other. | `WaywardActorTest` |
 | deploying an actor under the other kind | Single to multi: every call crashed the shard. Multi to single: the next update silently dropped the sequencer's record of its copies. | The first now works. The second refuses calls, and loses nothing. | `WaywardActorTest` |
@@ -19,3 +21,15 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 - A numbered receipt whose client has taken the verdict and moved on answers for 19 minutes from its
   issue, not for 15 from its verdict. That falls short after a partition of over 4 minutes. The answer is
   then "expired", never a wrong verdict. Receipts from HTTP or with an idempotency key are not affected.
+
+These were found by reading, and have no test:
+
+- A client that dies with millions of tentative updates on one actor leaves an outcome for each in the
+  copy's header. At roughly five million, the header no longer fits a batch and the shard cannot save it.
+- A sequencer's handover carries all its untaken verdicts in one message. With four or more regions each
+  a full 12 MiB behind, and a large state, that can pass the largest message.
+- A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks.
+- An actor's header has an entry for each client of the last 20 minutes, and each calling task's actor
+  counts as a client. Every update encodes them all, so tens of thousands make the actor slow.
+- `staleMs` counts from when the host noticed. After a restart inside a partition, or in a copy that had
+  unsubscribed, the state may be older than it says.

@@ -96,7 +96,16 @@ public sealed interface CallMessage extends Message {
    *     retried
    */
   record Track(ActorId actor, long client, long from, long to, List<Long> except, long issuedAtS)
-      implements CallMessage {}
+      implements CallMessage {
+    /** Asks for nothing, and says what a call's floor would. */
+    public static Track ofFloor(ActorId actor, long client, long floor) {
+      return new Track(actor, client, floor, floor - 1, List.of(), 0);
+    }
+
+    public boolean onlyFloor() {
+      return to < from;
+    }
+  }
 
   /** Asks what became of one update. If the reply is tentative, a {@link Verdict} follows. */
   record Inquiry(long ticket, UpdateReceipt receipt) implements CallMessage {}

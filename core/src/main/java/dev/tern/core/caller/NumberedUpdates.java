@@ -30,6 +30,11 @@ final class NumberedUpdates {
   /** One Track brings a bounded number of verdicts, so a stream that it started is soon renewed. */
   private static final long CATCH_UP_QUIET_MS = 20;
 
+  /**
+   * A copy keeps outcomes until the floor passes them, and while a backlog drains no call may come.
+   */
+  private static final int FLOOR_EVERY_VERDICTS = 32_768;
+
   private final Loop loop;
   private final Routes routes;
   private final Courier courier;
@@ -148,6 +153,7 @@ final class NumberedUpdates {
     long markS;
 
     long trackedTo;
+    int verdictsSinceFloor;
     long quietMs;
     long trackAtMs;
 
@@ -186,6 +192,10 @@ final class NumberedUpdates {
           expectProgressWithin(number < trackedTo ? CATCH_UP_QUIET_MS : QUIET_MS);
         }
         close(number);
+        if (++verdictsSinceFloor == FLOOR_EVERY_VERDICTS) {
+          verdictsSinceFloor = 0;
+          courier.post(actor.shard(), CallMessage.Track.ofFloor(actor, client, window.first()));
+        }
         Submission.tell(slot, verdict);
       }
     }
@@ -231,6 +241,7 @@ final class NumberedUpdates {
 
     @Override
     long floor() {
+      lane.verdictsSinceFloor = 0;
       return lane.window.first();
     }
 

@@ -116,9 +116,13 @@ final class Receipts {
     decide(call, method, Estate.LOST);
   }
 
-  /** Queues the verdicts that a client asks for, and returns whether there are any. */
+  /** Queues the verdicts that a client asks for, and returns whether the copy must be saved. */
   boolean track(CallMessage.Track track, Peer from) {
     follow(track.client(), from);
+    if (track.onlyFloor()) {
+      outcomes.raiseFloor(track.client(), track.from(), shard.clockS());
+      return true;
+    }
     int before = unsent.size();
     long sequence = Math.max(track.from(), outcomes.floor(track.client()));
     boolean remembered = Estate.recent(track.issuedAtS(), shard.clockS());

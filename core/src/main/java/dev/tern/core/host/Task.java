@@ -58,7 +58,11 @@ final class Task implements TaskContext {
               Answer.Flaw.MALFORMED, "a task is not atomic; put ifVersion on one of its updates"));
       return;
     }
-    unlessRemembered(this::run);
+    if (shard.longUnconfirmed()) {
+      shard.confirmClock(() -> unlessRemembered(this::run));
+    } else {
+      unlessRemembered(this::run);
+    }
   }
 
   @Override

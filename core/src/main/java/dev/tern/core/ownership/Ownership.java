@@ -26,9 +26,6 @@ import java.util.function.Consumer;
 public final class Ownership {
   private record Forwarded(Attempt attempt, Location believed) {}
 
-  /** Far less than outcomes are kept, so that a host back from a pause forwards no old call. */
-  private static final long FORWARDS_UNCONFIRMED_FOR_S = 300;
-
   private final Shard shard;
   private final Catalog catalog;
   private final Activations<Home> homes;
@@ -100,7 +97,7 @@ public final class Ownership {
     if (attempt.answered()) {
       return;
     }
-    if (shard.unconfirmedS() > FORWARDS_UNCONFIRMED_FOR_S) {
+    if (shard.longUnconfirmed()) {
       shard.confirmClock(() -> forward(attempt, region, believed));
       return;
     }

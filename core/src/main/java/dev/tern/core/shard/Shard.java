@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
+import dev.tern.core.state.Outcomes;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
@@ -120,6 +121,14 @@ public final class Shard {
   /** For how long the clock has run since the store last confirmed it, and so the epoch. */
   public long unconfirmedS() {
     return clockS() - confirmedClockS;
+  }
+
+  /**
+   * Whether the host may have slept for a good part of the time that outcomes are kept. A call may
+   * then have waited as long, so it must not leave the shard before {@link #confirmClock}.
+   */
+  public boolean longUnconfirmed() {
+    return unconfirmedS() > Outcomes.KEPT_S / 4;
   }
 
   /** Saves the clock, and runs a turn once that is confirmed. */

@@ -9,6 +9,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -61,6 +62,45 @@ final class LeavingTest {
 
     updates.forEach(update -> assertThat(versionAfter(inNewWest, update)).isEqualTo(2));
     updates.forEach(update -> assertThat(versionAfter(scenario.inEast, update)).isEqualTo(3));
+  }
+
+  @Test
+  void actorsKeysAndReceiptsOutliveTwoLeavesInARow() {
+    SimRegion south = scenario.cluster.start(new RegionShape("south", 1, 1, 1, 1 << 20));
+    SimClient inSouth = south.connect(CallerSettings.defaults());
+    scenario.world.runForMs(10_000);
+    String minted = scenario.inWest.caller().mintKey();
+    String unused = scenario.inWest.caller().mintKey();
+    Request once = SingleProbeRef.Requests.append(minted, 1, 0).withIdempotencyKey("once");
+    Request shared = MultiProbeRef.Requests.append("multi", 1, 0);
+    assertThat(versionAfter(scenario.inWest, once)).isEqualTo(1);
+    List<Answer> confirmed = scenario.call(scenario.inWest, shared);
+    List<Answer> rejected = scenario.call(scenario.inWest, shared.withIfVersion(7));
+    assertThat(versionAfter(inSouth, shared)).isEqualTo(2);
+
+    leave(scenario.west, "east");
+    scenario.world.runForMs(5 * 60_000);
+    leave(scenario.east, "south");
+    scenario.world.runForMs(9 * 60_000);
+
+    assertThat(versionAfter(inSouth, once)).isEqualTo(1);
+    assertThat(versionAfter(inSouth, SingleProbeRef.Requests.append(minted, 2, 0))).isEqualTo(2);
+    assertThat(versionAfter(inSouth, SingleProbeRef.Requests.append(unused, 1, 0))).isEqualTo(1);
+    assertThat(versionAfter(inSouth, shared)).isEqualTo(3);
+    for (int minutes = 14; minutes < 50; minutes += 3) {
+      Class<?> orLater = minutes < 15 ? Void.class : Answer.Invalid.class;
+      assertThat(scenario.inquire(inSouth, confirmed))
+          .isInstanceOfAny(Answer.Confirmed.class, orLater);
+      assertThat(scenario.inquire(inSouth, rejected))
+          .isInstanceOfAny(Answer.Rejected.class, orLater);
+      scenario.world.runForMs(3 * 60_000);
+    }
+  }
+
+  private void leave(SimRegion region, String heir) {
+    region.nodes().getFirst().requestLeave(heir);
+    assertThat(scenario.world.runUntil(() -> region.is(Standing.LEFT), 20_000)).isTrue();
+    region.destroy();
   }
 
   private long versionAfter(SimClient client, Request update) {

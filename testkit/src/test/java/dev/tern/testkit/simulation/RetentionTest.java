@@ -16,11 +16,11 @@ import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimProcess;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What takes many minutes to happen, and so lies beyond the half minute of a seed. */
 final class RetentionTest {
@@ -139,8 +139,7 @@ final class RetentionTest {
     for (long tag = 10; tag < 18; tag++) {
       scenario.call(scenario.inEast, append(tag));
       scenario.world.runForMs(5 * MINUTE_MS);
-      assertThat(inquire(scenario.inEast, receiptIn(lost)))
-          .singleElement()
+      assertThat(scenario.inquire(scenario.inEast, lost))
           .isInstanceOfAny(Answer.Rejected.class, Answer.Invalid.class);
     }
   }
@@ -156,12 +155,13 @@ final class RetentionTest {
     assertVerdict(first, Answer.Confirmed.class);
   }
 
-  @Test
-  void aHostThatWakesFromALongPauseDoesNotForwardACallThatWasSinceApplied() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHostThatWakesFromALongPauseDoesNotPassOnACallThatWasSinceApplied(boolean task) {
     SimRegion south = scenario.cluster.start(new RegionShape("south", 3, 1, 1, 1 << 20));
     SimClient inSouth = south.connect(CallerSettings.defaults().withDeadlineMs(10_000));
     scenario.world.runForMs(10_000);
-    List<String> keys = IntStream.range(0, 12).mapToObj(i -> "s" + i).toList();
+    List<String> keys = IntStream.range(0, 40).mapToObj(i -> "s" + i).toList();
     for (String key : keys) {
       scenario.call(scenario.inWest, SingleProbeRef.Requests.append(key, 1, 0));
       scenario.call(inSouth, SingleProbeRef.Requests.look(key));
@@ -169,7 +169,15 @@ final class RetentionTest {
     south.nodes().getLast().process().pause(26 * MINUTE_MS);
     // The west's pings are ahead of the calls, so on waking it seems within reach.
     scenario.world.runForMs(300);
-    keys.forEach(key -> inSouth.caller().call(SingleProbeRef.Requests.append(key, 2, 0), _ -> {}));
+    keys.forEach(
+        key ->
+            inSouth
+                .caller()
+                .call(
+                    task
+                        ? SingleProbeRef.Requests.relay(key, 2, "other", "m")
+                        : SingleProbeRef.Requests.append(key, 2, 0),
+                    _ -> {}));
     scenario.world.runForMs(25 * MINUTE_MS);
     keys.forEach(key -> scenario.call(scenario.inWest, SingleProbeRef.Requests.append(key, 3, 0)));
     scenario.world.runForMs(6 * MINUTE_MS);
@@ -194,18 +202,7 @@ final class RetentionTest {
 
   private void assertVerdict(List<Answer> answers, Class<? extends Answer> verdict) {
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, verdict);
-    assertThat(inquire(scenario.inEast, receiptIn(answers))).hasExactlyElementsOfTypes(verdict);
-  }
-
-  private static String receiptIn(List<Answer> answers) {
-    return Objects.requireNonNull(((Answer.Tentative) answers.getFirst()).receipt()).token();
-  }
-
-  private List<Answer> inquire(SimClient client, String receipt) {
-    List<Answer> answers = new ArrayList<>();
-    client.caller().inquire(receipt, answers::add);
-    scenario.world.runUntil(() -> !answers.isEmpty(), 2000);
-    return answers;
+    assertThat(scenario.inquire(scenario.inEast, answers)).isExactlyInstanceOf(verdict);
   }
 
   private static long version(List<Answer> answers) {

@@ -16,6 +16,7 @@ import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Two regions of one node each, a client in each, and only the faults that a test deals by hand.
@@ -45,6 +46,17 @@ final class Scenario {
     client.caller().call(request, answers::add);
     world.runUntil(() -> !answers.isEmpty(), 2000);
     return answers;
+  }
+
+  /** Asks after the receipt in the first of a call's answers. */
+  Answer inquire(SimClient client, List<Answer> ofCall) {
+    String receipt =
+        Objects.requireNonNull(((Answer.Tentative) ofCall.getFirst()).receipt()).token();
+    List<Answer> answers = new ArrayList<>();
+    client.caller().inquire(receipt, answers::add);
+    world.runUntil(() -> !answers.isEmpty(), 2000);
+    assertThat(answers).hasSize(1);
+    return answers.getFirst();
   }
 
   SimClient newClientInWest() {

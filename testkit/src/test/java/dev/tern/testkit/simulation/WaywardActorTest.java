@@ -88,6 +88,24 @@ final class WaywardActorTest {
   }
 
   @Test
+  void aClientThatOnlyListensWhileItsBacklogDrainsLetsTheCopyDropItsResults() {
+    deploy(Instances.MULTI);
+    scenario.partition();
+    Request update = built(Requests.addOne(key, 1));
+    List<Answer> first = scenario.call(scenario.inEast, update);
+    for (int i = 0; i < 70_000; i++) {
+      scenario.inEast.caller().call(update, _ -> {});
+    }
+    scenario.world.runForMs(3000);
+    scenario.heal();
+    scenario.world.runForMs(20_000);
+
+    assertThat(sum()).isEqualTo(70_001);
+    assertThat(scenario.inquire(scenario.inEast, first))
+        .isInstanceOfSatisfying(Answer.Confirmed.class, it -> assertThat(it.result()).isNull());
+  }
+
+  @Test
   void aTaskWhoseResultIsTooLargeIsToldSo() {
     deploy(Instances.SINGLE);
     assertThat(end(scenario.inWest, Requests.produce(key, 9 * MIB).withIdempotencyKey("k")))
