@@ -10,6 +10,8 @@ import dev.tern.core.port.Protocol;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -108,6 +110,11 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   @Override
   public long wallMs() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public long wallMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
   @Override

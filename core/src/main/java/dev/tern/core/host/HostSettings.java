@@ -10,7 +10,7 @@ package dev.tern.core.host;
  */
 public record HostSettings(long memoryBytes, long commitIntervalNanos, long idleS) {
   public static HostSettings defaults(long memoryBytes) {
-    return new HostSettings(memoryBytes, 2_000_000, 30 * 60);
+    return new HostSettings(memoryBytes, 4_000_000, 30 * 60);
   }
 
   public HostSettings withCommitIntervalNanos(long nanos) {

@@ -15,6 +15,11 @@ public interface Loop {
   /** The wall clock, which may step either way. Nothing but an actor's context may rely on it. */
   long wallMs();
 
+  /** The wall clock, finely. Hosts use it to act in step, which saves work and decides nothing. */
+  default long wallMicros() {
+    return wallMs() * 1000;
+  }
+
   RandomGenerator random();
 
   /** Runs the task once the messages now being read are handled. Any thread may call this. */

@@ -28,6 +28,7 @@ public final class Lane {
   private static final int LARGE_COMMIT_BYTES = 4 << 20;
 
   private static final long STALLED_AFTER_NANOS = 2_500_000_000L;
+  private static final long LONGEST_INTERVAL_NANOS = 50_000_000;
   private static final int FIRST_RESEND_MS = 10;
   private static final int LONGEST_RESEND_MS = 100;
 
@@ -53,7 +54,7 @@ public final class Lane {
     this.site = site;
     this.group = group;
     this.intervalNanos = intervalNanos;
-    this.lastSealNanos = site.loop().nanos() - intervalNanos;
+    this.lastSealNanos = site.loop().nanos() - 2 * intervalNanos;
   }
 
   /** Whether the store has left a request unconfirmed for longer than any caller waits. */
@@ -88,8 +89,23 @@ public final class Lane {
       return;
     }
     sealScheduled = true;
-    long dueNanos = lastSealNanos + Math.max(intervalNanos, Math.min(typicalNanos / 4, 50_000_000));
-    site.loop().schedule(Math.max(0, dueNanos - site.loop().nanos()), this::seal);
+    site.loop().schedule(untilNextBeatNanos(), this::seal);
+  }
+
+  /**
+   * An idle lane commits at once. A busy one commits on a beat of the wall clock, as do the
+   * region's other hosts, so that one round of replication and one fsync serve them all.
+   */
+  private long untilNextBeatNanos() {
+    long sinceNanos = site.loop().nanos() - lastSealNanos;
+    long stretchedNanos = Math.min(typicalNanos / 4, LONGEST_INTERVAL_NANOS);
+    if (stretchedNanos > intervalNanos || sinceNanos >= 2 * intervalNanos) {
+      return Math.max(0, stretchedNanos - sinceNanos);
+    }
+    // Regions take turns, in case they share a machine or a link.
+    long phaseNanos = site.loop().wallMicros() * 1000 + site.cluster().region() * intervalNanos / 5;
+    long untilNanos = intervalNanos - Math.floorMod(phaseNanos, intervalNanos);
+    return sinceNanos + untilNanos < intervalNanos / 4 ? untilNanos + intervalNanos : untilNanos;
   }
 
   private void seal() {

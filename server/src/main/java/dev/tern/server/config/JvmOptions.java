@@ -20,6 +20,7 @@ public final class JvmOptions {
         "-XX:+UseG1GC",
         "-XX:MaxGCPauseMillis=10",
         "-XX:+UseCompactObjectHeaders",
+        "-XX:+UseTransparentHugePages",
         // A dead node is replaced in seconds; one that limps on is not.
         "-XX:+ExitOnOutOfMemoryError",
         // Otherwise the JVM writes its counters to a mapped file, and a slow disk stalls

@@ -8,6 +8,14 @@ import dev.tern.core.port.Loop;
  * gap into one; an idle leader does not wait.
  */
 final class Beat {
+  /** A leader that has had a round within this many gaps expects more than one host to ask. */
+  private static final int BUSY_GAPS = 4;
+
+  /**
+   * Busy hosts commit on the same beat, so after the first the rest come within this part of a gap.
+   */
+  private static final int GATHER_SHARE = 6;
+
   private final Loop loop;
   private final long gapNanos;
   private final Runnable task;
@@ -27,6 +35,9 @@ final class Beat {
     }
     due = true;
     long waitNanos = nextNanos - loop.nanos();
+    if (waitNanos > -BUSY_GAPS * gapNanos) {
+      waitNanos = Math.max(waitNanos, gapNanos / GATHER_SHARE);
+    }
     if (waitNanos > 0) {
       loop.schedule(waitNanos, this::run);
     } else {
