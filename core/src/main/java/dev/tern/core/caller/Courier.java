@@ -1,6 +1,5 @@
 package dev.tern.core.caller;
 
-import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Answer.Cause;
 import dev.tern.api.spi.Answer.Refused;
@@ -136,6 +135,12 @@ final class Courier {
       exchange.link.doubtAtMs = loop.millis() + SILENCE_MS;
     }
     Answer answer = reply.answer();
+    if (reply.ticket() != ticket(exchange)
+        && answer instanceof Answer.Tentative
+        && exchange.writes()) {
+      // Its host may have died with it, and the attempt sent since be accepted in another place.
+      return;
+    }
     if (!(answer instanceof Refused || answer instanceof Answer.InDoubt)) {
       // What an earlier attempt learned is as good: it was learned after the call began.
       finish(exchange, answer, reply.issuedAtS());
@@ -274,10 +279,8 @@ final class Courier {
 
   private void giveUp(Exchange exchange) {
     land(exchange, null);
-    boolean writes =
-        exchange.request != null && exchange.request.method().kind() != ActorMethod.Kind.QUERY;
     Answer refusal = exchange.refusal == null ? TIMED_OUT : exchange.refusal;
-    finish(exchange, writes && exchange.doubtful ? IN_DOUBT : refusal, 0);
+    finish(exchange, exchange.writes() && exchange.doubtful ? IN_DOUBT : refusal, 0);
   }
 
   private void tick() {

@@ -1,5 +1,6 @@
 package dev.tern.core.caller;
 
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
@@ -37,6 +38,10 @@ abstract class Exchange {
   Exchange(ActorId actor, @Nullable Request request) {
     this.actor = actor;
     this.request = request;
+  }
+
+  boolean writes() {
+    return request != null && request.method().kind() != ActorMethod.Kind.QUERY;
   }
 
   abstract CallMessage message(long ticket);

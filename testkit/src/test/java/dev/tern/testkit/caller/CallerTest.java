@@ -149,6 +149,16 @@ final class CallerTest {
   }
 
   @Test
+  void aDeposedHostsTentativeAnswerIsIgnoredOnceTheUpdateHasBeenSentToItsSuccessor() {
+    List<Answer> answers = stage.call(MULTI_UPDATE);
+    stage.moveTo(stage.second);
+    stage.first.reply(0, TENTATIVE);
+    assertThat(answers).isEmpty();
+    stage.second.reply(0, TENTATIVE);
+    assertThat(answers).hasSize(1);
+  }
+
+  @Test
   void aVerdictMayOvertakeItsTentativeAnswer() {
     List<Answer> numbered = stage.call(MULTI_UPDATE);
     List<Answer> named = stage.call(MULTI_UPDATE.withIdempotencyKey("key"));
