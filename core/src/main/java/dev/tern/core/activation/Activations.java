@@ -32,7 +32,7 @@ public final class Activations<A extends Activation> {
     this.shard = shard;
     this.role = role;
     this.factory = factory;
-    this.resting = new RestingTable(shard.site().resting());
+    this.resting = new RestingTable(shard.site().resting(), shard.site().scratch());
   }
 
   /** The actor's activation. Follow with {@link Activation#submit}, which lets it rest again. */
@@ -113,7 +113,7 @@ public final class Activations<A extends Activation> {
   void rest(Activation activation, @Nullable Image changed) {
     active.remove(activation.id);
     if (changed != null) {
-      resting.put(activation.id, changed, shard.clockS(), shard.site().scratch());
+      resting.put(activation.id, changed, shard.clockS());
     }
   }
 }

@@ -3,33 +3,34 @@ package dev.tern.core.activation;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
-import dev.tern.core.shard.Budget;
+import dev.tern.core.shard.Shelf;
 import dev.tern.core.state.Image;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The idle actors of one shard, each as a single array, in an open-addressed table.
- *
- * <p>An array is overwritten in place while the actor still fits it. A steady stream of updates
- * thus leaves the garbage collector nothing that lives long enough to be copied.
+ * Finds the idle actors of one shard on the host's {@link Shelf}. An open-addressed table of plain
+ * numbers.
  */
 final class RestingTable {
-  private static final int SLOT_BYTES = 40;
   private static final int EVICTION_SAMPLE = 8;
 
-  private final Budget budget;
-  private byte[] @Nullable [] entries = new byte[2][];
+  // A slot is three integers, side by side so that one cache line serves a look-up.
+  private static final int HASH = 0;
+  private static final int CHAIN = 1;
+  private static final int USED_AT_S = 2;
+  private static final int STRIDE = 3;
 
-  /** For each slot, the actor's hash in the high half and the second of its last use in the low. */
-  private long[] marks = new long[2];
-
+  private final Shelf shelf;
+  private final Output scratch;
+  private int[] table = new int[2 * STRIDE];
+  private int mask = 1;
   private int size;
   private int hand;
 
-  RestingTable(Budget budget) {
-    this.budget = budget;
+  RestingTable(Shelf shelf, Output scratch) {
+    this.shelf = shelf;
+    this.scratch = scratch;
   }
 
   int size() {
@@ -37,38 +38,29 @@ final class RestingTable {
   }
 
   boolean contains(ActorId actor) {
-    return entries[find(actor)] != null;
+    return chain(find(actor, false)) != Shelf.NONE;
   }
 
   @Nullable Image get(ActorId actor, long nowS) {
-    int slot = find(actor);
-    byte[] entry = entries[slot];
-    if (entry == null) {
+    int slot = find(actor, true);
+    if (chain(slot) == Shelf.NONE) {
       return null;
     }
-    marks[slot] = mark(actor, nowS);
-    Input in = new Input(entry);
-    in.skip(in.readCount());
-    return Image.read(in);
+    table[slot * STRIDE + USED_AT_S] = (int) nowS;
+    Input entry = new Input(scratch.array(), 0, scratch.size());
+    entry.skip(entry.readCount());
+    return Image.read(entry);
   }
 
-  void put(ActorId actor, Image image, long nowS, Output scratch) {
+  void put(ActorId actor, Image image, long nowS) {
+    int slot = find(actor, false);
+    size += chain(slot) == Shelf.NONE ? 1 : 0;
     actor.write(scratch.truncate(0));
     image.write(scratch);
-    int length = scratch.size();
-    int slot = find(actor);
-    byte[] entry = entries[slot];
-    if (entry == null || entry.length < length || entry.length > 2 * length + 64) {
-      // An actor that has changed size once will likely do so again.
-      int capacity = (length + (entry == null ? 0 : 32) + 7) & ~7;
-      budget.take(capacity + (entry == null ? SLOT_BYTES : -entry.length));
-      size += entry == null ? 1 : 0;
-      entry = new byte[capacity];
-      entries[slot] = entry;
-    }
-    System.arraycopy(scratch.array(), 0, entry, 0, length);
-    marks[slot] = mark(actor, nowS);
-    if (4 * size > 3 * entries.length) {
+    table[slot * STRIDE + HASH] = actor.hashCode();
+    table[slot * STRIDE + CHAIN] = shelf.write(chain(slot), scratch);
+    table[slot * STRIDE + USED_AT_S] = (int) nowS;
+    if (4 * size > 3 * (mask + 1)) {
       grow();
     }
   }
@@ -77,10 +69,10 @@ final class RestingTable {
   void evictOne() {
     int victim = -1;
     for (int seen = 0; seen < Math.min(size, EVICTION_SAMPLE); hand++) {
-      int slot = hand & (entries.length - 1);
-      if (entries[slot] != null) {
+      int slot = hand & mask;
+      if (chain(slot) != Shelf.NONE) {
         seen++;
-        victim = victim < 0 || (int) marks[slot] < (int) marks[victim] ? slot : victim;
+        victim = victim < 0 || usedAtS(slot) < usedAtS(victim) ? slot : victim;
       }
     }
     remove(victim);
@@ -89,8 +81,8 @@ final class RestingTable {
   /** Evicts the actors last used before the given second, and returns how many. */
   int evictUnusedSince(long sinceS) {
     int before = size;
-    for (int slot = 0; slot < entries.length; slot++) {
-      while ((int) marks[slot] < sinceS && entries[slot] != null) {
+    for (int slot = 0; slot <= mask && sinceS > 0; slot++) {
+      while (chain(slot) != Shelf.NONE && usedAtS(slot) < sinceS) {
         remove(slot);
       }
     }
@@ -98,75 +90,85 @@ final class RestingTable {
   }
 
   void clear() {
-    for (byte[] entry : entries) {
-      budget.take(entry == null ? 0 : -entry.length - SLOT_BYTES);
+    for (int slot = 0; slot <= mask; slot++) {
+      if (chain(slot) != Shelf.NONE) {
+        shelf.remove(chain(slot));
+      }
     }
-    entries = new byte[2][];
-    marks = new long[2];
+    table = new int[2 * STRIDE];
+    mask = 1;
     size = 0;
   }
 
-  /** The actor's slot, or the empty one where it would go. */
-  private int find(ActorId actor) {
-    int mask = entries.length - 1;
+  /**
+   * The actor's slot, or the empty one where it would go. If asked, its entry is left in the
+   * scratch buffer.
+   */
+  private int find(ActorId actor, boolean whole) {
+    byte[] name = actor.bytes();
     for (int slot = start(actor.hashCode()); ; slot = (slot + 1) & mask) {
-      byte[] entry = entries[slot];
-      if (entry == null || (hashAt(slot) == actor.hashCode() && names(entry, actor))) {
+      if (chain(slot) == Shelf.NONE) {
         return slot;
       }
+      if (table[slot * STRIDE + HASH] == actor.hashCode()) {
+        shelf.read(
+            chain(slot),
+            whole ? Integer.MAX_VALUE : name.length + Short.BYTES,
+            scratch.truncate(0));
+        Input entry = new Input(scratch.array(), 0, scratch.size());
+        if (entry.readVarInt() == name.length
+            && Arrays.equals(
+                scratch.array(),
+                entry.position(),
+                entry.position() + name.length,
+                name,
+                0,
+                name.length)) {
+          return slot;
+        }
+      }
     }
-  }
-
-  private static boolean names(byte[] entry, ActorId actor) {
-    Input in = new Input(entry);
-    int length = in.readCount();
-    return Arrays.equals(
-        entry, in.position(), in.position() + length, actor.bytes(), 0, actor.bytes().length);
   }
 
   /** Closes the gap by moving back each later entry that may stand earlier. */
   private void remove(int slot) {
-    budget.take(-Objects.requireNonNull(entries[slot]).length - SLOT_BYTES);
+    shelf.remove(chain(slot));
     size--;
-    int mask = entries.length - 1;
     int gap = slot;
-    for (int next = (gap + 1) & mask; entries[next] != null; next = (next + 1) & mask) {
-      if (((next - start(hashAt(next))) & mask) >= ((next - gap) & mask)) {
-        entries[gap] = entries[next];
-        marks[gap] = marks[next];
+    for (int next = (gap + 1) & mask; chain(next) != Shelf.NONE; next = (next + 1) & mask) {
+      if (((next - start(table[next * STRIDE + HASH])) & mask) >= ((next - gap) & mask)) {
+        System.arraycopy(table, next * STRIDE, table, gap * STRIDE, STRIDE);
         gap = next;
       }
     }
-    entries[gap] = null;
+    table[gap * STRIDE + CHAIN] = Shelf.NONE;
   }
 
   private void grow() {
-    byte[][] oldEntries = entries;
-    long[] oldMarks = marks;
-    entries = new byte[2 * oldEntries.length][];
-    marks = new long[entries.length];
-    for (int i = 0; i < oldEntries.length; i++) {
-      if (oldEntries[i] != null) {
-        int slot = start((int) (oldMarks[i] >>> 32));
-        while (entries[slot] != null) {
-          slot = (slot + 1) & (entries.length - 1);
+    int[] old = table;
+    table = new int[2 * old.length];
+    mask = 2 * mask + 1;
+    for (int from = 0; from < old.length; from += STRIDE) {
+      if (old[from + CHAIN] != Shelf.NONE) {
+        int slot = start(old[from + HASH]);
+        while (chain(slot) != Shelf.NONE) {
+          slot = (slot + 1) & mask;
         }
-        entries[slot] = oldEntries[i];
-        marks[slot] = oldMarks[i];
+        System.arraycopy(old, from, table, slot * STRIDE, STRIDE);
       }
     }
   }
 
   /** The hash is mixed again because ten of its bits are the same for all of a shard's actors. */
   private int start(int hash) {
-    return (int) ((hash * 0x9E3779B97F4A7C15L) >>> 32) & (entries.length - 1);
+    return (int) ((hash * 0x9E3779B97F4A7C15L) >>> 32) & mask;
   }
 
-  private int hashAt(int slot) {
-    return (int) (marks[slot] >>> 32);
+  private int chain(int slot) {
+    return table[slot * STRIDE + CHAIN];
   }
 
-  private static long mark(ActorId actor, long nowS) {
-    return ((long) actor.hashCode() << 32) | nowS;
+  private int usedAtS(int slot) {
+    return table[slot * STRIDE + USED_AT_S];
   }
 }

@@ -1,7 +1,7 @@
 /**
  * Actors in memory. One is an {@link dev.tern.core.activation.Activation} only while something is
- * happening to it. Otherwise it rests as one array of bytes, all confirmed, and may be evicted at
- * any time.
+ * happening to it. Otherwise it rests as plain bytes, all confirmed, and may be evicted at any
+ * time.
  */
 @NullMarked
 package dev.tern.core.activation;

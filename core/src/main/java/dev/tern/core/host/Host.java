@@ -31,6 +31,7 @@ import dev.tern.core.shard.Chores;
 import dev.tern.core.shard.Lane;
 import dev.tern.core.shard.Outbox;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Shelf;
 import dev.tern.core.shard.Site;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
@@ -95,7 +96,7 @@ public final class Host implements Tenant {
             links,
             chores,
             stats,
-            new Budget(memory * 3 / 4),
+            new Shelf(memory * 3 / 4),
             new Budget(memory / 16),
             new Budget(memory / 16),
             new Budget(working),

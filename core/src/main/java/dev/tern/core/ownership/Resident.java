@@ -43,7 +43,10 @@ final class Resident implements Sequencer.Seat {
   private @Nullable Sequencer sequencer;
 
   private long version;
-  private Outcomes outcomes = new Outcomes();
+  private @Nullable Outcomes outcomes;
+
+  /** The outcomes as the header has them. A query never needs them read. */
+  private @Nullable Input unreadOutcomes;
 
   /** Until when the store may hold named outcomes, which a handover must then take along. */
   private long memoriesUntilS;
@@ -66,21 +69,24 @@ final class Resident implements Sequencer.Seat {
     version = in.readVarLong();
     long untilS = in.readVarLong();
     memoriesUntilS = untilS == 0 ? 0 : Math.max(0, untilS + shiftS);
-    outcomes = Outcomes.read(in);
-    outcomes.shiftClock(shiftS);
-    if (in.remaining() > 0) {
+    if (in.readBoolean()) {
       sequencer = sequencer != null ? sequencer : new Sequencer(shard, id, home, this);
       sequencer.feed().readHeader(in);
+    }
+    unreadOutcomes = in;
+    if (shiftS != 0) {
+      outcomes().shiftClock(shiftS);
     }
   }
 
   void writeHeader(Output out) {
-    outcomes.forgetExpired(shard.clockS(), _ -> false);
-    outcomes.shedResults();
-    outcomes.write(out.writeVarLong(version).writeVarLong(memoriesUntilS));
+    out.writeVarLong(version).writeVarLong(memoriesUntilS).writeBoolean(sequencer != null);
     if (sequencer != null) {
       sequencer.feed().writeHeader(out);
     }
+    outcomes().forgetExpired(shard.clockS(), _ -> false);
+    outcomes().shedResults();
+    outcomes().write(out);
   }
 
   @Nullable Sequencer sequencer() {
@@ -178,16 +184,29 @@ final class Resident implements Sequencer.Seat {
    * together just before the commit leaves, so that a hot actor is encoded once or twice a commit.
    */
   private void enqueue(Attempt attempt) {
+    if (attempt.isQuery() && queued.isEmpty() && sequencer == null && live().unreadable() == null) {
+      CallMessage.Call call = attempt.call();
+      attempt.answerAfterCommit(
+          live().query(call.method(), call.arguments(), shard.site().loop().wallMs()));
+      return;
+    }
     queued.add(attempt);
     if (sequencer != null) {
       sequencer.requestPublication();
     } else if (queued.size() > 1) {
       return;
-    } else if (attempt.isQuery() || (savedInCommit != shard.openCommit() && !home.large())) {
+    } else if (savedInCommit != shard.openCommit() && !home.large()) {
       runQueued();
     } else {
       shard.beforeCommit(home.pinned(this::runQueued));
     }
+  }
+
+  private Outcomes outcomes() {
+    if (outcomes == null) {
+      outcomes = unreadOutcomes == null ? new Outcomes() : Outcomes.read(unreadOutcomes);
+    }
+    return outcomes;
   }
 
   private void runQueued() {
@@ -250,7 +269,7 @@ final class Resident implements Sequencer.Seat {
     }
 
     private Answer update(int index, Update update, boolean checkingSize) {
-      Answer earlier = update.id().named() ? null : outcomes.recall(update.id());
+      Answer earlier = update.id().named() ? null : outcomes().recall(update.id());
       Integer twin = earlier == null ? ran.putIfAbsent(update.id(), index) : null;
       if (earlier == null && twin == null) {
         return checkingSize ? live().applyAndEncode(update) : live().apply(update);
@@ -278,8 +297,8 @@ final class Resident implements Sequencer.Seat {
           shard.memories().keep(Keys.memory(id, 0, call.id()), call.method(), answers[index]);
           memoriesUntilS = nowS + Outcomes.KEPT_S;
         } else {
-          outcomes.raiseFloor(call.id().client(), call.floor(), nowS);
-          outcomes.add(call.id(), answers[index], nowS);
+          outcomes().raiseFloor(call.id().client(), call.floor(), nowS);
+          outcomes().add(call.id(), answers[index], nowS);
         }
       }
       return any;

@@ -10,7 +10,7 @@ import dev.tern.core.store.Store;
 /**
  * What all the shards of one host share.
  *
- * @param resting bounds the actors that are idle in memory
+ * @param resting holds the actors that are idle in memory
  * @param lingering bounds the large actors that stay decoded between calls
  * @param queued bounds the tentative updates held in memory; beyond it they spill to the journal
  * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
@@ -24,7 +24,7 @@ public record Site(
     Links links,
     Chores chores,
     Stats stats,
-    Budget resting,
+    Shelf resting,
     Budget lingering,
     Budget queued,
     Budget unconfirmed,

@@ -14,7 +14,7 @@ public record Image(byte[] header, byte[] state, int tailLength, int tailBytes) 
   public static final byte[] NO_BYTES = {};
 
   /** Up to this size, a snapshot costs the store no more than a delta. */
-  public static final int SMALL_BYTES = 512;
+  public static final int SMALL_BYTES = 160;
 
   /** Bounds the copying that a load does. */
   private static final int MAX_TAIL_LENGTH = 48;

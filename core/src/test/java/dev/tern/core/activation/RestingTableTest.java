@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
-import dev.tern.core.shard.Budget;
+import dev.tern.core.shard.Shelf;
 import dev.tern.core.state.Image;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,8 +12,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class RestingTableTest {
-  private final Budget budget = new Budget(0);
-  private final RestingTable table = new RestingTable(budget);
+  private final Shelf shelf = new Shelf(0);
+  private final RestingTable table = new RestingTable(shelf, new Output());
 
   @Test
   void evictionLosesNoOtherActorAndGivesBackEveryByte() {
@@ -21,7 +21,7 @@ class RestingTableTest {
     Map<ActorId, byte[]> latest = new HashMap<>();
     for (int step = 0; step < 20_000; step++) {
       ActorId actor = ActorId.of(1, "k" + random.nextInt(3000));
-      byte[] state = new byte[random.nextInt(300)];
+      byte[] state = new byte[random.nextInt(700)];
       random.nextBytes(state);
       put(actor, state, step);
       latest.put(actor, state);
@@ -33,7 +33,7 @@ class RestingTableTest {
     assertThat(latest).hasSize(table.size());
     latest.forEach((actor, state) -> assertThat(table.get(actor, 0).state()).isEqualTo(state));
     table.clear();
-    assertThat(budget.usedBytes()).isZero();
+    assertThat(shelf.usedBytes()).isZero();
   }
 
   @Test
@@ -47,6 +47,6 @@ class RestingTableTest {
   }
 
   private void put(ActorId actor, byte[] state, long nowS) {
-    table.put(actor, new Image(new byte[3], state, 0, 0), nowS, new Output());
+    table.put(actor, new Image(new byte[3], state, 0, 0), nowS);
   }
 }
