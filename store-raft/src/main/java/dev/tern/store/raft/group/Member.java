@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 final class Member {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final int SNAPSHOT_RETRY_MS = 5_000;
+  private static final int HEAVY_BYTES_A_MS = 8 << 10;
   private static final int LARGE_ENTRY_BYTES = 2 << 20;
 
   final Engine engine;
@@ -32,6 +33,7 @@ final class Member {
   private long catchUpIndex = Long.MAX_VALUE;
   private boolean caughtUp;
   private long snapshotAtBytes;
+  private long lastSnapshotMs;
   private long snapshotNotBeforeMs = Long.MIN_VALUE;
 
   Member(
@@ -57,6 +59,7 @@ final class Member {
     barriers = new Barriers(wire, engine, applier, leadership::roster, calls::announcedCommit);
     beat = new Beat(wire.loop(), wire.settings().batchGapUs() * 1000L, this::flush);
     snapshotAtBytes = wire.settings().snapshotLogBytes();
+    lastSnapshotMs = wire.nowMs();
   }
 
   /** Blocks. Nothing else may be called before it returns. */
@@ -137,9 +140,19 @@ final class Member {
     }
     leadership.tick();
     barriers.tick();
-    if (disk.log.writtenBytes() >= snapshotAtBytes && wire.nowMs() >= snapshotNotBeforeMs) {
+    if (wire.nowMs() >= snapshotNotBeforeMs && snapshotDue()) {
       snapshot();
     }
+  }
+
+  /**
+   * A snapshot forces a fold, so under heavy writing the log may grow further between two of them.
+   */
+  private boolean snapshotDue() {
+    long intervalBytes = wire.settings().snapshotLogBytes();
+    long overdueBytes = disk.log.writtenBytes() - snapshotAtBytes;
+    boolean rested = wire.nowMs() - lastSnapshotMs >= intervalBytes / HEAVY_BYTES_A_MS;
+    return overdueBytes >= (rested ? 0 : 3 * intervalBytes);
   }
 
   /** Whether a leader has had this replica apply all that its log held when it became a voter. */
@@ -157,6 +170,7 @@ final class Member {
    */
   private void snapshot() {
     snapshotNotBeforeMs = Long.MAX_VALUE;
+    lastSnapshotMs = wire.nowMs();
     long dueAgainBytes = disk.log.writtenBytes() + wire.settings().snapshotLogBytes();
     wire.background()
         .execute(

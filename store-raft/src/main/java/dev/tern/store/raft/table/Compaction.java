@@ -1,9 +1,9 @@
 package dev.tern.store.raft.table;
 
 /** How RocksDB merges its sorted files. */
-public enum Compaction {
-  /** Rewrites data more often, and takes little more disk than the data. For large values. */
+enum Compaction {
+  /** Rewrites data more often, and takes little more disk than the data. */
   LEVELED,
-  /** Rewrites less, and may take thrice the disk. For very many small values that seldom change. */
+  /** Rewrites less, and may take thrice the disk. */
   TIERED
 }

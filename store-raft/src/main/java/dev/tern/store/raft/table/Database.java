@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -20,6 +21,7 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -43,7 +45,9 @@ final class Database implements AutoCloseable {
   }
 
   private static final int SHARD_BYTES = 2;
-  private static final int TIERS = 6;
+  private static final int TIERS = 8;
+  private static final long MERGE_BYTES_A_SECOND = 24 << 20;
+  private static final long MERGE_REFILL_MICROS = 20_000;
 
   /** Trickling files out keeps their final fsync from holding up the log's. */
   private static final long BYTES_PER_SYNC = 1 << 20;
@@ -52,6 +56,7 @@ final class Database implements AutoCloseable {
   private final BloomFilter filter = new BloomFilter(10);
   private final StringAppendOperator append = new StringAppendOperator("");
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+  private final RateLimiter merging = new RateLimiter(MERGE_BYTES_A_SECOND, MERGE_REFILL_MICROS);
   private final View latest = new View(null);
   private final Options options;
   private final RocksDB rocks;
@@ -63,7 +68,8 @@ final class Database implements AutoCloseable {
     if (compaction == Compaction.TIERED) {
       options
           .setCompactionStyle(CompactionStyle.UNIVERSAL)
-          .setLevel0FileNumCompactionTrigger(TIERS);
+          .setLevel0FileNumCompactionTrigger(TIERS)
+          .setRateLimiter(merging);
     }
     try {
       rocks = RocksDB.open(options, folder.toString());
@@ -90,7 +96,7 @@ final class Database implements AutoCloseable {
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(2)
         .setLevelCompactionDynamicLevelBytes(true)
-        .setMaxBackgroundJobs(2)
+        .setMaxBackgroundJobs(4)
         .setMaxFileOpeningThreads(1)
         .setBytesPerSync(BYTES_PER_SYNC)
         .setAllowFAllocate(false)
@@ -156,7 +162,7 @@ final class Database implements AutoCloseable {
   }
 
   /** Adds a sorted run of rows, durably and all at once. */
-  void ingest(Run run) throws IOException {
+  void ingest(Run run, DoubleConsumer warmed) throws IOException {
     String file = folder.resolveSibling("fold.sst").toString();
     try (EnvOptions environment = new EnvOptions().setBytesPerSync(BYTES_PER_SYNC);
         SstFileWriter writer = new SstFileWriter(environment, options);
@@ -166,23 +172,33 @@ final class Database implements AutoCloseable {
       writer.open(file);
       run.write(writer);
       writer.finish();
-      warm(Path.of(file));
+      warm(Path.of(file), warmed);
       rocks.ingestExternalFile(List.of(file), moving);
+      paceMerging();
     } catch (RocksDBException e) {
       throw failure(e);
     }
   }
 
   /**
+   * Merges slowly while that keeps up, and twice as fast for every two runs that it falls behind.
+   */
+  private void paceMerging() throws RocksDBException {
+    long runs = Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0"));
+    merging.setBytesPerSecond(MERGE_BYTES_A_SECOND << Math.clamp((runs - TIERS) / 2, 0, 6));
+  }
+
+  /**
    * The writer evicts its file from the page cache, and the binding cannot ask it not to. These are
    * the very rows that a failover reads first.
    */
-  private static void warm(Path file) throws IOException {
+  private static void warm(Path file, DoubleConsumer progress) throws IOException {
     try (FileChannel channel = FileChannel.open(file);
         Arena arena = Arena.ofConfined()) {
       ByteBuffer ignored = arena.allocate(BYTES_PER_SYNC).asByteBuffer();
       while (channel.read(ignored) >= 0) {
         ignored.clear();
+        progress.accept((double) channel.position() / channel.size());
       }
     }
   }
@@ -207,6 +223,7 @@ final class Database implements AutoCloseable {
     unlogged.close();
     append.close();
     filter.close();
+    merging.close();
   }
 
   /** A moment to read at. */

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -39,6 +40,17 @@ public final class FoldedTables implements Tables {
   private static final byte[] LOWEST_KEY = new byte[0];
   private static final long UNUSED_MEMTABLE_BYTES = 1 << 20;
 
+  /** A fold takes half the time that its overlay took to fill, but goes no slower than 16 MB/s. */
+  private static final long FOLD_NANOS_A_BYTE = 60;
+
+  /**
+   * The part of that time for writing the file. The rest is for reading it back into the page
+   * cache.
+   */
+  private static final double WRITING_SHARE = 0.75;
+
+  private static final int KEYS_A_STEP = 256;
+
   private final Database database;
   private final Progress progress;
   private final long overlayBytes;
@@ -55,15 +67,19 @@ public final class FoldedTables implements Tables {
   private final ReadWriteLock reading = new ReentrantReadWriteLock();
 
   private volatile Layers layers;
+  private long openedNanos = System.nanoTime();
+
+  /** Whether someone will soon be waiting for the fold under way. */
+  private volatile boolean foldUrgent;
 
   /** The latest fold, which completes with its failure if it has one. */
   private volatile CompletableFuture<@Nullable IOException> fold =
       CompletableFuture.completedFuture(null);
 
-  public FoldedTables(Path folder, BlockCache cache, long memoryBytes, Compaction compaction)
-      throws IOException {
-    database = new Database(folder, cache, UNUSED_MEMTABLE_BYTES, compaction);
-    overlayBytes = memoryBytes / 2;
+  public FoldedTables(Path folder, BlockCache cache, long memoryBytes) throws IOException {
+    database = new Database(folder, cache, UNUSED_MEMTABLE_BYTES, Compaction.TIERED);
+    // A little different on each replica, so that they do not all fold at the same entry.
+    overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.4, 0.5));
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
     layers = new Layers(new Overlay(slabs), empty, database.pin());
     try {
@@ -86,6 +102,8 @@ public final class FoldedTables implements Tables {
       if (layers.open().bytes() >= overlayBytes) {
         awaitFold();
         freeze();
+      } else if (layers.open().bytes() >= overlayBytes * 2 / 3 && !foldUrgent) {
+        foldUrgent = true;
       }
       OverlayWriter writer = new OverlayWriter(layers.open());
       try {
@@ -216,6 +234,7 @@ public final class FoldedTables implements Tables {
 
   @Override
   public void close() {
+    foldUrgent = true;
     fold.join();
     database.release(layers.base());
     database.close();
@@ -232,16 +251,22 @@ public final class FoldedTables implements Tables {
   private void freeze() {
     Layers frozen = new Layers(new Overlay(slabs), layers.open(), layers.base());
     List<Entry> progressRows = progress.rows();
+    long filledInNanos = System.nanoTime() - openedNanos;
+    long spanNanos = Math.min(filledInNanos / 2, frozen.frozen().bytes() * FOLD_NANOS_A_BYTE);
+    openedNanos += filledInNanos;
+    foldUrgent = false;
     layers = frozen;
     fold =
         CompletableFuture.supplyAsync(
-            () -> fold(frozen, progressRows),
+            () -> fold(frozen, progressRows, new Trickle(spanNanos, () -> foldUrgent)),
             task -> Thread.ofPlatform().daemon().name("tern-store-fold").start(task));
   }
 
-  private @Nullable IOException fold(Layers from, List<Entry> progressRows) {
+  private @Nullable IOException fold(Layers from, List<Entry> progressRows, Trickle trickle) {
     try {
-      database.ingest(file -> writeRun(from.frozen(), progressRows, file));
+      database.ingest(
+          file -> writeRun(from.frozen(), progressRows, file, trickle),
+          read -> trickle.reach(WRITING_SHARE + read * (1 - WRITING_SHARE)));
     } catch (IOException e) {
       return e;
     } catch (RuntimeException e) {
@@ -259,10 +284,16 @@ public final class FoldedTables implements Tables {
     return null;
   }
 
-  private void writeRun(Overlay frozen, List<Entry> progressRows, SstFileWriter file)
+  private void writeRun(
+      Overlay frozen, List<Entry> progressRows, SstFileWriter file, Trickle trickle)
       throws RocksDBException {
+    long keys = frozen.keyCount();
+    long written = 0;
     for (int shard = 0; shard < Progress.SHARDS; shard++) {
       for (byte[] key : frozen.keys(shard, LOWEST_KEY, null)) {
+        if (++written % KEYS_A_STEP == 0) {
+          trickle.reach(WRITING_SHARE * written / keys);
+        }
         Change change = Objects.requireNonNull(frozen.get(shard, key));
         byte[] row = Database.rowKey(shard, key);
         switch (change.operation()) {

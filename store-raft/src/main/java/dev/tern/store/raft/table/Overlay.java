@@ -142,6 +142,10 @@ final class Overlay {
     return keys;
   }
 
+  long keyCount() {
+    return Arrays.stream(keyCounts).asLongStream().sum();
+  }
+
   long bytes() {
     return chains.bytes() + tableBytes;
   }

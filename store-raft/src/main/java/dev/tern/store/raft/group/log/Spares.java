@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,12 +24,21 @@ import org.slf4j.LoggerFactory;
 final class Spares {
   private static final Logger LOG = LoggerFactory.getLogger(Spares.class);
   private static final String SUFFIX = ".spare";
-  private static final int MAX_SPARES = 20;
+  private static final int MAX_SPARES = 4;
+
+  /**
+   * Zeros must not delay the log. One that outruns them appends, until it has old segments to
+   * reuse.
+   */
+  private static final int FILL_STEP_BYTES = 1 << 20;
+
+  private static final long FILL_REST_NANOS = 100_000_000;
 
   private final Path folder;
   private final int segmentBytes;
   private final Executor background;
   private final Queue<Path> ready = new ConcurrentLinkedQueue<>();
+  private volatile boolean closing;
   private CompletableFuture<Void> filling = CompletableFuture.completedFuture(null);
 
   Spares(Path folder, int segmentBytes, Executor background) throws IOException {
@@ -62,6 +72,7 @@ final class Spares {
   }
 
   void awaitIdle() {
+    closing = true;
     filling.join();
   }
 
@@ -77,6 +88,10 @@ final class Spares {
       ByteBuffer zeros = ByteBuffer.allocate(Math.min(segmentBytes, 256 << 10));
       while (file.position() < segmentBytes) {
         file.write(zeros.clear());
+        if (file.position() % FILL_STEP_BYTES == 0 && !closing) {
+          file.force(false);
+          LockSupport.parkNanos(FILL_REST_NANOS);
+        }
       }
       file.force(false);
       ready.add(path);
