@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Sizes a local cluster for a workload, and says whether it will fit. The estimates are rough. */
 final class Layout {
@@ -89,12 +90,20 @@ final class Layout {
         .mbitS(scale.rate(topology.wanMbitS()))
         .zones(topology.zones())
         .basePort(options.basePort() > 0 ? options.basePort() : ClusterSpec.freeBasePort())
-        .jvmOptions(options.jvmOptions())
+        .jvmOptions(jvmOptions())
         .apps(List.of(ClusterSpec.appOf(Ledger.class)))
         .settings(options.settings())
         .faultShim(true)
         .syncDelay(Saboteur.delay(workload.storage().syncMs()))
         .build();
+  }
+
+  /** As in production, the heap is claimed at the start, so that no call waits for a page fault. */
+  private List<String> jvmOptions() {
+    return Stream.concat(
+            Stream.of("-Xms" + heapMib() + "m", "-XX:+AlwaysPreTouch"),
+            options.jvmOptions().stream())
+        .toList();
   }
 
   /** Nodes are alike, so a region's share of the cores is its share of the nodes. */

@@ -19,6 +19,10 @@ public final class JvmOptions {
         // Named, because on a small machine the JVM would pick the serial collector.
         "-XX:+UseG1GC",
         "-XX:MaxGCPauseMillis=10",
+        // A pause copies only the calls in hand, so a small young generation makes more, not
+        // shorter.
+        "-XX:+UnlockExperimentalVMOptions",
+        "-XX:G1NewSizePercent=25",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+UseTransparentHugePages",
         // A dead node is replaced in seconds; one that limps on is not.

@@ -40,12 +40,13 @@ public record StoreConfig(
     if (directory.isEmpty()) {
       throw new BadConfig("store.directory is empty; list the directory's first members");
     }
+    int thirdOfHeapMib = Math.clamp(Runtime.getRuntime().maxMemory() / 3 >> 20, 128, 2048);
     return new StoreConfig(
         founders,
         settings.list("store.seeds", List.of(), seed -> Values.addressIn(region, seed)),
         settings.number("store.groups", 1, 1, Limits.SHARDS),
         directory,
-        (long) settings.number("store.memory_mib", 256, 32, 1 << 24) << 20,
+        (long) settings.number("store.memory_mib", thirdOfHeapMib, 32, 1 << 24) << 20,
         settings.number("store.replace_after_s", 300, 1, 31_536_000) * 1000L,
         (long) settings.number("store.snapshot_log_mib", 256, 1, 1 << 20) << 20,
         settings.get(
