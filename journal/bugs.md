@@ -15,6 +15,8 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | the same | An update that changed the state and then threw `Malformed` was answered as invalid, and its change was kept. | It is undone like any other. | `WaywardActorTest` |
 | deploying an actor under the other kind | Single to multi: every call crashed the shard. Multi to single: the next update silently dropped the sequencer's record of its copies. | The first now works. The second refuses calls, and loses nothing. | `WaywardActorTest` |
 | reading tasks | A task ignored `ifVersion`, and its result had no limit. | Both are invalid. | `WaywardActorTest` |
+| the outside audit | A client that had resent an update to a new owner still took the old owner's tentative answer, so the update could land later than its answer implied. | Only the latest attempt's tentative answer counts. A key that the caller itself sends twice can still move; `docs/promises.md` says so. | `CallerTest` |
+| a test that failed once, and reading | A stopping leader could close in the turn in which it heard of its successor, before its listeners had. | It stays one tick more. | `ReplicaTest` |
 
 ## Known, and not fixed
 

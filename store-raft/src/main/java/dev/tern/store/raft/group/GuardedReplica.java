@@ -53,7 +53,11 @@ final class GuardedReplica implements Replica, Run.Owner {
 
   /** Runs now, and again every tick until the replica has stopped. */
   void tick() {
-    if (stopping && (wire.nowMs() >= stopByMs || !awaitsSuccessor())) {
+    if (stopping && !awaitsSuccessor()) {
+      // One tick more, for a successor heard of in this very turn has yet to reach the listeners.
+      stopByMs = Math.min(stopByMs, wire.nowMs() + 1);
+    }
+    if (stopping && wire.nowMs() >= stopByMs) {
       closeRun();
       health = new Health(Phase.STOPPED, 0, 0, 0, 0, "stopped");
       var _ =
