@@ -40,6 +40,12 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Endpoint.class);
   private static final SecureRandom SEEDS = new SecureRandom();
 
+  /**
+   * The least time between two rounds of writes to other regions. It is little beside the 70 ms
+   * that the nearest is away, and saves most of the writes here and the wake-ups there.
+   */
+  private static final long FAR_LINGER_NANOS = 10_000_000;
+
   private final Transport transport;
   private final int id;
   private final long lingerNanos;
@@ -51,9 +57,12 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   private final Map<Address, RemotePeer> remotePeers = new ConcurrentHashMap<>();
   private final Map<Integer, LocalPeer> localPeers = new ConcurrentHashMap<>();
   private final Queue<PackingPeer> unsent = new ArrayDeque<>();
+  private final Queue<PackingPeer> unsentFar = new ArrayDeque<>();
   private final Set<Connection> connections = new HashSet<>();
   private long nextSendNanos = System.nanoTime();
+  private long nextFarSendNanos = nextSendNanos;
   private boolean lingering;
+  private boolean lingeringFar;
   private boolean sweeping;
   private volatile boolean closed;
 
@@ -172,6 +181,7 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     Runnable finish =
         () -> {
           closed = true;
+          unsent.addAll(unsentFar);
           sendAll();
           loop.stop();
         };
@@ -216,8 +226,8 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     }
   }
 
-  void sendAfterTurn(PackingPeer peer) {
-    unsent.add(peer);
+  void sendAfterTurn(PackingPeer peer, boolean far) {
+    (far ? unsentFar : unsent).add(peer);
   }
 
   /** Sweeps a connection until it closes. */
@@ -239,6 +249,9 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   }
 
   private void endTurn() {
+    if (!unsentFar.isEmpty()) {
+      releaseFar();
+    }
     if (unsent.isEmpty() || lingering) {
       return;
     }
@@ -252,6 +265,18 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
       nextSendNanos = now + lingerNanos;
     }
     sendAll();
+  }
+
+  private void releaseFar() {
+    long waitNanos = nextFarSendNanos - nanos();
+    if (waitNanos <= 0) {
+      nextFarSendNanos = nanos() + FAR_LINGER_NANOS;
+      unsent.addAll(unsentFar);
+      unsentFar.clear();
+    } else if (!lingeringFar) {
+      lingeringFar = true;
+      schedule(waitNanos, () -> lingeringFar = false);
+    }
   }
 
   private void sendAll() {

@@ -8,7 +8,7 @@ final class InboundPeer extends PackingPeer implements Connection.Owner {
   private final Connection connection;
 
   InboundPeer(Endpoint endpoint, Channel channel, String region) {
-    super(endpoint);
+    super(endpoint, endpoint.transport().settings().isFar(region));
     this.name = region + channel.remoteAddress();
     this.connection = Connection.open(endpoint, channel, this, region);
   }

@@ -9,7 +9,7 @@ final class LocalPeer extends PackingPeer {
   private final FrameReader incoming;
 
   LocalPeer(Endpoint endpoint, int targetId) {
-    super(endpoint);
+    super(endpoint, false);
     this.targetId = targetId;
     this.incoming = new FrameReader((protocol, in) -> endpoint.deliver(this, protocol, in));
   }

@@ -7,9 +7,11 @@ import dev.tern.core.port.Peer;
 abstract sealed class PackingPeer implements Peer permits LocalPeer, RemotePeer, InboundPeer {
   final Endpoint endpoint;
   final FrameWriter frames = new FrameWriter();
+  private final boolean far;
   private boolean flushDue;
 
-  PackingPeer(Endpoint endpoint) {
+  PackingPeer(Endpoint endpoint, boolean far) {
+    this.far = far;
     this.endpoint = endpoint;
   }
 
@@ -40,7 +42,7 @@ abstract sealed class PackingPeer implements Peer permits LocalPeer, RemotePeer,
   }
 
   void arrangeFlush() {
-    endpoint.sendAfterTurn(this);
+    endpoint.sendAfterTurn(this, far);
   }
 
   /** How much may wait in {@link #frames}; 0 if the peer is down or backed up. */

@@ -44,7 +44,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, Dial.Lis
   private String lastRefusal = "";
 
   RemotePeer(Endpoint endpoint, Address address) {
-    super(endpoint);
+    super(endpoint, endpoint.transport().settings().isFar(address.region()));
     this.address = address;
   }
 

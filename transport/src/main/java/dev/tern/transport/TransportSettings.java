@@ -24,6 +24,11 @@ public record TransportSettings(
     return new TransportSettings(cluster, region, null, 32 << 20, 60_000, true);
   }
 
+  /** Whether a peer is in another region. A client, or its seed, may name none. */
+  boolean isFar(String peerRegion) {
+    return !region.isEmpty() && !peerRegion.isEmpty() && !region.equals(peerRegion);
+  }
+
   public TransportSettings withProxy(@Nullable InetSocketAddress other) {
     return new TransportSettings(cluster, region, other, queueBytes, idleMs, preferEpoll);
   }
