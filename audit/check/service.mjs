@@ -1,6 +1,7 @@
 // The checks of time and availability. A fault is {what, startMs, endMs, nodes?, silent?, links?}:
 // `nodes` are hurt by it, and do not run at all if it is `silent`; `links` means between regions.
 // `absent` marks the nodes of a region that has yet to join or has left, which is nobody's fault.
+// `deletes` names a node that never comes back.
 import { isFinal } from '../record/client.mjs';
 import { groupBy } from './safety.mjs';
 
@@ -116,7 +117,8 @@ function crowdSize(run, calls) {
 export function checkService(records, timeline) {
   const { run, faults } = timeline;
   const calls = records.filter((record) => record.key && !record.readBack);
-  const fresh = calls.filter((c) => c.op !== 'receipt' && !c.retry && !run.heirs?.[c.region]);
+  const toDeletedNode = (c) => c.status === 'unsent' && faults.some((f) => f.deletes && f.deletes === c.node && c.startMs > f.startMs);
+  const fresh = calls.filter((c) => c.op !== 'receipt' && !c.retry && !run.heirs?.[c.region] && !toDeletedNode(c));
   const { checksum_mismatch: mismatches, shard_crashed: crashes } = run.countersAfter;
   const local = fresh.filter((call) => needsOnlyItsRegion(call) && timeline.mustServe(call));
   const during = (f) => local.filter((c) => c.startMs > f.startMs + GRACE_MS && c.endMs < f.endMs);

@@ -162,7 +162,7 @@ export const SCENARIOS = {
       }
       for (const [founder, newcomer] of [['virginia-1', 'virginia-4'], ['virginia-2', 'virginia-5']]) {
         await changeRegions(c, 'add-node', 'virginia');
-        await c.during(`drain ${founder}`, silent(founder), () =>
+        await c.during(`drain ${founder}`, { ...silent(founder), deletes: founder }, () =>
           crashingThroughout(c, [newcomer], changeRegions(c, 'drain-node', founder)));
       }
     },
