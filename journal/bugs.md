@@ -17,6 +17,7 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | reading tasks | A task ignored `ifVersion`, and its result had no limit. | Both are invalid. | `WaywardActorTest` |
 | the outside audit | A client that had resent an update to a new owner still took the old owner's tentative answer, so the update could land later than its answer implied. | Only the latest attempt's tentative answer counts. A key that the caller itself sends twice can still move; `docs/promises.md` says so. | `CallerTest` |
 | a test that failed once, and reading | A stopping leader could close in the turn in which it heard of its successor, before its listeners had. | It stays one tick more. | `ReplicaTest` |
+| the slowest calls of `tour.toml` | After a kill or a pause, callers in other regions waited 1.8 to 2.0 s, although the shard had its new owner within 0.4 to 0.9 s. A call forwarded to the dead host just sat out its time. | It is forwarded again as soon as the owner abroad changes, and from then on can no longer end as refused. | `ForwardingTest` |
 
 ## Known, and not fixed
 

@@ -15,7 +15,6 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.Tenant;
 import dev.tern.core.directory.Directory;
-import dev.tern.core.directory.Topology;
 import dev.tern.core.link.Envelope;
 import dev.tern.core.link.Links;
 import dev.tern.core.link.ShardMessage;
@@ -109,7 +108,7 @@ public final class Host implements Tenant {
     caller = new Caller(loop, network, cluster, CallerSettings.withinHost());
     network.listen(Protocol.CALL, (from, message) -> receive(from, CallMessage.read(message)));
     network.listen(Protocol.SHARD, (from, message) -> receive(from, Envelope.read(message)));
-    cluster.onChange(this::departIfLeaving);
+    cluster.onChange(this::clusterChanged);
     loop.scheduleMs(TIDY_EVERY_MS, this::tidy);
   }
 
@@ -314,12 +313,10 @@ public final class Host implements Tenant {
     }
   }
 
-  private void departIfLeaving() {
-    if (!site.cluster().topology().is(site.cluster().region(), Topology.Standing.LEAVING)) {
-      return;
-    }
+  private void clusterChanged() {
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       if (serving(shard) instanceof Tenancy tenancy) {
+        tenancy.followOwners();
         tenancy.departIfLeaving(departureTurns);
       }
     }

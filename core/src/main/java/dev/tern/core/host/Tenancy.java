@@ -135,6 +135,10 @@ final class Tenancy {
     ownership.receive(from, message);
   }
 
+  void followOwners() {
+    shard.run(ownership::followOwners);
+  }
+
   /** Starts emptying the shard, if the region is leaving. */
   void departIfLeaving(Departure.Turns turns) {
     Cluster cluster = shard.site().cluster();

@@ -11,6 +11,7 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Bequeathed;
 import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.link.ShardMessage.Moved;
+import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Chores;
 import dev.tern.core.shard.Keys;
@@ -21,10 +22,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The homes of one shard, and what they have sent to other regions and not yet had answered. */
 public final class Ownership {
-  private record Forwarded(Attempt attempt, Location believed) {}
+  private record Forwarded(Attempt attempt, int region, @Nullable Peer host, Location believed) {}
 
   private final Shard shard;
   private final Catalog catalog;
@@ -105,12 +107,31 @@ public final class Ownership {
     if (shard.send(region, new ShardMessage.Forward(attempt.call().withTicket(ticket), believed))) {
       shard.site().stats().add(Stats.Event.CALL_FORWARDED);
       attempt.expose();
-      forwarded.put(ticket, new Forwarded(attempt, believed));
+      forwarded.put(ticket, new Forwarded(attempt, region, hostIn(region), believed));
     } else {
       attempt.refuse(
           Answer.Cause.REGION_UNREACHABLE,
           "the actor's host in another region cannot be reached; try again");
     }
+  }
+
+  /** Forwards again each call whose host abroad has been replaced, and so may never answer. */
+  public void followOwners() {
+    if (forwarded.isEmpty()) {
+      return;
+    }
+    for (long ticket : forwarded.keySet().toLongArray()) {
+      Forwarded sent = forwarded.get(ticket);
+      if (sent != null && hostIn(sent.region()) instanceof Peer now && !now.equals(sent.host())) {
+        forwarded.remove(ticket);
+        sent.attempt().exposeForGood();
+        forward(sent.attempt(), sent.region(), sent.believed());
+      }
+    }
+  }
+
+  private @Nullable Peer hostIn(int region) {
+    return shard.site().cluster().owner(region, shard.number());
   }
 
   /** Has a region, or whichever answers for it by then, durably keep some memories and pointers. */

@@ -29,6 +29,7 @@ public final class Attempt implements Runnable {
   private @Nullable Shard shard;
   private @Nullable Answer staged;
   private boolean exposed;
+  private boolean exposedForGood;
 
   @Nullable Attempts list;
   @Nullable Attempt older;
@@ -84,9 +85,14 @@ public final class Attempt implements Runnable {
     exposed = !isQuery();
   }
 
+  /** The call went somewhere that will never say whether it ran, so nothing can shelter it. */
+  public void exposeForGood() {
+    exposedForGood = exposed;
+  }
+
   /** Takes back {@link #expose}: the region that the call went to says that it did not run. */
   public void shelter() {
-    exposed = false;
+    exposed = exposedForGood;
   }
 
   public void refuse(Answer.Cause cause, String reason) {
