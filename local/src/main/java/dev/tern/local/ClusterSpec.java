@@ -19,6 +19,8 @@ import java.util.Optional;
  * @param apps the jars whose actors are hosted; if none, all on the class path of whoever starts it
  * @param settings more keys for each node's configuration file
  * @param faultShim whether nodes run under the shim that disk, clock and isolation faults need
+ * @param attached whether the processes stay in the session of whoever starts them. Linux shares
+ *     the processors by session, so only then does one node's compiler yield to another's calls.
  */
 public record ClusterSpec(
     List<RegionSpec> regions,
@@ -32,7 +34,8 @@ public record ClusterSpec(
     List<String> jvmOptions,
     Map<String, Object> settings,
     boolean faultShim,
-    SyncDelay syncDelay) {
+    SyncDelay syncDelay,
+    boolean attached) {
 
   public static final int DEFAULT_BASE_PORT = 7101;
 
@@ -103,7 +106,8 @@ public record ClusterSpec(
         jvmOptions,
         settings,
         faultShim,
-        syncDelay);
+        syncDelay,
+        attached);
   }
 
   /** Starts from good long-distance links, three zones and no shim. */
@@ -120,6 +124,7 @@ public record ClusterSpec(
     private Map<String, Object> settings = Map.of();
     private boolean faultShim;
     private SyncDelay syncDelay = SyncDelay.NONE;
+    private boolean attached;
 
     private Builder() {}
 
@@ -191,6 +196,11 @@ public record ClusterSpec(
       return this;
     }
 
+    public Builder attached(boolean attached) {
+      this.attached = attached;
+      return this;
+    }
+
     public ClusterSpec build() {
       return new ClusterSpec(
           regions,
@@ -204,7 +214,8 @@ public record ClusterSpec(
           jvmOptions,
           settings,
           faultShim,
-          syncDelay);
+          syncDelay,
+          attached);
     }
   }
 }

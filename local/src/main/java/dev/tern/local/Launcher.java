@@ -96,7 +96,8 @@ final class Launcher {
     command.add(Integer.toString(ports.emulatorProxy()));
     command.add(Integer.toString(ports.emulatorControl()));
     command.add(ledger.spec.faultShim() ? Shim.EMULATOR_SOURCE : Ports.HOST);
-    OsProcess emulator = OsProcess.detach(command, Map.of(), folder.emulatorLog());
+    OsProcess emulator =
+        OsProcess.start(command, Map.of(), folder.emulatorLog(), ledger.spec.attached());
     ledger.emulator = emulator;
     folder.save(ledger);
     Waiting.until(EMULATOR_START_LIMIT, () -> Links.control(ledger).answers() || !emulator.alive());
@@ -134,7 +135,9 @@ final class Launcher {
     List<String> command = java(ledger, options);
     command.addAll(List.of(JvmOptions.MAIN_CLASS, folder.config(seat).toString()));
 
-    seat.process = OsProcess.detach(command, shimEnvironment(ledger, seat), folder.log(seat));
+    seat.process =
+        OsProcess.start(
+            command, shimEnvironment(ledger, seat), folder.log(seat), ledger.spec.attached());
     seat.intended = NodeState.RUNNING;
     folder.save(ledger);
   }

@@ -29,11 +29,13 @@ record OsProcess(long pid, String birth) {
   private static final int THREADS = 17;
   private static final int START_TICKS = 19;
 
-  /** Starts a command out of reach of the terminal's Ctrl-C and hang-up. */
-  static OsProcess detach(List<String> command, Map<String, String> environment, Path log) {
-    var line =
-        new ArrayList<>(
-            List.of(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "setsid" : "nohup"));
+  /** Starts a command: unless attached, out of reach of the terminal's Ctrl-C and hang-up. */
+  static OsProcess start(
+      List<String> command, Map<String, String> environment, Path log, boolean attached) {
+    var line = new ArrayList<String>();
+    if (!attached) {
+      line.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "setsid" : "nohup");
+    }
     line.addAll(command);
     var builder =
         new ProcessBuilder(line)

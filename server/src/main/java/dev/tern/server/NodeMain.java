@@ -41,6 +41,7 @@ public final class NodeMain {
       CompletableFuture.allOf(rocks, logs).join();
       TernNode node = TernNode.start(config);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "tern-stop"));
+      OptimizingCompiler.yieldToCalls();
     } catch (BadConfig e) {
       System.err.println("The node cannot start: " + e.getMessage());
       rocks.join();

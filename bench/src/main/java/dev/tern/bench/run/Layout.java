@@ -94,6 +94,7 @@ final class Layout {
         .apps(List.of(ClusterSpec.appOf(Ledger.class)))
         .settings(options.settings())
         .faultShim(true)
+        .attached(true)
         .syncDelay(Saboteur.delay(workload.storage().syncMs()))
         .build();
   }

@@ -25,6 +25,8 @@ public final class JvmOptions {
         "-XX:G1NewSizePercent=25",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+UseTransparentHugePages",
+        // So that all the compiler's threads are there when the node lowers their priority.
+        "-XX:-UseDynamicNumberOfCompilerThreads",
         // A dead node is replaced in seconds; one that limps on is not.
         "-XX:+ExitOnOutOfMemoryError",
         // Otherwise the JVM writes its counters to a mapped file, and a slow disk stalls
