@@ -8,11 +8,12 @@ for each update. Instead a `Lane` packs every shard's batch and fence check for 
 request, at most one each commit interval, with eight in flight. The interval stretches to a quarter of the
 commit time, and a failure stops new requests, so a slow store gets fewer requests and never more.
 
-## Idle actors are arrays
+## Idle actors are bytes
 
 Forty million live actors as objects would be several objects each, replaced on every update, and each
 replacement would live long enough to be copied by the collector and then die in the old generation. An idle
-actor is instead one `byte[]` in an open-addressed table, overwritten in place. A call decodes it, runs, and
+actor is instead plain bytes, overwritten in place: at first one array each, and now chained blocks
+([tail-latency.md](tail-latency.md) says why). A call decodes it, runs, and
 encodes it; an actor over 16 KB stays decoded for two seconds. The encoded form doubles as the checkpoint for
 an update that throws, so updates that succeed pay for no defensive copy.
 
