@@ -63,6 +63,7 @@ public final class Host implements Tenant {
   private final Caller caller;
   private final Lane[] lanes;
   private final @Nullable Slot[] slots = new Slot[Limits.SHARDS];
+  private final Intake intake;
   private final Attempts ownAttempts;
   private final Attempts forwardedAttempts;
   private final Departure.Turns departureTurns = new Departure.Turns();
@@ -100,6 +101,7 @@ public final class Host implements Tenant {
             new Budget(memory / 16),
             new Budget(working),
             new Output(4096));
+    intake = new Intake(loop, stats);
     Budget unanswered = new Budget(LEAST_WORKING_BYTES);
     ownAttempts = new Attempts(loop, stats, CallMessage.REPLY_WITHIN_MS, unanswered);
     forwardedAttempts = new Attempts(loop, stats, FORWARDED_PATIENCE_MS, unanswered);
@@ -242,7 +244,15 @@ public final class Host implements Tenant {
     makeRoom();
     Attempt attempt = new Attempt(call, Objects.requireNonNull(method), from, forwardedIn);
     (forwardedIn == null ? ownAttempts : forwardedAttempts).open(attempt);
-    slot(call.actor().shard())
+    if (intake.hasRoom()) {
+      start(attempt, turn);
+    } else {
+      intake.defer(attempt, () -> start(attempt, turn));
+    }
+  }
+
+  private void start(Attempt attempt, BiConsumer<Tenancy, Attempt> turn) {
+    slot(attempt.call().actor().shard())
         .enter(
             tenancy -> {
               if (tenancy == null) {

@@ -7,6 +7,8 @@ public final class Stats {
   /** What is counted. The rarer ones let a simulation show that it reached their branch. */
   public enum Event {
     CALL,
+    CALL_DEFERRED,
+    CALL_SHED,
     CALL_REFUSED,
     CALL_IN_DOUBT,
     CALL_REPEATED,

@@ -11,12 +11,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SimulationTest {
   private static final int SEEDS = 500;
 
-  /** Alarms, which no sound run raises, and branches that the probes are too small to reach. */
+  /**
+   * Alarms, which no sound run raises, and branches that the probes are too small or too quick to
+   * reach.
+   */
   private static final List<String> UNREACHED =
       List.of(
           "host: SHARD_CRASHED",
           "host: CHECKSUM_MISMATCH",
           "host: STATE_TOO_LARGE",
+          "host: CALL_DEFERRED",
+          "host: CALL_SHED",
           "host: UNSUBSCRIBED");
 
   @Test

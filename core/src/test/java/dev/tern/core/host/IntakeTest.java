@@ -1,0 +1,163 @@
+package dev.tern.core.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.View;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.port.Loop;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Attempts;
+import dev.tern.core.shard.Budget;
+import dev.tern.core.shard.Stats;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** Each call takes a millisecond of virtual time, so the loop can serve 1,000 a second. */
+final class IntakeTest {
+  private static final long MS = 1_000_000;
+
+  private final BusyLoop loop = new BusyLoop();
+  private final Stats stats = new Stats();
+  private final Intake intake = new Intake(loop, stats);
+  private final Attempts attempts = new Attempts(loop, stats, 1700, new Budget(Long.MAX_VALUE));
+  private final List<Long> started = new ArrayList<>();
+  private long offered;
+  private long lastWaitMs;
+  private long longestTurnMs;
+
+  @Test
+  void aLoopThatKeepsUpQueuesNothing() {
+    offer(900, 10_000);
+
+    assertThat(started).hasSize(9000);
+    assertThat(stats.count(Stats.Event.CALL_DEFERRED)).isZero();
+  }
+
+  @Test
+  void aBurstWaitsInOrderAndTheNetworkIsStillRead() {
+    burst(600);
+    offer(500, 2000);
+
+    assertThat(started).hasSize(1600).isSorted();
+    assertThat(longestTurnMs).isLessThan(50);
+  }
+
+  @Test
+  void aPauseIsNotTakenForOverload() {
+    burst(300);
+    loop.nanos += 1000 * MS;
+    offer(500, 2000);
+
+    assertThat(started).hasSize(1300);
+  }
+
+  @Test
+  void underAFloodTheLoopServesAllItCanPromptlyAndThenRecovers() {
+    offer(4000, 10_000);
+    assertThat(started).hasSizeGreaterThan(9900).isSorted();
+    assertThat(lastWaitMs).isLessThan(100);
+
+    offer(500, 500);
+    long shed = stats.count(Stats.Event.CALL_SHED);
+    assertThat(started.size() + shed).isEqualTo(offered);
+    burst(600);
+    offer(500, 2000);
+    assertThat(stats.count(Stats.Event.CALL_SHED)).isEqualTo(shed);
+  }
+
+  @Test
+  void longTurnsOfOtherWorkDoNotStarveCalls() {
+    loop.otherWorkMs = 40;
+    offer(500, 10_000);
+
+    assertThat(stats.count(Stats.Event.CALL_SHED)).isZero();
+    assertThat(lastWaitMs).isLessThan(200);
+  }
+
+  private void offer(long perS, long forMs) {
+    long beganNanos = loop.nanos;
+    for (long sent = 0; sent < perS * forMs / 1000; ) {
+      long due = Math.min((loop.nanos - beganNanos) / MS, forMs) * perS / 1000;
+      burst(due - sent);
+      sent = due;
+    }
+  }
+
+  /** One turn, which reads so many calls. */
+  private void burst(long calls) {
+    long beganNanos = loop.nanos;
+    for (long i = 0; i < calls; i++) {
+      read(offered++);
+    }
+    loop.endTurn();
+    loop.nanos += loop.nanos == beganNanos ? MS : 0;
+    longestTurnMs = Math.max(longestTurnMs, (loop.nanos - beganNanos) / MS);
+  }
+
+  private void read(long ticket) {
+    CallMessage.Call call =
+        new CallMessage.Call(
+            ticket, ActorId.of(1, "k"), 0, CallId.NONE, 0, View.LATEST, -1, false, new byte[0]);
+    Attempt attempt = new Attempt(call, null, _ -> true, null);
+    attempts.open(attempt);
+    long readNanos = loop.nanos;
+    Runnable start =
+        () -> {
+          started.add(ticket);
+          lastWaitMs = (loop.nanos - readNanos) / MS;
+          loop.nanos += MS;
+        };
+    if (intake.hasRoom()) {
+      start.run();
+    } else {
+      intake.defer(attempt, start);
+    }
+  }
+
+  /** Runs what is due at once at the end of each turn, and no timer with a delay. */
+  private static final class BusyLoop implements Loop {
+    long nanos;
+    long otherWorkMs;
+    private List<Runnable> due = new ArrayList<>();
+
+    void endTurn() {
+      nanos += otherWorkMs * MS;
+      List<Runnable> tasks = due;
+      due = new ArrayList<>();
+      tasks.forEach(Runnable::run);
+    }
+
+    @Override
+    public long nanos() {
+      return nanos;
+    }
+
+    @Override
+    public long wallMs() {
+      return millis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return new SplittableRandom(1);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      due.add(task);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      if (delayNanos == 0) {
+        due.add(task);
+      }
+      return () -> {};
+    }
+  }
+}
