@@ -8,6 +8,8 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -96,19 +98,25 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     }
   }
 
-  /** Moves a channel from the thread that accepted it to this one, and then runs {@code moved}. */
+  /** Moves a channel to this thread, and runs {@code moved} before anything is read here. */
   public void adopt(Channel channel, Runnable moved) {
-    channel
-        .deregister()
-        .addListener(
-            _ ->
-                loop.register(channel)
-                    .addListener(
-                        registered -> {
-                          if (registered.isSuccess()) {
-                            moved.run();
-                          }
-                        }));
+    if (channel.isRegistered()) {
+      channel.deregister().addListener(_ -> register(channel, moved));
+    } else {
+      register(channel, moved);
+    }
+  }
+
+  private void register(Channel channel, Runnable moved) {
+    // A listener added after the registration could run a turn late.
+    ChannelPromise registered = new DefaultChannelPromise(channel, loop);
+    loop.register(
+        registered.addListener(
+            _ -> {
+              if (registered.isSuccess()) {
+                moved.run();
+              }
+            }));
   }
 
   @Override

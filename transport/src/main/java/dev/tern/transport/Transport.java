@@ -5,9 +5,11 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -95,7 +97,8 @@ public final class Transport implements AutoCloseable {
   /**
    * Opens a port for another protocol, such as HTTP, until it or this transport is closed.
    *
-   * @param arrivals takes each new channel, on the accepting thread; see {@link Endpoint#adopt}
+   * @param arrivals takes each new channel on the accepting thread, before it belongs to any loop;
+   *     see {@link Endpoint#adopt}
    */
   public synchronized Channel accept(InetSocketAddress bind, Consumer<Channel> arrivals) {
     if (acceptor == null) {
@@ -107,13 +110,15 @@ public final class Transport implements AutoCloseable {
             .group(acceptor)
             .channelFactory(ports)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(
-                new ChannelInitializer<>() {
+            .handler(
+                new SimpleChannelInboundHandler<Channel>() {
                   @Override
-                  protected void initChannel(Channel channel) {
+                  protected void channelRead0(ChannelHandlerContext context, Channel channel) {
                     arrivals.accept(channel);
                   }
                 })
+            // Never reached, because the handler above keeps every channel.
+            .childHandler(new ChannelInboundHandlerAdapter())
             .bind(bind)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -139,6 +144,7 @@ public final class Transport implements AutoCloseable {
   }
 
   private void receive(Channel channel) {
+    channel.parent().eventLoop().register(channel);
     channel.closeFuture().addListener(_ -> accepted.decrementAndGet());
     if (accepted.incrementAndGet() > MOST_CONNECTIONS) {
       channel.close();

@@ -174,10 +174,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     hangingUp = true;
     // Closing with a body unread would reset the connection, and could take the response with it.
     long delayMs = reading == null ? 0 : 1000;
-    loop.scheduleMs(
-        delayMs,
-        () ->
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE));
+    loop.scheduleMs(delayMs, this::closeOnceWritten);
+  }
+
+  private void closeOnceWritten() {
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
 
   private void pace() {
@@ -198,6 +199,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         reading = null;
       }
       flush();
+      if (hangingUp) {
+        closeOnceWritten();
+      }
     }
   }
 

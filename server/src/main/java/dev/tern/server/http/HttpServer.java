@@ -54,7 +54,7 @@ public final class HttpServer {
 
   private void deal(Channel channel) {
     if (connections.size() >= MOST_CONNECTIONS) {
-      channel.close();
+      channel.unsafe().closeForcibly();
       return;
     }
     nextLoop = (nextLoop + 1) % gateways.size();
@@ -63,17 +63,15 @@ public final class HttpServer {
         new HttpConnection(channel, gateway.endpoint(), routers.get(nextLoop), budget);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
-    // A client speaks first, and nothing of it may be read before the handlers are in place.
-    channel.config().setAutoRead(false);
+    // Netty reads a half-closed socket even when told not to, so no other loop may see it first.
     gateway
         .endpoint()
         .adopt(
             channel,
-            () -> {
-              channel
-                  .pipeline()
-                  .addLast(new HttpRequestDecoder(DECODING), new HttpResponseEncoder(), connection);
-              channel.config().setAutoRead(true);
-            });
+            () ->
+                channel
+                    .pipeline()
+                    .addLast(
+                        new HttpRequestDecoder(DECODING), new HttpResponseEncoder(), connection));
   }
 }

@@ -1,6 +1,7 @@
 package dev.tern.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.View;
@@ -69,6 +70,20 @@ class HttpServerTest {
         + key
         + "/append HTTP/1.1\r\nContent-Length: 5\r\n\r\n"
         + ENTRY;
+  }
+
+  /** It races with the handover of the connection to a loop, so it takes many tries. */
+  @Test
+  void aClientThatShutsItsOutputAtOnceIsAnswered() throws IOException {
+    for (int i = 0; i < 3000; i++) {
+      try (Socket socket = new Socket("127.0.0.1", node.port)) {
+        socket.setSoTimeout(10_000);
+        socket.setSoLinger(true, 0);
+        socket.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+        socket.shutdownOutput();
+        assertThat(socket.getInputStream()).asString(UTF_8).startsWith("HTTP/1.1 200");
+      }
+    }
   }
 
   @Test
