@@ -8,6 +8,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Protocol#CLUSTER} protocol. Any message may be lost, repeated or late. */
@@ -90,6 +91,8 @@ sealed interface ClusterMessage extends Message {
       News news,
       List<Assignment> abroad)
       implements ClusterMessage {
+    private static final int MOST_REGIONS = 100;
+
     static Report read(Input in) {
       return new Report(
           Address.read(in),
@@ -97,7 +100,16 @@ sealed interface ClusterMessage extends Message {
           in.readVarInt(),
           in.readVarLong(),
           News.read(in),
-          in.readList(Assignment::read));
+          readAbroad(in));
+    }
+
+    /** Nine bytes can decode to two tables of all the shards, so the length alone is no bound. */
+    private static List<Assignment> readAbroad(Input in) {
+      int count = in.readCount();
+      if (count > MOST_REGIONS) {
+        throw new Malformed("a report names " + count + " regions; the limit is " + MOST_REGIONS);
+      }
+      return Stream.generate(() -> Assignment.read(in)).limit(count).toList();
     }
 
     @Override

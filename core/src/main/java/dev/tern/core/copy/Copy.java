@@ -309,6 +309,10 @@ public final class Copy extends Activation {
     if (outcome != null) {
       return outcome;
     }
+    if (!receipts.mayLose()) {
+      return new Answer.Refused(
+          Answer.Cause.OVERLOADED, "this actor has too many verdicts to record; ask again later");
+    }
     receipts.lose(call, receipt.method());
     // Not paced, because the answer leaves with this batch and the rejection must be in it.
     dirty = true;

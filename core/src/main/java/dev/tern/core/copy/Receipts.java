@@ -26,6 +26,12 @@ final class Receipts {
    */
   private static final int VERDICTS_A_TRACK = 32_768;
 
+  /**
+   * A few bytes from a client can name any number of lost updates, and each takes twelve in the
+   * copy's header. Beyond this many, more are rejected only as floors rise or clients expire.
+   */
+  private static final int MOST_LOST = 2_000_000;
+
   private static final int MAX_WATCHERS = 16;
 
   private final Shard shard;
@@ -107,6 +113,14 @@ final class Receipts {
     unsent.add(new CallMessage.Verdict(id, call, verdict));
   }
 
+  /** Whether there is room to record more lost updates now. Whoever asked will ask again. */
+  boolean mayLose() {
+    if (outcomes.lostCount() >= MOST_LOST) {
+      forgetExpired();
+    }
+    return outcomes.lostCount() < MOST_LOST && shard.backlog() == null;
+  }
+
   /**
    * Rejects an update that no epoch journaled, so that a late repeat of it cannot be accepted
    * either.
@@ -126,6 +140,7 @@ final class Receipts {
     int before = unsent.size();
     long sequence = Math.max(track.from(), outcomes.floor(track.client()));
     boolean remembered = Estate.recent(track.issuedAtS(), shard.clockS());
+    boolean mayLose = mayLose();
     for (int steps = 0; sequence <= track.to() && steps < VERDICTS_A_TRACK; steps++) {
       CallId call = CallId.numbered(track.client(), sequence);
       long endOfRun = queued.endOfRun(call);
@@ -137,6 +152,8 @@ final class Receipts {
         // A client is forgotten all at once, and never while it has an update queued. So if this
         // update is known, every later one that was journaled is known too, however old.
         remembered = true;
+      } else if (!mayLose) {
+        break;
       } else if (Collections.binarySearch(track.except(), sequence) < 0) {
         loseOrForget(call, remembered);
       }

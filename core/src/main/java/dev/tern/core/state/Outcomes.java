@@ -58,6 +58,11 @@ public final class Outcomes {
     touch(id.client(), nowS).add(id.sequence(), outcome);
   }
 
+  /** How many of the outcomes are of updates that were lost. */
+  public long lostCount() {
+    return clients.stream().mapToLong(client -> client.lostCount).sum();
+  }
+
   public boolean isEmpty() {
     return clients.isEmpty();
   }
@@ -163,6 +168,7 @@ public final class Outcomes {
     int start;
     int end;
     long payloadBytes;
+    int lostCount;
 
     Client(long id) {
       this.id = id;
@@ -177,6 +183,7 @@ public final class Outcomes {
       floor = Math.max(floor, to);
       for (; start < end && sequences[start] < floor; start++) {
         payloadBytes -= droppableBytes(answers[start]);
+        lostCount -= isLost(answers[start]) ? 1 : 0;
         answers[start] = null;
       }
     }
@@ -199,6 +206,7 @@ public final class Outcomes {
       answers[at] = answer;
       end++;
       payloadBytes += droppableBytes(answer);
+      lostCount += isLost(answer) ? 1 : 0;
     }
 
     /** Drops results and reasons, oldest first, and returns how many bytes that freed. */
@@ -216,6 +224,10 @@ public final class Outcomes {
       }
       payloadBytes -= freedBytes;
       return freedBytes;
+    }
+
+    private static boolean isLost(Answer answer) {
+      return answer instanceof Answer.Rejected it && it.lost();
     }
 
     private static int droppableBytes(Answer answer) {
