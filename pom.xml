@@ -21,6 +21,7 @@
     <module>examples/lanternfall</module>
     <module>bench</module>
     <module>cli</module>
+    <module>fuzz</module>
   </modules>
 
   <properties>

@@ -18,6 +18,10 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | the outside audit | A client that had resent an update to a new owner still took the old owner's tentative answer, so the update could land later than its answer implied. | Only the latest attempt's tentative answer counts. A key that the caller itself sends twice can still move; `docs/promises.md` says so. | `CallerTest` |
 | a test that failed once, and reading | A stopping leader could close in the turn in which it heard of its successor, before its listeners had. | It stays one tick more. | `ReplicaTest` |
 | the slowest calls of `tour.toml` | After a kill or a pause, callers in other regions waited 1.8 to 2.0 s, although the shard had its new owner within 0.4 to 0.9 s. A call forwarded to the dead host just sat out its time. | It is forwarded again as soon as the owner abroad changes, and from then on can no longer end as refused. | `ForwardingTest` |
+| following up the `Host` fuzzer's widest `Track` | 32 messages of 30 bytes had a million updates rejected as lost. The copy's header passed 64 MiB, could never be loaded again, and crashed its shard at each try. Dropping old reasons only raised the count to about 170. | A copy holds at most two million lost outcomes, and records none while writes back up. | `HoardingTest` |
+| the `Http` fuzzer | A client that sent its request and shut its output at once sometimes got no answer. Netty reads a half-closed socket even with reading switched off, and did so before the handlers were in place. | A connection is first registered on the loop that serves it, with its handlers. | `HttpServerTest` |
+| an input written for the `Messages` fuzzer's bound on allocation | A cluster report allocated 900 bytes for each of its own, so one message could ask for 58 GB. | A report names at most 100 regions. | `MessagesFuzzTest` |
+| `workloads/overload.toml` | Under twice its capacity a region served nothing, and still nothing 13 s after the load had gone. | Hosts queue calls where they can see them, and shed; see [overload.md](overload.md). | `IntakeTest` |
 
 ## Known, and not fixed
 

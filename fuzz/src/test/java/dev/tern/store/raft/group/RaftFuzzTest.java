@@ -1,0 +1,36 @@
+package dev.tern.store.raft.group;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.fuzz.Decoding;
+import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.Standing;
+
+/** The decoders of the RAFT protocol: the envelope, and the bodies that it carries. */
+final class RaftFuzzTest {
+  @FuzzTest
+  void decode(byte[] bytes) {
+    byte[] sealed = Sealed.write(new Output(), out -> out.writeRaw(bytes)).toBytes();
+    Decoding.bounded(bytes.length, () -> open(bytes));
+    Decoding.bounded(bytes.length, () -> open(sealed));
+  }
+
+  private static Object open(byte[] message) {
+    Envelope envelope = Envelope.read(_ -> true, new Input(message));
+    Input body = envelope.body();
+    return switch (envelope.kind()) {
+      case ANSWER -> Standing.read(body);
+      case SALVAGE -> Position.read(body);
+      case APPEND -> Calls.parse(RpcRequests.AppendEntriesRequest.parser(), body);
+      case VOTE -> Calls.parse(RpcRequests.RequestVoteRequest.parser(), body);
+      case TIMEOUT_NOW -> Calls.parse(RpcRequests.TimeoutNowRequest.parser(), body);
+      case INSTALL_SNAPSHOT -> Calls.parse(RpcRequests.InstallSnapshotRequest.parser(), body);
+      case GET_FILE -> Calls.parse(RpcRequests.GetFileRequest.parser(), body);
+      case RESPONSE -> Calls.parse(RpcRequests.AppendEntriesResponse.parser(), body);
+      case ERROR -> Calls.parse(RpcRequests.ErrorResponse.parser(), body);
+      default -> envelope;
+    };
+  }
+}

@@ -1,0 +1,76 @@
+package dev.tern.testkit.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.probe.SingleProbeRef;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Clients that make an actor keep ever more outcomes, until it is too large to commit or to load.
+ * That takes more messages than the fuzzer sends.
+ */
+final class HoardingTest {
+  /** A probe's result is its whole log, so this many add up to over 64 MiB. */
+  private static final int CALLS = 4500;
+
+  private final Siege siege = new Siege();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientThatNeverRaisesItsFloorLeavesTheActorLoadable(boolean multi) {
+    Request request =
+        multi
+            ? MultiProbeRef.Requests.append("k", Long.MIN_VALUE, 0)
+            : SingleProbeRef.Requests.append("k", Long.MIN_VALUE, 0);
+    for (int sequence = 0; sequence < CALLS; sequence++) {
+      call(request, sequence);
+    }
+    siege.restart();
+    siege.requireService();
+  }
+
+  @Test
+  void trackingUpdatesThatNeverWereLeavesTheActorLoadable() {
+    ActorId actor = ActorId.of(MultiProbeType.INSTANCE.id(), "k");
+    // Each Track is 30 bytes, and has 32,768 updates rejected as lost.
+    for (int client = 0; client < 200; client++) {
+      siege
+          .hosts
+          .getFirst()
+          .send(new CallMessage.Track(actor, client, 0, Long.MAX_VALUE, List.of(), 0));
+      siege.world.runForMs(300);
+    }
+    assertThat(siege.cluster.count(Stats.Event.UPDATE_LOST)).isPositive();
+    siege.restart();
+    siege.requireService();
+  }
+
+  private void call(Request request, long sequence) {
+    siege.send(
+        siege.hosts.getFirst(),
+        sequence,
+        new CallMessage.Call(
+            sequence,
+            ActorId.of(request.method().type().id(), request.key()),
+            request.method().id(),
+            CallId.numbered(1, sequence),
+            0,
+            request.view(),
+            request.ifVersion(),
+            false,
+            request.arguments()));
+    if (sequence % 100 == 99) {
+      siege.world.runForMs(300);
+    }
+  }
+}
