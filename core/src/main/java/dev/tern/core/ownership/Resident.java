@@ -30,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 
 /** An actor that this region owns: its state, its outcomes, and the calls about to run on it. */
 final class Resident implements Sequencer.Seat {
+  /**
+   * Calls that would take longer together run as they arrive, where the host's intake sees what
+   * they cost. Otherwise, under overload, each run would be twice as long as the last.
+   */
+  private static final long LONGEST_RUN_NANOS = 10_000_000;
+
   private static final Answer TOO_MUCH_AT_ONCE =
       new Answer.Refused(
           Answer.Cause.OVERLOADED, "the calls before this one returned too much; try again");
@@ -54,6 +60,9 @@ final class Resident implements Sequencer.Seat {
   private @Nullable LiveState live;
   private List<Attempt> queued = new ArrayList<>(1);
   private long savedInCommit = -1;
+
+  /** What the calls of the last run of several took, without the encoding that they shared. */
+  private long nanosACall;
 
   Resident(Home home, Shard shard, ActorType<?> type, ActorId id) {
     this.home = home;
@@ -193,6 +202,8 @@ final class Resident implements Sequencer.Seat {
     queued.add(attempt);
     if (sequencer != null) {
       sequencer.requestPublication();
+    } else if (queued.size() * nanosACall > LONGEST_RUN_NANOS) {
+      runQueued();
     } else if (queued.size() > 1) {
       return;
     } else if (savedInCommit != shard.openCommit() && !home.large()) {
@@ -221,7 +232,11 @@ final class Resident implements Sequencer.Seat {
       attempts.forEach(attempt -> attempt.answer(refusal));
       return;
     }
+    long beganNanos = attempts.size() > 1 ? shard.site().loop().nanos() : 0;
     Run run = new Run(attempts, false);
+    if (attempts.size() > 1) {
+      nanosACall = (shard.site().loop().nanos() - beganNanos) / attempts.size();
+    }
     byte[] state = live().encode();
     if (state == null) {
       shard.site().stats().add(Stats.Event.STATE_TOO_LARGE);
