@@ -50,6 +50,7 @@ final class Calls implements Courier {
   private record Call(
       long id, Address to, Kind kind, Parser<?> parser, InvokeCallback callback, long deadlineMs) {}
 
+  final Laggards laggards;
   private final Wire wire;
   private final Disk disk;
   private final Patience patience;
@@ -69,6 +70,7 @@ final class Calls implements Courier {
     this.disk = disk;
     this.onFailure = onFailure;
     nextId = wire.freshId();
+    laggards = new Laggards(wire.timeoutMs());
   }
 
   @Override
@@ -198,6 +200,9 @@ final class Calls implements Courier {
     }
     Runnable complete = () -> call.callback().complete(response, null);
     if (call.kind() == Kind.APPEND) {
+      if (response instanceof AppendEntriesResponse append && append.hasLastLogIndex()) {
+        laggards.heard(call.to(), append.getLastLogIndex(), wire.nowMs());
+      }
       if (response instanceof AppendEntriesResponse append && !append.getSuccess()) {
         // JRaft handles responses in order, and would wait out an earlier request that was lost.
         failAll(it -> isAppendTo(call.to(), it) && it.id() < call.id(), "missed a request");

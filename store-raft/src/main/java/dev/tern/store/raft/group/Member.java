@@ -14,6 +14,10 @@ final class Member {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final int SNAPSHOT_RETRY_MS = 5_000;
   private static final int HEAVY_BYTES_A_MS = 8 << 10;
+
+  /** How many intervals of log are kept for a follower that lags, if half as much disk is free. */
+  private static final int INTERVALS_FOR_LAGGARDS = 16;
+
   private static final int LARGE_ENTRY_BYTES = 2 << 20;
 
   final Engine engine;
@@ -140,7 +144,7 @@ final class Member {
     }
     leadership.tick();
     barriers.tick();
-    if (wire.nowMs() >= snapshotNotBeforeMs && snapshotDue()) {
+    if (wire.nowMs() >= snapshotNotBeforeMs && snapshotDue() && !logStillNeeded()) {
       snapshot();
     }
   }
@@ -153,6 +157,16 @@ final class Member {
     long overdueBytes = disk.log.writtenBytes() - snapshotAtBytes;
     boolean rested = wire.nowMs() - lastSnapshotMs >= intervalBytes / HEAVY_BYTES_A_MS;
     return overdueBytes >= (rested ? 0 : 3 * intervalBytes);
+  }
+
+  /** The next snapshot drops the log up to this one, so it waits a while for those behind that. */
+  private boolean logStillNeeded() {
+    Snapshot last = disk.snapshot();
+    long mostBytes = INTERVALS_FOR_LAGGARDS * wire.settings().snapshotLogBytes();
+    return last != null
+        && calls.laggards.need(last.position().index(), wire.nowMs())
+        && disk.log.sizeBytes() < mostBytes
+        && disk.snapshots.toFile().getUsableSpace() > mostBytes / 2;
   }
 
   /** Whether a leader has had this replica apply all that its log held when it became a voter. */
