@@ -10,8 +10,12 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Calls each of some actors until it has answered, as fast as the cluster will have it. */
 final class Sweep {
   private static final int LEAST_WINDOW = 128;
-  private static final int MOST_WINDOW = 1 << 16;
-  private static final int SLOW_MS = 1000;
+  private static final int MOST_WINDOW = 1 << 15;
+
+  /** A claim from the farthest region takes over half a second even when nothing queues. */
+  private static final int QUICK_MS = 1000;
+
+  private static final int SLOW_MS = 1400;
   private static final int RETRY_PAUSE_MS = 250;
 
   /** What is done to each actor. */
@@ -95,7 +99,7 @@ final class Sweep {
   /** Widens while answers are quick, and halves once for each round of calls that was not. */
   private void pace(boolean succeeded, long sentMs) {
     long nowMs = client.loop().millis();
-    if (succeeded && nowMs - sentMs < SLOW_MS * 3 / 4) {
+    if (succeeded && nowMs - sentMs < QUICK_MS) {
       window = Math.min(MOST_WINDOW, window + 1);
     } else if ((!succeeded || nowMs - sentMs > SLOW_MS) && sentMs > shrunkAtMs) {
       shrunkAtMs = nowMs;
