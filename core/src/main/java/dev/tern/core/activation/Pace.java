@@ -1,24 +1,21 @@
 package dev.tern.core.activation;
 
-import dev.tern.core.shard.Shard;
 import java.util.function.IntSupplier;
 
 /**
- * Spaces out the saves of a multi-instance actor or its copy: one at a time, and further apart the
- * more they write. A hot lobby thus folds thousands of updates into each, and leaves the store to
- * others.
+ * Spaces out the saves of a multi-instance actor or its copy: one at a time, each followed by the
+ * pause that it asks for. A hot lobby thus folds thousands of updates into each, and leaves the
+ * store to others.
  */
 public final class Pace {
-  private static final int BYTES_A_MS = 16 << 10;
-  private static final int LONGEST_GAP_MS = 250;
-
   private final Activation owner;
   private final IntSupplier save;
   private boolean wanted;
-  private boolean busy;
+  private boolean saving;
+  private boolean pausing;
   private long notBeforeMs = Long.MIN_VALUE;
 
-  /** {@code save} runs just before a commit, and returns how many bytes of state it wrote. */
+  /** {@code save} runs just before a commit, and returns the least milliseconds until the next. */
   public Pace(Activation owner, IntSupplier save) {
     this.owner = owner;
     this.save = save;
@@ -30,34 +27,43 @@ public final class Pace {
     advance();
   }
 
+  /** Asks for a save as soon as the last one is confirmed, with no pause. */
+  public void hurry() {
+    notBeforeMs = Long.MIN_VALUE;
+    request();
+  }
+
   private void advance() {
-    if (busy || !wanted) {
+    if (saving || !wanted) {
       return;
     }
-    busy = true;
-    Shard shard = owner.shard;
-    Runnable turn = owner.pinned(this::save);
-    long nowMs = shard.site().loop().millis();
+    long nowMs = owner.site.loop().millis();
     if (nowMs >= notBeforeMs) {
-      shard.beforeCommit(turn);
-    } else {
-      shard.schedule(notBeforeMs - nowMs, () -> shard.beforeCommit(turn));
+      saving = true;
+      owner.shard.beforeCommit(owner.pinned(this::save));
+    } else if (!pausing) {
+      pausing = true;
+      owner.shard.schedule(notBeforeMs - nowMs, owner.pinned(this::paused));
     }
+  }
+
+  private void paused() {
+    pausing = false;
+    advance();
   }
 
   private void save() {
     if (owner.shard.batchFull()) {
-      owner.shard.afterCommit(owner.pinned(this::finish));
+      owner.shard.afterCommit(owner.pinned(this::saved));
       return;
     }
     wanted = false;
-    notBeforeMs =
-        owner.site.loop().millis() + Math.min(save.getAsInt() / BYTES_A_MS, LONGEST_GAP_MS);
-    owner.shard.afterCommit(owner.pinned(this::finish));
+    notBeforeMs = owner.site.loop().millis() + save.getAsInt();
+    owner.shard.afterCommit(owner.pinned(this::saved));
   }
 
-  private void finish() {
-    busy = false;
+  private void saved() {
+    saving = false;
     advance();
   }
 }

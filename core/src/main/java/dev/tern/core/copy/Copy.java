@@ -41,7 +41,15 @@ public final class Copy extends Activation {
   private final Receipts receipts;
   private final Subscription subscription;
   private final Anteroom anteroom;
-  private final Pace pace = new Pace(this, this::persist);
+
+  /** The sequencer spaces its pushes, so a copy adds no pause of its own. */
+  private final Pace pace =
+      new Pace(
+          this,
+          () -> {
+            persist();
+            return 0;
+          });
 
   private long usedAtS;
   private long savedUsedAtS;
@@ -356,8 +364,7 @@ public final class Copy extends Activation {
    * Caches the prefix and trims the journal in one batch. Verdicts and the acknowledgement wait for
    * it.
    */
-  private int persist() {
-    int writtenBytes = 0;
+  private void persist() {
     if (dirty) {
       receipts.forgetExpired();
       savedUsedAtS = usedAtS;
@@ -374,7 +381,6 @@ public final class Copy extends Activation {
       save(header.toBytes(site.scratch()), prefix.state(), delta);
       journal.trim();
       dirty = false;
-      writtenBytes = delta == null ? prefix.state().length : delta.length;
     }
     shard.afterCommit(receipts.takeUnsent());
     if (owedAck != 0) {
@@ -383,6 +389,5 @@ public final class Copy extends Activation {
       owedAck = 0;
       shard.afterCommit(() -> subscription.send(ack));
     }
-    return writtenBytes;
   }
 }

@@ -25,13 +25,16 @@ final class Journal {
   /** Beyond this, new updates are refused. */
   private static final long MAX_BYTES = 2L << 30;
 
-  private static final int MAX_RESIDENT_BYTES = 16 << 20;
+  private static final int MAX_RESIDENT_BYTES = 24 << 20;
   private static final int BATCH_BYTES = 64 << 10;
 
   /** The sequencer orders a batch whole, so its verdicts, too, must not be many megabytes. */
   private static final int BATCH_VERDICT_BYTES = 1 << 20;
 
   private static final int REFILL_BYTES = 512 << 10;
+
+  /** A backlog leaves a little at a time. Each commit, each push and each chore sends more. */
+  private static final int SENT_BYTES_A_TURN = 512 << 10;
 
   /** Until the sequencer has granted any. */
   private static final int FIRST_CREDIT_BYTES = 1 << 20;
@@ -267,7 +270,8 @@ final class Journal {
   }
 
   private void send() {
-    while (unsent != null && unsent.journaled && sentBytes < creditBytes) {
+    long limitBytes = Math.min(creditBytes, sentBytes + SENT_BYTES_A_TURN);
+    while (unsent != null && unsent.journaled && sentBytes < limitBytes) {
       if (unsent.batch == null) {
         refill(unsent);
         return;

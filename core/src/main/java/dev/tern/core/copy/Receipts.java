@@ -32,6 +32,7 @@ final class Receipts {
    */
   private static final int MOST_LOST = 2_000_000;
 
+  private static final int VERDICTS_A_TURN = 2048;
   private static final int MAX_WATCHERS = 16;
 
   private final Shard shard;
@@ -185,7 +186,16 @@ final class Receipts {
   Runnable takeUnsent() {
     List<CallMessage.Verdict> verdicts = unsent;
     unsent = new ArrayList<>();
-    return () -> verdicts.forEach(this::deliver);
+    return () -> deliverFrom(verdicts, 0);
+  }
+
+  /** A few at a time, so that neither this loop nor a client's is long away from new calls. */
+  private void deliverFrom(List<CallMessage.Verdict> verdicts, int start) {
+    int end = Math.min(verdicts.size(), start + VERDICTS_A_TURN);
+    verdicts.subList(start, end).forEach(this::deliver);
+    if (end < verdicts.size()) {
+      shard.schedule(1, () -> deliverFrom(verdicts, end));
+    }
   }
 
   private void deliver(CallMessage.Verdict verdict) {

@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Feed {
   /** Shared evenly among the regions, so that one that is catching up cannot crowd out the rest. */
-  private static final int CREDIT_BYTES = 24 << 20;
+  private static final int CREDIT_BYTES = 60 << 20;
+
+  /** The pushes of a state this large leave a millisecond apart, so that calls get in between. */
+  private static final int LARGE_PUSH_BYTES = 256 << 10;
 
   private final Shard shard;
   private final ActorId id;
@@ -52,10 +55,15 @@ public final class Feed {
     out.writeList(followers, Follower::write);
   }
 
-  /** Takes up a page of verdicts that lies in the outbox. */
+  /** Takes up a page of verdicts that lies in the outbox, unless its state was never saved. */
   public void restore(byte[] page) {
     Verdicts verdicts = Verdicts.of(page);
-    follower(verdicts.region()).keep(verdicts);
+    Follower follower = follower(verdicts.region());
+    if (verdicts.last() <= follower.position) {
+      follower.keep(verdicts);
+    } else {
+      shard.delete(key(verdicts));
+    }
   }
 
   /** Takes up the verdicts that came with a handover, and puts them in the outbox. */
@@ -184,16 +192,40 @@ public final class Feed {
     }
   }
 
-  /** Adds the verdicts given since the last save to the open batch. */
+  /**
+   * Writes a page ahead of the state that it belongs to, so that no one commit is large. It counts
+   * only once a saved header's position covers it.
+   */
+  void closePage(Follower follower) {
+    if (follower.filling != null) {
+      Verdicts page = follower.filling.build();
+      follower.filling = null;
+      follower.unsaved.add(page);
+      follower.unsavedBytes += page.weightBytes();
+      shard.put(key(page), page.bytes());
+    }
+  }
+
+  /** Takes back the verdicts given since the last save. */
+  void revertVerdicts() {
+    for (Follower follower : followers) {
+      follower.unsaved.forEach(page -> shard.delete(key(page)));
+      follower.unsaved.clear();
+      follower.unsavedBytes = 0;
+      follower.filling = null;
+    }
+  }
+
+  /** Makes the verdicts given since the last save count, along with the open batch. */
   void saveVerdicts() {
     for (Follower follower : followers) {
-      if (follower.unsaved != null) {
-        Verdicts page = follower.unsaved.build();
-        follower.unsaved = null;
-        follower.position = page.last();
-        follower.keep(page);
-        follower.unpushed = page;
-        shard.put(key(page), page.bytes());
+      closePage(follower);
+      if (!follower.unsaved.isEmpty()) {
+        follower.position = follower.unsaved.getLast().last();
+        follower.unpushed = List.copyOf(follower.unsaved);
+        follower.unsaved.forEach(follower::keep);
+        follower.unsaved.clear();
+        follower.unsavedBytes = 0;
       }
     }
   }
@@ -218,9 +250,9 @@ public final class Feed {
 
   private void push(Follower follower, int checksum) {
     long version = seat.savedVersion();
-    Verdicts fresh = follower.unpushed;
-    follower.unpushed = null;
-    boolean news = follower.catchingUp || fresh != null || follower.baseVersion != version;
+    List<Verdicts> fresh = follower.unpushed;
+    follower.unpushed = List.of();
+    boolean news = follower.catchingUp || !fresh.isEmpty() || follower.baseVersion != version;
     if (!news || (!follower.following && follower.untaken.isEmpty())) {
       return;
     }
@@ -228,8 +260,7 @@ public final class Feed {
       follower.catchingUp = true;
       return;
     }
-    Collection<Verdicts> pages =
-        follower.catchingUp ? follower.untaken : fresh == null ? List.of() : List.of(fresh);
+    Collection<Verdicts> pages = follower.catchingUp ? follower.untaken : fresh;
     List<Step> steps = follower.baseVersion == version ? List.of() : stepsSince(follower);
     Push push =
         new Push(
@@ -244,7 +275,10 @@ public final class Feed {
             CREDIT_BYTES / Math.max(4, followers.size()));
     follower.baseVersion = version;
     follower.catchingUp = false;
-    shard.afterCommit(() -> shard.send(follower.region, push));
+    Runnable send = () -> shard.send(follower.region, push);
+    int delayMs = followers.indexOf(follower);
+    shard.afterCommit(
+        seat.savedState().length < LARGE_PUSH_BYTES ? send : () -> shard.schedule(delayMs, send));
   }
 
   private List<Step> stepsSince(Follower follower) {

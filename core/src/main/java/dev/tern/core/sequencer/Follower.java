@@ -4,6 +4,8 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.link.Retry;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a sequencer knows of one region's copy. The position and the subscription are durable. */
@@ -25,16 +27,21 @@ final class Follower {
 
   long received;
 
-  /** Verdicts on what has been ordered since the last save. */
-  Verdicts.@Nullable Builder unsaved;
+  /**
+   * Verdicts on what has been ordered since the last save: full pages, and the one being filled.
+   */
+  final List<Verdicts> unsaved = new ArrayList<>(1);
+
+  long unsavedBytes;
+  Verdicts.@Nullable Builder filling;
 
   /** Saved verdicts that the region has yet to take. */
   final ArrayDeque<Verdicts> untaken = new ArrayDeque<>(2);
 
   long untakenBytes;
 
-  /** The page of the last save, until it has been pushed. */
-  @Nullable Verdicts unpushed;
+  /** The pages of the last save, until they have been pushed. */
+  List<Verdicts> unpushed = List.of();
 
   /** The version that the copy has durably cached, and the one that the next push builds on. */
   long cachedVersion;
@@ -78,7 +85,5 @@ final class Follower {
     untakenBytes += page.weightBytes();
   }
 
-  int unsavedBytes() {
-    return unsaved == null ? 0 : unsaved.weightBytes();
-  }
+  
 }

@@ -43,7 +43,7 @@ public final class Sequencer {
   }
 
   private static final int MAX_UNTAKEN_BYTES = 12 << 20;
-  private static final int MAX_UNSAVED_BYTES = 8 << 20;
+  
 
   /** A copy ends a batch well before this, unless the results that it foresaw were far smaller. */
   private static final int MAX_BATCH_VERDICT_BYTES = 8 << 20;
@@ -51,6 +51,21 @@ public final class Sequencer {
   private static final Answer TOO_MUCH_AT_ONCE =
       new Answer.Rejected("the updates before this one returned too much; submit it again", false);
 
+
+  /** One region's verdicts in one save. It bounds the turn in which that region takes the push. */
+  private static final int MAX_UNSAVED_BYTES = Integer.getInteger("x.cap", 768) << 10;
+
+  private static final int PAGE_BYTES = 32 << 10;
+
+  /** Every region stores each saved state, so a save is followed by a pause that fits its size. */
+  private static final int SAVED_BYTES_A_MS = Integer.getInteger("x.pace", 4) << 10;
+
+  private static final int LONGEST_PAUSE_MS = 250;
+
+  /** After a search for a delta has failed, so many saves of many updates skip it. */
+  private static final int SAVES_WITHOUT_SEARCH = 15;
+
+  private static final int COSTLY_SEARCH_BYTES = 64 << 10;
   private static final long SLICE_NANOS = 500_000;
   private static final int SLICE_BATCHES = 64;
 
@@ -64,9 +79,10 @@ public final class Sequencer {
   /** What has been ordered since the last save, in case it has to be done again. */
   private final List<Ordered> unsaved = new ArrayList<>();
 
-  private long unsavedBytes;
+  
   private boolean sliceScheduled;
   private int nextFollower;
+  private int searchesToSkip;
   private boolean retired;
 
   private record Ordered(Follower from, Batch batch) {}
@@ -138,19 +154,27 @@ public final class Sequencer {
     long endNanos = shard.site().loop().nanos() + SLICE_NANOS;
     List<Follower> followers = feed.followers();
     int ordered = 0;
-    for (int idle = 0; idle < followers.size() && unsavedBytes <= MAX_UNSAVED_BYTES; ) {
+    for (int idle = 0; idle < followers.size() ; ) {
       Follower follower = followers.get(nextFollower);
       nextFollower = (nextFollower + 1) % followers.size();
-      long heldBytes = follower.untakenBytes + follower.unsavedBytes();
-      if (follower.inbox.isEmpty() || heldBytes > MAX_UNTAKEN_BYTES) {
+      if (follower.inbox.isEmpty()
+          || follower.unsavedBytes >= MAX_UNSAVED_BYTES
+          || follower.untakenBytes > MAX_UNTAKEN_BYTES) {
         idle++;
         continue;
       }
-      idle = 0;
-      Ordered next = new Ordered(follower, follower.inbox.remove());
+      if (shard.batchFull()) {
+ shard.afterCommit(activation.pinned(this::scheduleSlice));
+ return;
+}
+idle = 0; Ordered next = new Ordered(follower, follower.inbox.remove());
       unsaved.add(next);
       order(next, false);
-      pace.request();
+      if (follower.unsavedBytes >= MAX_UNSAVED_BYTES) {
+        pace.hurry();
+      } else {
+        pace.request();
+      }
       if (++ordered >= SLICE_BATCHES || shard.site().loop().nanos() > endNanos) {
         scheduleSlice();
         return;
@@ -160,18 +184,20 @@ public final class Sequencer {
 
   private void order(Ordered next, boolean checkingSize) {
     Follower from = next.from();
-    if (from.unsaved == null) {
-      from.unsaved = new Verdicts.Builder(id, from.region, next.batch().first());
-    }
-    Verdicts.Builder verdicts = from.unsaved;
-    int bytesBefore = verdicts.weightBytes();
+if (from.filling == null) {
+ from.filling = new Verdicts.Builder(id, from.region, next.batch().first());
+}
+Verdicts.Builder verdicts = from.filling;
+int bytesBefore = verdicts.weightBytes();
     next.batch()
         .forEach(
             update -> {
               boolean room = verdicts.weightBytes() - bytesBefore <= MAX_BATCH_VERDICT_BYTES;
               verdicts.add(update, room ? judge(update, checkingSize) : TOO_MUCH_AT_ONCE);
             });
-    unsavedBytes += verdicts.weightBytes() - bytesBefore;
+    if (verdicts.weightBytes() >= PAGE_BYTES) {
+      feed.closePage(from);
+    }
     shard.site().stats().add(Stats.Event.UPDATE_SEQUENCED, next.batch().count());
   }
 
@@ -194,7 +220,10 @@ public final class Sequencer {
     int writtenBytes = feed.headerChanged() || !unsaved.isEmpty() ? save() : 0;
     feed.push();
     seat.published();
-    return writtenBytes;
+    if (feed.followers().stream().anyMatch(follower -> !follower.inbox.isEmpty())) {
+      scheduleSlice();
+    }
+    return Math.min(writtenBytes / SAVED_BYTES_A_MS, LONGEST_PAUSE_MS);
   }
 
   private int save() {
@@ -202,20 +231,31 @@ public final class Sequencer {
     if (state == null) {
       shard.site().stats().add(Stats.Event.STATE_TOO_LARGE);
       seat.revert();
-      feed.followers().forEach(follower -> follower.unsaved = null);
+      feed.revertVerdicts();
       unsaved.forEach(each -> order(each, true));
       state = Objects.requireNonNull(seat.live().encode());
     }
     feed.saveVerdicts();
     long versionBefore = seat.savedVersion();
-    byte[] change = Image.change(seat.savedState(), state);
+    byte[] change = changeTo(state);
     seat.saveLive(state, change);
     feed.saved(versionBefore, change);
     unsaved.clear();
-    if (unsavedBytes > MAX_UNSAVED_BYTES) {
-      scheduleSlice();
-    }
-    unsavedBytes = 0;
+    
     return change == null ? state.length : change.length;
+  }
+
+  /**
+   * A search that fails takes milliseconds a megabyte, and under the same load would fail again.
+   */
+  private byte @Nullable [] changeTo(byte[] state) {
+    long orderedBytes = unsaved.stream().mapToLong(each -> each.batch().bytes().length).sum();
+    if (searchesToSkip > 0 && orderedBytes >= COSTLY_SEARCH_BYTES) {
+      searchesToSkip--;
+      return null;
+    }
+    byte[] change = Image.change(seat.savedState(), state);
+    searchesToSkip = change == null ? SAVES_WITHOUT_SEARCH : 0;
+    return change;
   }
 }
