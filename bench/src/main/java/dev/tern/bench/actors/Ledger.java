@@ -66,9 +66,12 @@ public final class Ledger {
   private void overwrite(long id, byte[] payload) {
     int length = Math.min(payload.length, body.length);
     int start = Math.floorMod(Chain.term(id) >> 8, body.length - length + 1);
-    bodySum -= sum(start, start + length);
+    long change = 0;
+    for (int i = 0; i < length; i++) {
+      change += (payload[i] - body[start + i]) * (start + i + 1L);
+    }
+    bodySum += change;
     System.arraycopy(payload, 0, body, start, length);
-    bodySum += sum(start, start + length);
   }
 
   private boolean claim(int slot, int round) {

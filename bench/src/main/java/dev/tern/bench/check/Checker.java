@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks observations as they come, on a few threads that each own a share of the actors. */
 public final class Checker implements AutoCloseable {
-  private static final int BATCH = 4096;
+
   private static final int MOST_QUEUED = 8_000_000;
 
   private final List<Examiner> examiners = new ArrayList<>();
@@ -45,16 +45,16 @@ public final class Checker implements AutoCloseable {
    * One thread's way in. It blocks if the checker is far behind, since no answer may go unchecked.
    */
   public final class Feed {
-    private final List<List<Observation>> batches = new ArrayList<>();
+    private final List<Parcel> batches = new ArrayList<>();
 
     private Feed() {
-      examiners.forEach(_ -> batches.add(new ArrayList<>()));
+      examiners.forEach(_ -> batches.add(new Parcel()));
     }
 
     public void add(Observation observation) {
       int share = observation.actor() % batches.size();
       batches.get(share).add(observation);
-      if (batches.get(share).size() == BATCH) {
+      if (batches.get(share).full()) {
         flush(share);
       }
     }
@@ -67,8 +67,8 @@ public final class Checker implements AutoCloseable {
     }
 
     private void flush(int share) {
-      if (!batches.get(share).isEmpty()) {
-        submit(share, batches.set(share, new ArrayList<>(batches.get(share).size())));
+      if (batches.get(share).size() > 0) {
+        submit(share, batches.set(share, new Parcel()));
       }
     }
   }
@@ -110,7 +110,7 @@ public final class Checker implements AutoCloseable {
     threads.forEach(ExecutorService::shutdownNow);
   }
 
-  private void submit(int share, List<Observation> batch) {
+  private void submit(int share, Parcel batch) {
     room.acquireUninterruptibly(batch.size());
     // Taken here, so that a checker that lags does not think that the answers did.
     long nowMs = nowMs();
@@ -121,7 +121,7 @@ public final class Checker implements AutoCloseable {
               Examiner examiner = examiners.get(share);
               long before = examiner.findings().violations();
               try {
-                batch.forEach(it -> examiner.examine(it, nowMs));
+                batch.unpack(it -> examiner.examine(it, nowMs));
               } catch (RuntimeException | OutOfMemoryError e) {
                 failure.compareAndSet(null, e);
               }
