@@ -13,9 +13,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -39,13 +37,11 @@ public final class LiveState {
   /** Bounds the turn that {@link #applyAndEncode} takes, over all its calls on one object. */
   private static final long MAX_CAREFUL_BYTES = 128 << 20;
 
-  private record Applied(Update update, byte[] result) {}
-
   private final ActorType<Object> type;
   private final ActorId id;
   private final Output scratch;
   private final TurnContext context = new TurnContext();
-  private final List<Applied> sinceCheckpoint = new ArrayList<>();
+  private final RedoLog sinceCheckpoint = new RedoLog();
   private byte[] checkpoint;
   private long version;
   private @Nullable Object actor;
@@ -107,7 +103,7 @@ public final class LiveState {
     Answer answer = invoke(update, version + 1);
     if (answer instanceof Answer.Confirmed it) {
       version++;
-      sinceCheckpoint.add(new Applied(update, Objects.requireNonNull(it.result())));
+      sinceCheckpoint.add(update, Objects.requireNonNull(it.result()));
     } else if (context.tainted) {
       undo();
     }
@@ -205,20 +201,22 @@ public final class LiveState {
 
   private void undo() {
     actor = null;
-    for (Applied applied : sinceCheckpoint) {
-      boolean same =
-          invoke(applied.update(), version) instanceof Answer.Confirmed again
-              && Arrays.equals(again.result(), applied.result());
-      if (!same && !diverged) {
-        LOG.warn(
-            "an update of {} '{}' came out differently when run again; make it deterministic",
-            type.name(),
-            id.key());
-        diverged = true;
-      }
-    }
+    sinceCheckpoint.forEach(this::redo);
     // Or a string of failing updates would each repeat all the good ones.
     checkpoint(Integer.MAX_VALUE);
+  }
+
+  private void redo(Update update, byte[] result) {
+    boolean same =
+        invoke(update, version) instanceof Answer.Confirmed again
+            && Arrays.equals(again.result(), result);
+    if (!same && !diverged) {
+      LOG.warn(
+          "an update of {} '{}' came out differently when run again; make it deterministic",
+          type.name(),
+          id.key());
+      diverged = true;
+    }
   }
 
   private Object actor() {
