@@ -31,7 +31,8 @@ record HostLoop(Endpoint endpoint, StoreAdapters stores, Membership membership, 
     Membership membership = new Membership(loop, loop, stores.store(), stores.directory(), place);
     HostSettings settings =
         HostSettings.defaults(config.host().memoryBytes() / config.host().loops())
-            .withCommitIntervalNanos(config.host().commitIntervalNanos());
+            .withCommitIntervalNanos(config.host().commitIntervalNanos())
+            .withLeaseMs(config.host().leaseMs());
     Host host =
         new Host(loop, loop, stores.store(), stores.directory(), membership, catalog, settings);
     membership.start(host);

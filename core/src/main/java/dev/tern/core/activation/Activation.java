@@ -45,6 +45,7 @@ public abstract class Activation implements Chores.Chore {
   private @Nullable List<Runnable> deferred;
   private Image image = Image.ABSENT;
   private boolean imageChanged;
+  private int unconfirmedSaves;
 
   /** How many turns and callbacks still refer to this object. */
   private int pins;
@@ -139,7 +140,13 @@ public abstract class Activation implements Chores.Chore {
         value.size());
     // Only what is confirmed may rest, because what rests may be evicted and read again.
     pins++;
-    shard.afterCommit(this::unpin);
+    unconfirmedSaves++;
+    shard.afterCommit(this::saved);
+  }
+
+  /** Whether the store has confirmed all that was saved. */
+  public final boolean settled() {
+    return unconfirmedSaves == 0;
   }
 
   /** Lets a header rest in memory without storing it. */
@@ -230,6 +237,11 @@ public abstract class Activation implements Chores.Chore {
     } else if (pins == 0 && nowMs >= lingerUntilMs) {
       rest();
     }
+  }
+
+  private void saved() {
+    unconfirmedSaves--;
+    unpin();
   }
 
   private void unpin() {

@@ -100,7 +100,8 @@ public final class Host implements Tenant {
             new Budget(memory / 16),
             new Budget(memory / 16),
             new Budget(working),
-            new Output(4096));
+            new Output(4096),
+            settings.leaseMs());
     intake = new Intake(loop, stats);
     Budget unanswered = new Budget(LEAST_WORKING_BYTES);
     ownAttempts = new Attempts(loop, stats, CallMessage.REPLY_WITHIN_MS, unanswered);

@@ -7,17 +7,23 @@ package dev.tern.core.host;
  * @param commitIntervalNanos the least time between two commits to a store group. A longer one
  *     saves CPU under load, and adds half its length to the average call.
  * @param idleS how long an unused actor stays in memory
+ * @param leaseMs 0 to check the fence for every read. Otherwise reads trust the last check for this
+ *     long, and a new owner waits as long. All of a region's hosts must agree on it.
  */
-public record HostSettings(long memoryBytes, long commitIntervalNanos, long idleS) {
+public record HostSettings(long memoryBytes, long commitIntervalNanos, long idleS, long leaseMs) {
   public static HostSettings defaults(long memoryBytes) {
-    return new HostSettings(memoryBytes, 4_000_000, 30 * 60);
+    return new HostSettings(memoryBytes, 4_000_000, 30 * 60, 0);
   }
 
   public HostSettings withCommitIntervalNanos(long nanos) {
-    return new HostSettings(memoryBytes, nanos, idleS);
+    return new HostSettings(memoryBytes, nanos, idleS, leaseMs);
   }
 
   public HostSettings withIdleS(long seconds) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, seconds);
+    return new HostSettings(memoryBytes, commitIntervalNanos, seconds, leaseMs);
+  }
+
+  public HostSettings withLeaseMs(long ms) {
+    return new HostSettings(memoryBytes, commitIntervalNanos, idleS, ms);
   }
 }

@@ -146,6 +146,14 @@ final class Slot {
     }
     Shard opening = new Shard(site, lane, number, epoch, this::close);
     shard = opening;
+    if (epoch > 1 && site.leaseMs() > 0) {
+      opening.schedule(site.leaseMs(), () -> furnish(opening));
+    } else {
+      furnish(opening);
+    }
+  }
+
+  private void furnish(Shard opening) {
     opening.open(
         senders -> {
           site.stats().add(Stats.Event.SHARD_OPENED);

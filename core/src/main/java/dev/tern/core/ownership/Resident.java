@@ -195,8 +195,12 @@ final class Resident implements Sequencer.Seat {
   private void enqueue(Attempt attempt) {
     if (attempt.isQuery() && queued.isEmpty() && sequencer == null && live().unreadable() == null) {
       CallMessage.Call call = attempt.call();
-      attempt.answerAfterCommit(
-          live().query(call.method(), call.arguments(), shard.site().loop().wallMs()));
+      Answer answer = live().query(call.method(), call.arguments(), shard.site().loop().wallMs());
+      if (home.settled() && shard.leased()) {
+        attempt.answer(answer);
+      } else {
+        attempt.answerAfterCommit(answer);
+      }
       return;
     }
     queued.add(attempt);

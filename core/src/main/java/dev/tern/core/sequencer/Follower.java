@@ -84,6 +84,4 @@ final class Follower {
     untaken.add(page);
     untakenBytes += page.weightBytes();
   }
-
-  
 }

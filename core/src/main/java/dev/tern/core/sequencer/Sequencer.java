@@ -43,7 +43,6 @@ public final class Sequencer {
   }
 
   private static final int MAX_UNTAKEN_BYTES = 12 << 20;
-  
 
   /** A copy ends a batch well before this, unless the results that it foresaw were far smaller. */
   private static final int MAX_BATCH_VERDICT_BYTES = 8 << 20;
@@ -51,14 +50,13 @@ public final class Sequencer {
   private static final Answer TOO_MUCH_AT_ONCE =
       new Answer.Rejected("the updates before this one returned too much; submit it again", false);
 
-
   /** One region's verdicts in one save. It bounds the turn in which that region takes the push. */
-  private static final int MAX_UNSAVED_BYTES = Integer.getInteger("x.cap", 768) << 10;
+  private static final int MAX_UNSAVED_BYTES = 768 << 10;
 
   private static final int PAGE_BYTES = 32 << 10;
 
   /** Every region stores each saved state, so a save is followed by a pause that fits its size. */
-  private static final int SAVED_BYTES_A_MS = Integer.getInteger("x.pace", 4) << 10;
+  private static final int SAVED_BYTES_A_MS = 4 << 10;
 
   private static final int LONGEST_PAUSE_MS = 250;
 
@@ -79,7 +77,6 @@ public final class Sequencer {
   /** What has been ordered since the last save, in case it has to be done again. */
   private final List<Ordered> unsaved = new ArrayList<>();
 
-  
   private boolean sliceScheduled;
   private int nextFollower;
   private int searchesToSkip;
@@ -154,7 +151,7 @@ public final class Sequencer {
     long endNanos = shard.site().loop().nanos() + SLICE_NANOS;
     List<Follower> followers = feed.followers();
     int ordered = 0;
-    for (int idle = 0; idle < followers.size() ; ) {
+    for (int idle = 0; idle < followers.size(); ) {
       Follower follower = followers.get(nextFollower);
       nextFollower = (nextFollower + 1) % followers.size();
       if (follower.inbox.isEmpty()
@@ -164,10 +161,11 @@ public final class Sequencer {
         continue;
       }
       if (shard.batchFull()) {
- shard.afterCommit(activation.pinned(this::scheduleSlice));
- return;
-}
-idle = 0; Ordered next = new Ordered(follower, follower.inbox.remove());
+        shard.afterCommit(activation.pinned(this::scheduleSlice));
+        return;
+      }
+      idle = 0;
+      Ordered next = new Ordered(follower, follower.inbox.remove());
       unsaved.add(next);
       order(next, false);
       if (follower.unsavedBytes >= MAX_UNSAVED_BYTES) {
@@ -184,11 +182,11 @@ idle = 0; Ordered next = new Ordered(follower, follower.inbox.remove());
 
   private void order(Ordered next, boolean checkingSize) {
     Follower from = next.from();
-if (from.filling == null) {
- from.filling = new Verdicts.Builder(id, from.region, next.batch().first());
-}
-Verdicts.Builder verdicts = from.filling;
-int bytesBefore = verdicts.weightBytes();
+    if (from.filling == null) {
+      from.filling = new Verdicts.Builder(id, from.region, next.batch().first());
+    }
+    Verdicts.Builder verdicts = from.filling;
+    int bytesBefore = verdicts.weightBytes();
     next.batch()
         .forEach(
             update -> {
@@ -241,7 +239,7 @@ int bytesBefore = verdicts.weightBytes();
     seat.saveLive(state, change);
     feed.saved(versionBefore, change);
     unsaved.clear();
-    
+
     return change == null ? state.length : change.length;
   }
 

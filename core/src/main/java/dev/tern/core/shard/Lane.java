@@ -219,7 +219,7 @@ public final class Lane {
       if (stale.get(shard.number())) {
         shard.fencedOut();
       } else {
-        shard.confirmed(flight.sequences[i]);
+        shard.confirmed(flight.sequences[i], flight.sealedNanos);
       }
     }
     flight.gate.open();

@@ -42,6 +42,7 @@ public final class Shard {
   private final int number;
   private final long epoch;
   private final Consumer<Shard> onLost;
+  private final Lease lease;
   private final Memories memories = new Memories(this);
   private final List<Runnable> beforeCommit = new ArrayList<>();
   private Output writes = new Output();
@@ -82,6 +83,7 @@ public final class Shard {
     this.number = number;
     this.epoch = epoch;
     this.onLost = onLost;
+    this.lease = new Lease(site.loop(), site.leaseMs());
   }
 
   /** Reads what the shard stores about itself, and finds whose entries lie in its outbox. */
@@ -230,6 +232,15 @@ public final class Shard {
     touch();
   }
 
+  /** Whether what is confirmed may be shown without a fence check. Asking keeps the lease alive. */
+  public boolean leased() {
+    boolean held = lease.held();
+    if (held && lease.halfSpent()) {
+      touch();
+    }
+    return held;
+  }
+
   /** Sends a message to this shard's owner in a region, at once. */
   public boolean send(int region, ShardMessage message) {
     return site.links().send(region, number, message);
@@ -325,7 +336,8 @@ public final class Shard {
     return sealedSequence;
   }
 
-  void confirmed(long sequence) {
+  void confirmed(long sequence, long sealedNanos) {
+    lease.renew(sealedNanos);
     confirmedSequence = sequence;
   }
 

@@ -11,7 +11,12 @@ import java.util.List;
  * @param lingerNanos the least time between two rounds of a loop's sending
  */
 public record HostConfig(
-    int loops, long memoryBytes, List<Path> apps, long commitIntervalNanos, long lingerNanos) {
+    int loops,
+    long memoryBytes,
+    List<Path> apps,
+    long commitIntervalNanos,
+    long lingerNanos,
+    long leaseMs) {
   static HostConfig read(Settings settings, Path base) {
     // Half of the cores, up to a point: the store needs some, and fewer loops make fuller batches.
     int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
@@ -21,6 +26,7 @@ public record HostConfig(
         (long) settings.number("host.memory_mib", halfTheHeapMib, 16, 1 << 24) << 20,
         settings.list("host.apps", List.of(), path -> base.resolve(Values.text(path))),
         settings.number("host.commit_interval_us", 4000, 0, 1_000_000) * 1000L,
-        settings.number("host.linger_us", 0, 0, 100_000) * 1000L);
+        settings.number("host.linger_us", 0, 0, 100_000) * 1000L,
+        settings.number("host.lease_ms", 0, 0, 1000));
   }
 }

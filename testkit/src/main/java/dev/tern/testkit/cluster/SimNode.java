@@ -80,7 +80,7 @@ public final class SimNode {
               cluster.wiring.directory(directory, loop),
               membership,
               cluster.catalog,
-              HostSettings.defaults(region.shape.memoryBytes()));
+              cluster.wiring.settings(HostSettings.defaults(region.shape.memoryBytes())));
       cluster.stats.add(host.stats());
       loops.add(new Run(loop, network, membership));
       loop.execute(() -> membership.start(host));
