@@ -29,6 +29,7 @@ import dev.tern.core.shard.Budget;
 import dev.tern.core.shard.Chores;
 import dev.tern.core.shard.Lane;
 import dev.tern.core.shard.Outbox;
+import dev.tern.core.shard.Reads;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Shelf;
 import dev.tern.core.shard.Site;
@@ -95,6 +96,7 @@ public final class Host implements Tenant {
             cluster,
             links,
             chores,
+            new Reads(loop),
             stats,
             new Shelf(memory * 3 / 4),
             new Budget(memory / 16),

@@ -84,7 +84,7 @@ final class Tenancy {
         .topology()
         .is(shard.site().cluster().region(), Topology.Standing.LEFT)) {
       attempt.refuse(Answer.Cause.REGION_LEAVING, "this region has left; call another");
-    } else if (shard.storeTrouble() instanceof Answer.Refused trouble
+    } else if (shard.loadTrouble() instanceof Answer.Refused trouble
         && !copies.inMemory(call.actor())) {
       attempt.answer(trouble);
     } else {

@@ -48,7 +48,7 @@ public final class Ownership {
   }
 
   public void call(Attempt attempt) {
-    if (shard.storeTrouble() instanceof Answer.Refused trouble
+    if (shard.loadTrouble() instanceof Answer.Refused trouble
         && !homes.inMemory(attempt.call().actor())) {
       attempt.answer(trouble);
       return;

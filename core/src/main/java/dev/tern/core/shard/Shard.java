@@ -179,6 +179,14 @@ public final class Shard {
     return backlog();
   }
 
+  /** Null unless an actor that is not in memory should stay unloaded for now. */
+  public Answer.@Nullable Refused loadTrouble() {
+    return site.reads().swamped()
+        ? new Answer.Refused(
+            Answer.Cause.OVERLOADED, "this host is waking too many actors; slow down")
+        : storeTrouble();
+  }
+
   /** Null unless so many writes wait for the store that even tentative ones must be refused. */
   public Answer.@Nullable Refused backlog() {
     return site.unconfirmed().exceeded() || batchFull()
@@ -252,7 +260,12 @@ public final class Shard {
 
   /** Reads what is confirmed, trying for as long as the shard is held. */
   public void read(byte[] key, Consumer<Optional<byte[]>> then) {
-    site.store().read(mark(), key, result -> resume(result, then, () -> read(key, then)));
+    site.reads().began();
+    site.store()
+        .read(
+            mark(),
+            key,
+            result -> site.reads().ended(() -> resume(result, then, () -> read(key, then))));
   }
 
   /** Scans what is confirmed in {@code [from, to)}, trying for as long as the shard is held. */

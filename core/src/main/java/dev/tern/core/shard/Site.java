@@ -24,6 +24,7 @@ public record Site(
     Cluster cluster,
     Links links,
     Chores chores,
+    Reads reads,
     Stats stats,
     Shelf resting,
     Budget lingering,

@@ -4,17 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.View;
 import dev.tern.core.ActorId;
+import dev.tern.core.BusyLoop;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Attempts;
 import dev.tern.core.shard.Budget;
 import dev.tern.core.shard.Stats;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** Each call takes a millisecond of virtual time, so the loop can serve 1,000 a second. */
@@ -116,48 +114,6 @@ final class IntakeTest {
       start.run();
     } else {
       intake.defer(attempt, start);
-    }
-  }
-
-  /** Runs what is due at once at the end of each turn, and no timer with a delay. */
-  private static final class BusyLoop implements Loop {
-    long nanos;
-    long otherWorkMs;
-    private List<Runnable> due = new ArrayList<>();
-
-    void endTurn() {
-      nanos += otherWorkMs * MS;
-      List<Runnable> tasks = due;
-      due = new ArrayList<>();
-      tasks.forEach(Runnable::run);
-    }
-
-    @Override
-    public long nanos() {
-      return nanos;
-    }
-
-    @Override
-    public long wallMs() {
-      return millis();
-    }
-
-    @Override
-    public RandomGenerator random() {
-      return new SplittableRandom(1);
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      due.add(task);
-    }
-
-    @Override
-    public Timer schedule(long delayNanos, Runnable task) {
-      if (delayNanos == 0) {
-        due.add(task);
-      }
-      return () -> {};
     }
   }
 }

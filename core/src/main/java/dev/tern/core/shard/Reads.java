@@ -1,0 +1,66 @@
+package dev.tern.core.shard;
+
+import dev.tern.core.port.Loop;
+
+/**
+ * The work that waits for a host's reads. A call to a cold actor costs the loop nothing until the
+ * store answers, so the host's intake would let in any number of them. Like the intake, this bears
+ * a burst, and turns strict only once the backlog is long.
+ */
+public final class Reads {
+  private static final long WINDOW_NANOS = 250_000_000;
+  private static final long SHED_FROM_NANOS = 300_000_000;
+  private static final long OWED_WHILE_SHEDDING_NANOS = 40_000_000;
+  private static final long CALM_AFTER_NANOS = 1_000_000_000;
+
+  /** A longer turn is taken for a pause of the process. */
+  private static final long LONGEST_TURN_NANOS = 20_000_000;
+
+  private final Loop loop;
+  private long outstanding;
+  private long windowBeganNanos;
+  private long busyNanos;
+  private long resumed;
+  private boolean shedding;
+  private long swampedNanos;
+
+  /** What followed a read in the last window, or 0 if the loop had time to spare for that. */
+  private long nanosARead;
+
+  public Reads(Loop loop) {
+    this.loop = loop;
+    this.windowBeganNanos = loop.nanos();
+  }
+
+  /** Whether the loop, and not the store, is too far behind to take on another cold actor. */
+  boolean swamped() {
+    if (outstanding * nanosARead <= (shedding ? OWED_WHILE_SHEDDING_NANOS : SHED_FROM_NANOS)) {
+      return false;
+    }
+    shedding = true;
+    swampedNanos = loop.nanos();
+    return true;
+  }
+
+  void began() {
+    outstanding++;
+  }
+
+  /** Runs what waited for a read. */
+  void ended(Runnable turn) {
+    outstanding--;
+    long beganNanos = loop.nanos();
+    turn.run();
+    long nowNanos = loop.nanos();
+    busyNanos += Math.min(nowNanos - beganNanos, LONGEST_TURN_NANOS);
+    resumed++;
+    if (nowNanos - windowBeganNanos > WINDOW_NANOS) {
+      shedding &= nowNanos - swampedNanos < CALM_AFTER_NANOS;
+      boolean busy = shedding || 5 * busyNanos > nowNanos - windowBeganNanos;
+      nanosARead = busy ? busyNanos / resumed : 0;
+      windowBeganNanos = nowNanos;
+      busyNanos = 0;
+      resumed = 0;
+    }
+  }
+}
