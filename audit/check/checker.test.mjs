@@ -136,6 +136,16 @@ test('an acknowledged update may lose its place only if it was sent again, undec
   assert.deepEqual(brokenRules('MultiLog', decided, failover('east-2')), ['submission-order']);
 });
 
+test('an update that was sent again still precedes all that are sent after its last answer', () => {
+  const failover = [{ nodes: ['east-2'], startMs: 0, endMs: 1000 }];
+  const swapped = {
+    early: null, late: null, copy: null, ...finalRead(list('wba')),
+    aDone: receipt('a', confirmed(3)), bDone: receipt('b', confirmed(2)),
+    again: { ...accepted('a'), startMs: 6, endMs: 8 },
+  };
+  assert.deepEqual(brokenRules('MultiLog', swapped, failover), ['submission-order']);
+});
+
 function isMet(name, records, faults = [], changes = {}) {
   return checkService(records, new Timeline({ ...run, ...changes }, faults)).find((f) => f.name === name).met;
 }
@@ -166,6 +176,15 @@ test('a cut-off region that refuses tentative updates counts', () => {
 test('a cluster that never recovers, or answers nothing, counts', () => {
   assert.equal(isMet('serves-at-the-end', history('Counter', [at(59_000, read({ status: 'refused' }))])), false);
   assert.equal(isMet('serves-at-the-end', []), false);
+});
+
+test('a declined connection counts, unless its own node has been deleted', () => {
+  const calls = history('Counter', [at(58_000, read({ status: 'unsent' })), at(59_000, read({ status: 'unsent' })),
+    { ...at(59_500, read(confirmed(0))), node: 'east-3' }]);
+  const drain = (node, endMs) => [{ nodes: [node], silent: true, deletes: node, startMs: 8000, endMs }];
+  assert.equal(isMet('serves-at-the-end', calls, drain('east-1', 12_000)), true);
+  assert.equal(isMet('serves-at-the-end', calls, drain('east-2', 12_000)), false);
+  assert.equal(isMet('serves-at-the-end', calls, drain('east-1', 60_000)), false);
 });
 
 test('a handover that nobody asked for counts', () => {

@@ -21,6 +21,8 @@ function describeUpdate(id, attempts, inFailover) {
   // If the host that took it was replaced, a second sending is accepted anew, at a later place.
   const resent = open.length > 1 && inFailover({ ...open[0], endMs: open.at(-1).endMs });
   const accepted = earliest(sent.filter(answered), 'endMs');
+  // Once every sending has been answered, none is left that could move it again.
+  const lastAnswer = open.every(answered) && open.toSorted((a, b) => a.endMs - b.endMs).at(-1);
   return {
     id,
     attempts,
@@ -31,7 +33,7 @@ function describeUpdate(id, attempts, inFailover) {
     accepted,
     resent,
     // The answer after which its place among its region's updates can no longer change.
-    placed: resent ? verdict : accepted,
+    placed: resent ? earliest([lastAnswer, verdict].filter(Boolean), 'endMs') : accepted,
     verdict,
   };
 }

@@ -117,7 +117,7 @@ function crowdSize(run, calls) {
 export function checkService(records, timeline) {
   const { run, faults } = timeline;
   const calls = records.filter((record) => record.key && !record.readBack);
-  const toDeletedNode = (c) => c.status === 'unsent' && faults.some((f) => f.deletes && f.deletes === c.node && c.startMs > f.startMs);
+  const toDeletedNode = (c) => c.status === 'unsent' && faults.some((f) => f.deletes && f.deletes === c.node && c.endMs > f.endMs);
   const fresh = calls.filter((c) => c.op !== 'receipt' && !c.retry && !run.heirs?.[c.region] && !toDeletedNode(c));
   const { checksum_mismatch: mismatches, shard_crashed: crashes } = run.countersAfter;
   const local = fresh.filter((call) => needsOnlyItsRegion(call) && timeline.mustServe(call));

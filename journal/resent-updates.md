@@ -1,0 +1,18 @@
+# A lost update that is sent again
+
+**The problem.** The design says that an update not journaled when its epoch ended is rejected, and that its id
+stays rejected. The audit checked just that, and failed: a host answered an update as tentative and was replaced, the
+key was repeated at its successor, and the update was confirmed behind one that was sent after it.
+
+The successor cannot tell such a repeat from a first submission, since nothing of the first was stored. So a host
+cannot both answer before journaling and keep a caller's own key rejected.
+
+| option | what it costs |
+| --- | --- |
+| Journal every update before answering | Not built. No tentative service while the region's own store is down. |
+| Journal updates with an idempotency key before answering, unless the store is stalled | Not built. One local commit for each such update. It should leave only a host that dies during a stall. |
+| Reject the first receipt, and accept the repeat | Not built. One key would be both rejected and applied. |
+| Accept the repeat at a later place, and let the first receipt follow it | Chosen. |
+
+**This is a weaker promise than the design's,** and the audit's check was weakened with it: within a node's fault and 3 s
+after, a resent or unacknowledged update may change its place. It is still applied once, and no confirmed order changes.
