@@ -45,6 +45,10 @@ public final class SimCluster {
     return directory;
   }
 
+  public Internet internet() {
+    return internet;
+  }
+
   /** Gives these actor types to every node that starts from now on. */
   public void deploy(Catalog build) {
     catalog = build;

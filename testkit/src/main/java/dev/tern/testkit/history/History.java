@@ -1,22 +1,34 @@
 package dev.tern.testkit.history;
 
+import dev.tern.api.spi.Answer;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.function.Predicate;
 
 /**
  * The record of a finished run.
  *
  * @param heirs for each region that was asked to leave, the region that inherited from it
- * @param duplicating whether the network repeated messages. A repeated attempt may be applied
- *     although its twin was refused.
+ * @param twinsSentNanos when the network repeated a message that may carry a call. A repeated
+ *     attempt may be applied although its twin was refused.
  */
 public record History(
     List<ActorHistory> actors,
     List<Disturbance> disturbances,
     List<Unanswered> unanswered,
     Map<String, String> heirs,
-    boolean duplicating) {
+    NavigableSet<Long> twinsSentNanos) {
+
+  private boolean mayHaveTwin(Operation operation) {
+    Long nextNanos = twinsSentNanos.ceiling(operation.startNanos());
+    return nextNanos != null && nextNanos <= operation.heard().getLast().nanos();
+  }
+
+  /** Whether the operation is known to have left nothing behind. */
+  public boolean cleanlyRefused(Operation operation) {
+    return operation.heard(Answer.Refused.class).isPresent() && !mayHaveTwin(operation);
+  }
 
   /** Whether none of the disturbances that matter was in force at any time in the span. */
   public boolean spared(long fromNanos, long toNanos, Predicate<Disturbance> matters) {

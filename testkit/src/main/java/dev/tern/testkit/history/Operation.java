@@ -14,6 +14,7 @@ public final class Operation {
   private final List<Heard> heard = new ArrayList<>(2);
   private int attempts;
   private boolean byTask;
+  private boolean named;
 
   public Operation(Subject subject, Intent intent, String region, long startNanos) {
     this.subject = subject;
@@ -54,6 +55,15 @@ public final class Operation {
 
   public void markByTask() {
     byTask = true;
+  }
+
+  /** Whether it bore an idempotency key. */
+  public boolean named() {
+    return named;
+  }
+
+  public void markNamed() {
+    named = true;
   }
 
   public void countAttempt() {

@@ -19,13 +19,9 @@ final class DeclinedIsNeverApplied implements Invariant {
             "%s was applied as version %d",
             operation,
             actor.versionOf(tag));
-        alwaysRefused &= operation.heard(Answer.Refused.class).isPresent();
+        alwaysRefused &= history.cleanlyRefused(operation);
       }
-      require(
-          !alwaysRefused || history.duplicating(),
-          "%s was applied as version %d",
-          update,
-          actor.versionOf(tag));
+      require(!alwaysRefused, "%s was applied as version %d", update, actor.versionOf(tag));
     }
     for (Operation operation : actor.operations()) {
       require(operation.heard(Answer.Invalid.class).isEmpty(), "%s is a valid call", operation);

@@ -22,7 +22,7 @@ final class OneOrder implements Invariant {
     for (Operation operation : actor.operations()) {
       for (Heard heard : operation.heard()) {
         if (heard.answer() instanceof Answer.Confirmed confirmed) {
-          checkVersion(actor, operation, confirmed);
+          checkVersion(actor, operation, confirmed, heard.nanos());
           Sight sight = heard.sight();
           if (sight != null) {
             require(
@@ -40,7 +40,8 @@ final class OneOrder implements Invariant {
     }
   }
 
-  private void checkVersion(ActorHistory actor, Operation operation, Answer.Confirmed answer) {
+  private void checkVersion(
+      ActorHistory actor, Operation operation, Answer.Confirmed answer, long nanos) {
     long version = answer.version();
     require(version <= actor.order().size(), "%s was lost from %s", operation, actor.order());
     long applied =
@@ -50,12 +51,21 @@ final class OneOrder implements Invariant {
           case Intent.Read _ -> version;
         };
     // Once its client has taken the result, a receipt names only some version that has the update.
-    boolean loose = operation.intent() instanceof Intent.Inquire && answer.result() == null;
+    boolean loose =
+        operation.intent() instanceof Intent.Inquire(long tag)
+            && answer.result() == null
+            && takenBy(actor.updates().get(tag).first(), nanos);
     require(
         loose ? applied > 0 && applied <= version : applied == version,
         "%s is at version %d of %s",
         operation,
         applied,
         actor.order());
+  }
+
+  /** An update with an idempotency key has no client of its own, and keeps its outcome. */
+  private static boolean takenBy(Operation append, long nanos) {
+    return !append.named()
+        && append.heard(Answer.Confirmed.class).filter(it -> it.nanos() <= nanos).isPresent();
   }
 }

@@ -54,7 +54,7 @@ final class TentativeViews implements Invariant {
           List<Long> suffix = suffix(actor, operation, view, sight.log());
           checkOwn(actor, history, operation, suffix);
           checkSubmissionOrder(operation, view, suffix, places);
-          checkComplete(actor, operation, view, sight.log(), places);
+          checkComplete(actor, history, operation, view, sight.log(), places);
         }
       }
     }
@@ -111,15 +111,16 @@ final class TentativeViews implements Invariant {
    */
   private void checkComplete(
       ActorHistory actor,
+      History history,
       Operation viewer,
       Answer.Tentative view,
       List<Long> log,
       Map<Long, Place> places) {
-    // A repeat or an inquiry is given the first answer again, which is as old as the first call.
+    // A repeat or an inquiry is given the first answer again.
     long sinceNanos =
         switch (viewer.intent()) {
-          case Intent.Append it -> actor.updates().get(it.tag()).first().startNanos();
-          case Intent.Inquire it -> actor.updates().get(it.tag()).first().startNanos();
+          case Intent.Append it -> firstChanceNanos(actor.updates().get(it.tag()), history);
+          case Intent.Inquire it -> firstChanceNanos(actor.updates().get(it.tag()), history);
           case Intent.Read _ -> viewer.startNanos();
         };
     Set<Long> shown = new HashSet<>(log);
@@ -135,6 +136,17 @@ final class TentativeViews implements Invariant {
       require(
           !owed || shown.contains(append.tag()), "%s lacks its region's earlier %s", viewer, place);
     }
+  }
+
+  /**
+   * A refusal is not remembered, so no answer is older than the first call that was not refused.
+   */
+  private static long firstChanceNanos(Update update, History history) {
+    return update.operations().stream()
+        .filter(it -> !history.cleanlyRefused(it))
+        .findFirst()
+        .orElse(update.first())
+        .startNanos();
   }
 
   private void checkConfirmedOrder(ActorHistory actor, Map<Long, Place> places) {

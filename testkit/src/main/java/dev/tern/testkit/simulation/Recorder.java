@@ -118,6 +118,9 @@ final class Recorder {
 
   private Operation call(SimClient client, Subject subject, Intent intent, Request request) {
     Operation operation = begin(client, subject, intent);
+    if (request.idempotencyKey() != null) {
+      operation.markNamed();
+    }
     byRequest.put(request, operation);
     client.caller().call(request, answer -> hear(operation, answer, sight(answer)));
     return operation;

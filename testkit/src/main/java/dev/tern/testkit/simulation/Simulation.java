@@ -174,7 +174,7 @@ public final class Simulation {
         nemesis.disturbances(),
         recorder.unanswered(),
         nemesis.heirs(),
-        shape.mishaps().duplicate() > 0);
+        cluster.internet().twinsSentNanos());
   }
 
   private void check(History history) {

@@ -16,8 +16,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +36,17 @@ public final class Internet {
   private final Links links;
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
   private final List<Endpoint> running = new ArrayList<>();
+  private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
   private final Output scratch = new Output(4096);
 
   public Internet(World world, Links links) {
     this.world = world;
     this.links = links;
+  }
+
+  /** When a message that may carry a call was duplicated. */
+  public NavigableSet<Long> twinsSentNanos() {
+    return twinsSentNanos;
   }
 
   /** Gives a loop of the process its network, and the address to it. */
@@ -264,6 +272,9 @@ public final class Internet {
       }
       to.process.at(lastArrivalNanos, () -> deliver(packet));
       if (befalls(mishaps.duplicate(), "network: duplicated")) {
+        if (packet.protocol == Protocol.CALL || packet.protocol == Protocol.SHARD) {
+          twinsSentNanos.add(world.nanos());
+        }
         to.process.at(
             lastArrivalNanos + world.random().nextLong(1000 * World.MS), () -> deliver(packet));
       }

@@ -16,6 +16,8 @@ import dev.tern.testkit.probe.Sight;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,7 @@ final class InvariantTest {
 
   private final List<Operation> operations = new ArrayList<>();
   private final List<Unanswered> unanswered = new ArrayList<>();
+  private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
   private long nowNanos;
 
   @BeforeEach
@@ -55,6 +58,37 @@ final class InvariantTest {
   void aRefusedUpdateThatWasApplied() {
     call("east", Intent.Append.plain(3), new Heard(0, REFUSED, null));
     assertThat(broken(1L, 2L, 3L)).isEqualTo("DeclinedIsNeverApplied");
+  }
+
+  @Test
+  void aRefusalIsExcusedOnlyByADuplicateSentWhileItsCallWasOpen() {
+    twinsSentNanos.add(nowNanos);
+    call("east", Intent.Append.plain(3), new Heard(0, REFUSED, null));
+    twinsSentNanos.add(nowNanos + 1);
+    assertThat(broken(1L, 2L, 3L)).isEqualTo("DeclinedIsNeverApplied");
+
+    twinsSentNanos.add(nowNanos - 1);
+    assertThat(broken(1L, 2L, 3L)).isEqualTo("nothing");
+  }
+
+  @Test
+  void aReceiptMayNameALaterVersionOnlyIfItsOwnClientTookTheResult() {
+    call("west", new Intent.Inquire(1), new Heard(0, new Answer.Confirmed(2, null), null));
+    assertThat(broken(1L, 2L)).isEqualTo("nothing");
+
+    operations.getFirst().markNamed();
+    assertThat(broken(1L, 2L)).isEqualTo("OneOrder");
+  }
+
+  @Test
+  void aRepeatOfARefusedUpdateThatOmitsWhatItsRegionAcceptedInBetween() {
+    call(
+        "west",
+        Intent.Append.plain(4),
+        new Heard(0, new Answer.Refused(Answer.Cause.OVERLOADED, "full"), null));
+    decide(3, tentative(2, 3, 1L, 2L, 3L), confirmed(1L, 2L, 3L));
+    decide(4, tentative(2, 4, 1L, 2L, 4L), confirmed(1L, 2L, 3L, 4L));
+    assertThat(broken(1L, 2L, 3L, 4L)).isEqualTo("TentativeViews");
   }
 
   @Test
@@ -154,7 +188,7 @@ final class InvariantTest {
   /** The first invariant to object, if this is what was read back. */
   private String broken(Long... order) {
     ActorHistory actor = new ActorHistory(SUBJECT, operations, new Sight(List.of(order), 0));
-    History history = new History(List.of(actor), List.of(), unanswered, Map.of(), false);
+    History history = new History(List.of(actor), List.of(), unanswered, Map.of(), twinsSentNanos);
     try {
       Invariant.all().forEach(invariant -> invariant.check(actor, history));
       return "nothing";
