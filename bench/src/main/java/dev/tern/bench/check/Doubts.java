@@ -13,11 +13,22 @@ final class Doubts {
 
   private final Long2IntOpenHashMap roundsById = new Long2IntOpenHashMap(2);
 
+  /** Those of them that are known to be applied, though not where. */
+  private final LongArrayList savedIds = new LongArrayList();
+
   /** How many of them are spoken for, though it is not known which. */
   private long spent;
 
-  void add(long id, int round) {
+  void add(long id, int round, boolean saved) {
     roundsById.put(id, round);
+    if (saved) {
+      savedIds.add(id);
+    }
+  }
+
+  /** Whether more saved writes are yet to be found than the unsearched gaps can hold. */
+  boolean lacksSaved() {
+    return savedIds.longStream().filter(roundsById::containsKey).count() > spent;
   }
 
   long unspent() {

@@ -102,7 +102,7 @@ final class Examiner {
       }
       case Doubted _, Saved _ -> {
         court.count(Count.DOUBTS);
-        order(actor, nowMs).doubt(outcome.write());
+        order(actor, nowMs).doubt(outcome.write(), outcome instanceof Saved);
         digest.doubt(actor);
       }
       case Declined

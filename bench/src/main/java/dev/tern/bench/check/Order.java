@@ -97,14 +97,19 @@ final class Order {
     }
   }
 
-  void doubt(Observation.Write write) {
-    doubts().add(write.id(), write.round());
+  /** A write whose version is unknown. If it is saved, it must turn up somewhere. */
+  void doubt(Observation.Write write, boolean saved) {
+    doubts().add(write.id(), write.round(), saved);
     stuckAt = -1;
   }
 
   /** Nothing more will be heard, so every version must now be accounted for. */
   void close() {
     settle(top, true);
+    if (court.seesAll() && doubts != null && doubts.lacksSaved()) {
+      court.violate(
+          5, actor, "lost: a write that was confirmed without its result is in no version");
+    }
   }
 
   private void advance() {

@@ -6,9 +6,17 @@ import java.util.function.Consumer;
 
 /** A client's call to one actor, from its first answer to its last. */
 final class Call implements Consumer<Answer> {
+  /** What its first answer was counted as. */
+  private enum Credit {
+    NONE,
+    CALL,
+    NESTED_CALL
+  }
+
   private final Lane lane;
   private final Scorecard.Entry entry;
   private final Trace trace;
+  private Credit credit = Credit.NONE;
   private double acceptedMs;
 
   Call(Lane lane, Scorecard.Entry entry, Trace trace) {
@@ -27,6 +35,7 @@ final class Call implements Consumer<Answer> {
     } else if (answer instanceof Answer.Confirmed
         || (answer instanceof Answer.Tentative it && it.objection() == null)) {
       lane.scorecard().succeeded(entry, 0, nowMs);
+      credit = Credit.CALL;
     } else {
       lane.scorecard().failed(answer.toString());
     }
@@ -41,7 +50,12 @@ final class Call implements Consumer<Answer> {
   }
 
   /** Takes over a write that an actor made and had a tentative answer to. */
-  void awaitVerdict(double nowMs) {
+  void adopt(double nowMs) {
+    credit = Credit.NESTED_CALL;
+    awaitVerdict(nowMs);
+  }
+
+  private void awaitVerdict(double nowMs) {
     acceptedMs = nowMs;
     lane.scorecard().accepted(entry, hotIndex());
   }
@@ -51,6 +65,11 @@ final class Call implements Consumer<Answer> {
     lane.scorecard().resolved(entry, hotIndex(), confirmed, acceptedMs, nowMs);
     if (!confirmed) {
       lane.scorecard().failed("after a tentative answer, " + answer);
+      switch (credit) {
+        case CALL -> lane.scorecard().revoke(entry, acceptedMs);
+        case NESTED_CALL -> lane.scorecard().revokeNested(entry);
+        case NONE -> {}
+      }
     }
   }
 

@@ -36,7 +36,7 @@ record RelayedCall(Lane lane, Scorecard.Entry entry, List<Trace> traces)
     } else {
       trace.accept();
       Call call = new Call(lane, entry, trace);
-      call.awaitVerdict(lane.nowMs());
+      call.adopt(lane.nowMs());
       lane.inquiries().pursue(heard.receipt(), call);
     }
   }

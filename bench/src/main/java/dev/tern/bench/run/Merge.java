@@ -14,6 +14,7 @@ import dev.tern.bench.score.Totals;
 import dev.tern.bench.workload.BadWorkload;
 import dev.tern.bench.workload.Fault;
 import dev.tern.bench.workload.Scale;
+import dev.tern.bench.workload.Timeline;
 import dev.tern.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +48,11 @@ public final class Merge {
     }
     notes.add(
         "not seen: a read that is stale only by what another generator knew; whether the faults and the power cut took place; servers' exits; bytes between regions");
-    notes.add("CPU and memory were measured on " + usages.size() + " nodes");
+    Optional<String> unmetered = unmetered(workload, usages);
+    notes.add(
+        unmetered
+            .map(it -> "no CPU or memory is reported, since it would be too low: " + it)
+            .orElse("CPU and memory were measured on " + usages.size() + " nodes"));
     Totals totals =
         new Totals(
             new Rulebook(workload), results.stream().flatMap(it -> it.tallies().stream()).toList());
@@ -62,9 +67,27 @@ public final class Merge {
             findings,
             notReadBack,
             presumedIncidents(workload),
-            usages,
+            unmetered.isEmpty() ? usages : List.of(),
             Map.of(),
             notes));
+  }
+
+  /** Names servers whose meters are missing, or stopped before their region or the run ended. */
+  static Optional<String> unmetered(Workload workload, List<Usage> usages) {
+    Timeline timeline = new Timeline(workload);
+    for (String region : workload.regions()) {
+      List<Usage> own = usages.stream().filter(it -> it.node().startsWith(region + "-")).toList();
+      if (own.size() < workload.topology().zones()) {
+        return Optional.of(region + " has fewer usage files than zones");
+      }
+      boolean stays = (timeline.membersAt(timeline.endMs()) >> workload.region(region) & 1) != 0;
+      for (Usage usage : own) {
+        if (stays && usage.cpuSeconds().size() <= timeline.seconds()) {
+          return Optional.of("the meter of " + usage.node() + " stopped early");
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private static void requireWhole(Workload workload, Scale scale, List<PartResult> results) {

@@ -53,15 +53,19 @@ public final class Scorecard {
 
   /** The call had its answer; for a multi-instance write, its first. */
   public void succeeded(Entry call, int nestedCalls, double nowMs) {
-    double tookMs = nowMs - call.scheduledMs();
-    count(Counter.SUCCEEDED, call, true);
+    credit(call, nowMs, 1);
     tally.add(Counter.NESTED, call.atMs(), call.op(), nestedCalls);
-    count(Counter.ON_TIME, call, tookMs <= call.limitMs());
-    count(
-        call.duty().met,
-        call,
-        tookMs <= (call.duty().asksPunctuality() ? call.limitMs() : pass.refuseMs()));
-    tally.latencies().get(call.atMs() / 1000).record(tookMs);
+    tally.latencies().get(call.atMs() / 1000).record(nowMs - call.scheduledMs());
+  }
+
+  /** A rejection is never a success, so it takes back what the tentative answer earned. */
+  public void revoke(Entry call, double succeededMs) {
+    credit(call, succeededMs, -1);
+  }
+
+  /** The same, for a write that the call's actor made. */
+  public void revokeNested(Entry call) {
+    tally.add(Counter.NESTED, call.atMs(), call.op(), -1);
   }
 
   /** Keeps the reason, with its numbers blanked so that like ones add up. */
@@ -138,6 +142,17 @@ public final class Scorecard {
   public void sampleBacklogs(int timeMs) {
     for (int hot = 0; hot < backlogs.length; hot++) {
       tally.backlogs()[hot][timeMs / 1000] = backlogs[hot];
+    }
+  }
+
+  private void credit(Entry call, double succeededMs, int calls) {
+    double tookMs = succeededMs - call.scheduledMs();
+    tally.add(Counter.SUCCEEDED, call.atMs(), call.op(), calls);
+    if (tookMs <= call.limitMs()) {
+      tally.add(Counter.ON_TIME, call.atMs(), call.op(), calls);
+    }
+    if (tookMs <= (call.duty().asksPunctuality() ? call.limitMs() : pass.refuseMs())) {
+      tally.add(call.duty().met, call.atMs(), call.op(), calls);
     }
   }
 

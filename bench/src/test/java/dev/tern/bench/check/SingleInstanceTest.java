@@ -152,4 +152,13 @@ class SingleInstanceTest {
     assertThat(ofSingle().add(doubt).claimed(5, false, RIVALS).violations()).isEmpty();
     assertThat(ofSingle().add(doubt).claimed(5, true, RIVALS).violations()).hasSize(1);
   }
+
+  @Test
+  void catchesTheLossOfAWriteThatWasConfirmedWithoutItsResult() {
+    assertThat(ofSingle().wrote(1).savedWithoutResult(2).readBack(1, 2).violations()).isEmpty();
+    assertThat(ofSingle().wrote(1).savedWithoutResult(2).doubted(3).readBack(1, 3).violations())
+        .singleElement()
+        .asString()
+        .startsWith("5: lost");
+  }
 }

@@ -120,6 +120,10 @@ final class Story {
     return add(new Observation.Doubted(actor, write(id, 0, false)));
   }
 
+  Story savedWithoutResult(long id) {
+    return add(new Observation.Saved(actor, write(id, 0, false)));
+  }
+
   Story readBack(long... order) {
     return add(new Observation.ReadBack(actor, order.length, chain(order)));
   }

@@ -52,6 +52,17 @@ class ServiceRulesTest {
   }
 
   @Test
+  void aTentativeAnswerThatEndsRejectedIsNoSuccess() {
+    calls(100, 10, Duty.AFFECTED, 1);
+    assertThat(brokenRules()).isEmpty();
+
+    card.revoke(new Scorecard.Entry(0, 10_000, Duty.AFFECTED, 20), 10_001);
+    assertThat(brokenRules()).containsExactly(8);
+    assertThat(card.tally().count(Counter.SUCCEEDED, 10)).isEqualTo(99);
+    assertThat(card.tally().count(Counter.ON_TIME, 10)).isEqualTo(99);
+  }
+
+  @Test
   void anUpdateAcceptedInAFaultMustBeResolvedByTheEndOfItsRecovery() {
     Scorecard.Entry call = new Scorecard.Entry(0, 21_000, Duty.AFFECTED, 20);
     card.resolved(call, -1, true, 21_001, 28_000);
