@@ -80,8 +80,7 @@ must be measured again on a quiet machine.
   | whole filters, tiered | **5.0** | **5.5** |
 
   So filters grow with the data, at 1.25 bytes a key. We have loaded 10 million names, not 43. A region's
-  shards stayed leveled at first, because tiers may triple the disk; [tail-latency.md](tail-latency.md) says
-  why they changed.
+  shards stay leveled, because tiers may triple the disk and their values are large.
 - **A folded file was not in the page cache.** `fincore` showed 0.4 of 34.6 MB: RocksDB's file writer evicts
   what it writes. Those are the rows that a failover reads first, so the fold now reads the file back.
 - **Tombstones were first dropped at the fold.** Reading how the outbox is scanned showed that a quiet

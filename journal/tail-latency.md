@@ -24,14 +24,17 @@ folds, leveled compaction ran at full speed, and each new log segment was first 
 
 - A fold now trickles over half the time that its overlay took to fill, and hurries only if the next overlay is
   two thirds full. Each replica's overlay has a slightly different size.
-- Compaction is tiered and limited to 24 MB/s, doubling for every two runs that it falls behind. The price is
-  disk: up to three times the data while a full merge runs.
-- Under heavy writing a snapshot waits up to four times its usual bytes. Zeros are written slowly, and a log
+- Compaction is limited to three times the rate at which folds arrive, and doubles as it falls behind.
+- Under heavy writing a snapshot waits up to twice its usual bytes. Zeros are written slowly, and a log
   that outruns them simply appends.
 - A record is saved as a delta from 160 bytes up, where it had been 512.
 
 These went in together, so their separate shares are unknown. Alone they did not help (29% on time in one run
 on a busy machine), because the second kind of stall then dominated.
+
+**What failed.** We first made the shards' compaction tiered, to write less, and let the log grow to four times
+its usual size. peak.toml at scale 0.2 (about 27 GB with replicas) then took over 70 GB within a minute of its load,
+and was stopped before it filled the disk. One replica held 2.3 GB of log and 3.6 GB of tables. The shards are leveled again.
 
 ## Stalls of the collector
 

@@ -78,7 +78,7 @@ final class Layout {
               name,
               nodes(region),
               loops(world),
-              heapMib(),
+              heapMib(region),
               topology.absentAtStart().contains(name)));
     }
     return spec.rttMs(
@@ -102,7 +102,7 @@ final class Layout {
   /** As in production, the heap is claimed at the start, so that no call waits for a page fault. */
   private List<String> jvmOptions() {
     return Stream.concat(
-            Stream.of("-Xms" + heapMib() + "m", "-XX:+AlwaysPreTouch"),
+            Stream.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"),
             options.jvmOptions().stream())
         .toList();
   }
@@ -129,20 +129,13 @@ final class Layout {
         : Math.clamp((long) Math.ceil(busiest / CALLS_PER_LOOP_S), 1, MOST_LOOPS);
   }
 
-  /** A host keeps actors in half its heap, and must have room for those of a node that fails. */
-  private int heapMib() {
+  /**
+   * A host keeps actors in about half its heap, and must have room for those of a node that fails.
+   */
+  private int heapMib(int region) {
     double fullest =
-        IntStream.range(0, workload.regions().size())
-            .mapToDouble(
-                region ->
-                    sum(
-                            stock ->
-                                scale.count(stock.live())
-                                    * stock.homeShare().get(region)
-                                    * actorBytes(stock))
-                        / Math.max(1, nodes(region) - 1))
-            .max()
-            .orElse(0);
+        sum(stock -> scale.count(stock.live()) * stock.homeShare().get(region) * actorBytes(stock))
+            / Math.max(1, nodes(region) - 1);
     return options.heapMib() > 0
         ? options.heapMib()
         : (int) (LEAST_HEAP_MIB + (2 * fullest + backlogBytes() / workload.regions().size()) / MIB);
@@ -193,7 +186,7 @@ final class Layout {
         + ", each with "
         + first.loops()
         + " loops and "
-        + first.heapMib()
+        + regions.stream().map(RegionSpec::heapMib).toList()
         + " MiB of heap";
   }
 }

@@ -20,10 +20,10 @@ public record HostConfig(
   static HostConfig read(Settings settings, Path base) {
     // Half of the cores, up to a point: the store needs some, and fewer loops make fuller batches.
     int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-    int halfTheHeapMib = (int) Math.min(Runtime.getRuntime().maxMemory() >> 21, 1 << 24);
+    int mostOfHeapMib = (int) Math.min((Runtime.getRuntime().maxMemory() >> 20) * 3 / 5, 1 << 24);
     return new HostConfig(
         settings.number("host.loops", loops, 1, 256),
-        (long) settings.number("host.memory_mib", halfTheHeapMib, 16, 1 << 24) << 20,
+        (long) settings.number("host.memory_mib", mostOfHeapMib, 16, 1 << 24) << 20,
         settings.list("host.apps", List.of(), path -> base.resolve(Values.text(path))),
         settings.number("host.commit_interval_us", 4000, 0, 1_000_000) * 1000L,
         settings.number("host.linger_us", 0, 0, 100_000) * 1000L,

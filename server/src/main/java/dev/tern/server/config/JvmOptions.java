@@ -23,6 +23,7 @@ public final class JvmOptions {
         // shorter.
         "-XX:+UnlockExperimentalVMOptions",
         "-XX:G1NewSizePercent=25",
+        "-XX:MaxTenuringThreshold=2",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+UseTransparentHugePages",
         // So that all the compiler's threads are there when the node lowers their priority.

@@ -40,7 +40,7 @@ public record StoreConfig(
     if (directory.isEmpty()) {
       throw new BadConfig("store.directory is empty; list the directory's first members");
     }
-    int thirdOfHeapMib = Math.clamp((Runtime.getRuntime().maxMemory() / 3) >> 20, 128, 2048);
+    int thirdOfHeapMib = Math.clamp((Runtime.getRuntime().maxMemory() / 3) >> 20, 128, 768);
     return new StoreConfig(
         founders,
         settings.list("store.seeds", List.of(), seed -> Values.addressIn(region, seed)),

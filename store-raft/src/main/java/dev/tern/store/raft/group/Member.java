@@ -156,7 +156,7 @@ final class Member {
     long intervalBytes = wire.settings().snapshotLogBytes();
     long overdueBytes = disk.log.writtenBytes() - snapshotAtBytes;
     boolean rested = wire.nowMs() - lastSnapshotMs >= intervalBytes / HEAVY_BYTES_A_MS;
-    return overdueBytes >= (rested ? 0 : 3 * intervalBytes);
+    return overdueBytes >= (rested ? 0 : intervalBytes);
   }
 
   /** The next snapshot drops the log up to this one, so it waits a while for those behind that. */

@@ -4,6 +4,7 @@ import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.placement.Founding;
 import dev.tern.store.raft.table.BlockCache;
+import dev.tern.store.raft.table.Compaction;
 import dev.tern.store.raft.table.DirectTables;
 import dev.tern.store.raft.table.FoldedTables;
 import dev.tern.store.raft.wire.GroupView;
@@ -31,10 +32,10 @@ final class MemoryBudget implements AutoCloseable {
 
   TableMachine.Storage storage(int group) {
     if (group == GroupView.DIRECTORY) {
-      return folder -> new FoldedTables(folder, cache, directoryBytes);
+      return folder -> new FoldedTables(folder, cache, directoryBytes, Compaction.TIERED);
     }
     return switch (writePath) {
-      case FOLDED -> folder -> new FoldedTables(folder, cache, groupBytes);
+      case FOLDED -> folder -> new FoldedTables(folder, cache, groupBytes, Compaction.LEVELED);
       case DIRECT -> folder -> new DirectTables(folder, cache, groupBytes);
     };
   }

@@ -1,9 +1,9 @@
 package dev.tern.store.raft.table;
 
 /** How RocksDB merges its sorted files. */
-enum Compaction {
-  /** Rewrites data more often, and takes little more disk than the data. */
+public enum Compaction {
+  /** Rewrites data more often, and takes little more disk than the data. For large values. */
   LEVELED,
-  /** Rewrites less, and may take thrice the disk. */
+  /** Rewrites less, and may take thrice the disk. For very many small values that seldom change. */
   TIERED
 }

@@ -46,7 +46,9 @@ final class Database implements AutoCloseable {
 
   private static final int SHARD_BYTES = 2;
   private static final int TIERS = 8;
-  private static final long MERGE_BYTES_A_SECOND = 24 << 20;
+  private static final long MERGE_BYTES_A_SECOND = 16 << 20;
+  private static final long FIRST_LEVEL_BYTES = 1 << 30;
+  private static final int MERGED_A_FOLDED_BYTE = 3;
   private static final long MERGE_REFILL_MICROS = 20_000;
 
   /** Trickling files out keeps their final fsync from holding up the log's. */
@@ -60,16 +62,17 @@ final class Database implements AutoCloseable {
   private final View latest = new View(null);
   private final Options options;
   private final RocksDB rocks;
+  private long lastFoldNanos = System.nanoTime();
 
-  Database(Path folder, BlockCache cache, long memtableBytes, Compaction compaction)
+  Database(Path folder, BlockCache cache, long memtableBytes, Compaction compaction, boolean folded)
       throws IOException {
     this.folder = folder;
     options = options(cache, memtableBytes);
+    if (folded) {
+      options.setRateLimiter(merging);
+    }
     if (compaction == Compaction.TIERED) {
-      options
-          .setCompactionStyle(CompactionStyle.UNIVERSAL)
-          .setLevel0FileNumCompactionTrigger(TIERS)
-          .setRateLimiter(merging);
+      options.setCompactionStyle(CompactionStyle.UNIVERSAL);
     }
     try {
       rocks = RocksDB.open(options, folder.toString());
@@ -96,6 +99,8 @@ final class Database implements AutoCloseable {
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(2)
         .setLevelCompactionDynamicLevelBytes(true)
+        .setLevel0FileNumCompactionTrigger(TIERS)
+        .setMaxBytesForLevelBase(FIRST_LEVEL_BYTES)
         .setMaxBackgroundJobs(4)
         .setMaxFileOpeningThreads(1)
         .setBytesPerSync(BYTES_PER_SYNC)
@@ -173,19 +178,27 @@ final class Database implements AutoCloseable {
       run.write(writer);
       writer.finish();
       warm(Path.of(file), warmed);
+      long bytes = Files.size(Path.of(file));
       rocks.ingestExternalFile(List.of(file), moving);
-      paceMerging();
+      paceMerging(bytes);
     } catch (RocksDBException e) {
       throw failure(e);
     }
   }
 
   /**
-   * Merges slowly while that keeps up, and twice as fast for every two runs that it falls behind.
+   * Merges a few times as fast as runs arrive, and twice as fast for each step that it falls
+   * behind.
    */
-  private void paceMerging() throws RocksDBException {
+  private void paceMerging(long foldedBytes) throws RocksDBException {
     long runs = Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0"));
-    merging.setBytesPerSecond(MERGE_BYTES_A_SECOND << Math.clamp((runs - TIERS) / 2, 0, 6));
+    long owedBytes = rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
+    long stepsBehind = Math.max((runs - TIERS) / 2, owedBytes / (8 * FIRST_LEVEL_BYTES));
+    long sinceMs = Math.max(1, (System.nanoTime() - lastFoldNanos) / 1_000_000);
+    lastFoldNanos = System.nanoTime();
+    long usual =
+        Math.max(MERGE_BYTES_A_SECOND, MERGED_A_FOLDED_BYTE * foldedBytes * 1000 / sinceMs);
+    merging.setBytesPerSecond(usual << Math.clamp(stepsBehind, 0, 6));
   }
 
   /**

@@ -22,7 +22,7 @@ public final class DirectTables implements Tables {
   private final WriteBatch rows = new WriteBatch();
 
   public DirectTables(Path folder, BlockCache cache, long memoryBytes) throws IOException {
-    database = new Database(folder, cache, memoryBytes / 2, Compaction.LEVELED);
+    database = new Database(folder, cache, memoryBytes / 2, Compaction.LEVELED, false);
     try {
       progress = new Progress(database);
     } catch (IOException e) {

@@ -76,8 +76,9 @@ public final class FoldedTables implements Tables {
   private volatile CompletableFuture<@Nullable IOException> fold =
       CompletableFuture.completedFuture(null);
 
-  public FoldedTables(Path folder, BlockCache cache, long memoryBytes) throws IOException {
-    database = new Database(folder, cache, UNUSED_MEMTABLE_BYTES, Compaction.TIERED);
+  public FoldedTables(Path folder, BlockCache cache, long memoryBytes, Compaction compaction)
+      throws IOException {
+    database = new Database(folder, cache, UNUSED_MEMTABLE_BYTES, compaction, true);
     // A little different on each replica, so that they do not all fold at the same entry.
     overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.4, 0.5));
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());

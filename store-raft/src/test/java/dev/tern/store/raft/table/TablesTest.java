@@ -188,7 +188,8 @@ class TablesTest {
 
   private Tables open(WritePath path, String name) throws IOException {
     return switch (path) {
-      case FOLDED -> new FoldedTables(folder.resolve(name), cache, MEMORY_BYTES);
+      case FOLDED ->
+          new FoldedTables(folder.resolve(name), cache, MEMORY_BYTES, Compaction.LEVELED);
       case DIRECT -> new DirectTables(folder.resolve(name), cache, MEMORY_BYTES);
     };
   }

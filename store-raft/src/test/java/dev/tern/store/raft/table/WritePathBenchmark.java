@@ -71,7 +71,7 @@ final class WritePathBenchmark {
                 new RegionRules(0, 1),
                 live ->
                     path == WritePath.FOLDED
-                        ? new FoldedTables(live, cache, 5 * eighth)
+                        ? new FoldedTables(live, cache, 5 * eighth, Compaction.LEVELED)
                         : new DirectTables(live, cache, 5 * eighth))) {
       String figures =
           new WritePathBenchmark(machine, folder)

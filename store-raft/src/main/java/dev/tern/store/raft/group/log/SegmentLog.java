@@ -218,12 +218,7 @@ public final class SegmentLog implements LogStorage, Closeable {
   }
 
   private Segment startSegment() throws IOException {
-    // Two for the one that starts: a commit is waiting, and deleting a file can take milliseconds.
-    for (int retired = 0;
-        retired < 2
-            && !segments.isEmpty()
-            && segments.firstEntry().getValue().nextIndex() <= keepFromIndex;
-        retired++) {
+    while (!segments.isEmpty() && segments.firstEntry().getValue().nextIndex() <= keepFromIndex) {
       Segment old = segments.pollFirstEntry().getValue();
       rosters.headMap(old.nextIndex()).clear();
       old.close();

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Spares {
   private static final Logger LOG = LoggerFactory.getLogger(Spares.class);
   private static final String SUFFIX = ".spare";
-  private static final int MAX_SPARES = 4;
+  private static final int MAX_SPARES = 16;
 
   /**
    * Zeros must not delay the log. One that outruns them appends, until it has old segments to
@@ -67,13 +67,23 @@ final class Spares {
     if (ready.size() < MAX_SPARES && size >= segmentBytes && size <= 2L * segmentBytes) {
       ready.add(Files.move(path, freshName()));
     } else {
-      Files.delete(path);
+      // A commit is waiting, and deleting a large file takes milliseconds.
+      Path surplus = Files.move(path, freshName());
+      background.execute(() -> discard(surplus));
     }
   }
 
   void awaitIdle() {
     closing = true;
     filling.join();
+  }
+
+  private static void discard(Path surplus) {
+    try {
+      Files.deleteIfExists(surplus);
+    } catch (IOException e) {
+      LOG.warn("Could not delete {}; it goes at the next start: {}", surplus, e + "");
+    }
   }
 
   private void replenish() {
