@@ -22,6 +22,7 @@ import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.link.ShardMessage.Submit;
 import dev.tern.core.link.ShardMessage.Subscribe;
 import dev.tern.core.link.ShardMessage.Taken;
+import dev.tern.core.link.ShardMessage.Unborn;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.store.Store;
@@ -54,6 +55,7 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
             .writeList(it.memories(), Envelope::writeEntry);
       }
       case Taken it -> begin(6, it, out).writeVarLong(it.generation());
+      case Unborn it -> begin(13, it, out);
       case Bequest it -> {
         out.writeByte(7).writeLong(it.ticket());
         out.writeList(it.memories(), Envelope::writeEntry)
@@ -128,6 +130,7 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
               in.readVarLong(),
               in.readList(Input::readBytes),
               in.readVarInt());
+      case 13 -> new Unborn(ActorId.read(in));
       default -> throw new Malformed("unknown kind of shard message");
     };
   }

@@ -58,6 +58,9 @@ public sealed interface ShardMessage {
   /** Says that the handover of this generation is durable at its destination. */
   record Taken(ActorId actor, long generation) implements AboutActor {}
 
+  /** Tells an heir that a sealed shard never created this actor, and now never will. */
+  record Unborn(ActorId actor) implements AboutActor {}
+
   /** Named outcomes and pointers for the receiver to keep. */
   record Bequest(long ticket, List<Store.Entry> memories, List<Moved> pointers)
       implements ShardMessage {}

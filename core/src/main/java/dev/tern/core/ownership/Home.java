@@ -70,7 +70,7 @@ public final class Home extends Activation {
       shard.afterCommit(() -> attempt.redirect(known));
     } else if (!shard.reaches(region)) {
       search.lookElsewhere(attempt);
-    } else if (attempt.call().moveHere() && type.instances() == Instances.SINGLE && takesActors()) {
+    } else if (attempt.call().moveHere() && singleInstance() && takesActors()) {
       pull(region);
       search.await(() -> call(attempt));
     } else if (standing == Standing.MOVING) {
@@ -197,6 +197,23 @@ public final class Home extends Activation {
       }
       search.found();
     }
+  }
+
+  /**
+   * Creates an actor in the stead of a leaving region. It skips to the second generation, so that
+   * the news replaces every hint that names the leaver.
+   */
+  void createFor(int leaver) {
+    if (standing == Standing.POINTER && location.generation() == 1 && takesActors()) {
+      settle(new Location(ownRegion(), 2));
+      write(Image.NO_BYTES, null);
+      search.found();
+    }
+    tell(leaver, new Moved(id, location));
+  }
+
+  boolean singleInstance() {
+    return type.instances() == Instances.SINGLE;
   }
 
   /** The region that now answers for the location, or 0 if none is known. */

@@ -67,6 +67,7 @@ public final class Ownership {
       case ShardMessage.Pull it -> visit(it.actor(), home -> home.receive(from, it));
       case ShardMessage.Handover it -> visit(it.actor(), home -> home.receive(from, it));
       case ShardMessage.Taken it -> visit(it.actor(), home -> home.receive(it));
+      case ShardMessage.Unborn it -> visit(it.actor(), home -> home.createFor(from));
       case ShardMessage.ToSequencer it -> visit(it.actor(), home -> home.receive(from, it));
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
@@ -115,19 +116,25 @@ public final class Ownership {
     }
   }
 
-  /** Forwards again each call whose host abroad has been replaced, and so may never answer. */
+  /** Starts each call afresh whose host abroad has been replaced, and so may never answer. */
   public void followOwners() {
     if (forwarded.isEmpty()) {
       return;
     }
     for (long ticket : forwarded.keySet().toLongArray()) {
       Forwarded sent = forwarded.get(ticket);
-      if (sent != null && hostIn(sent.region()) instanceof Peer now && !now.equals(sent.host())) {
+      if (sent != null && replaced(sent)) {
         forwarded.remove(ticket);
-        sent.attempt().exposeForGood();
-        forward(sent.attempt(), sent.region(), sent.believed());
+        Attempt attempt = sent.attempt();
+        attempt.exposeForGood();
+        visit(attempt.call().actor(), home -> home.call(attempt));
       }
     }
+  }
+
+  private boolean replaced(Forwarded sent) {
+    Peer now = hostIn(shard.site().cluster().topology().successor(sent.region()));
+    return now != null && !now.equals(sent.host()) && !sent.attempt().answered();
   }
 
   private @Nullable Peer hostIn(int region) {

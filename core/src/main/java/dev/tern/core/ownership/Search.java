@@ -3,6 +3,7 @@ package dev.tern.core.ownership;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
+import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Shard;
@@ -43,7 +44,15 @@ final class Search {
       claim();
     } else if (dueHere() && mayCreate()) {
       home.create();
+    } else if (dueHere() && home.singleInstance() && pullDue()) {
+      leaveToHeir();
     }
+  }
+
+  /** Through the gate, because only a seal that is durable binds the shard's later owners. */
+  private void leaveToHeir() {
+    int heir = shard.site().cluster().topology().successor(shard.heir());
+    shard.afterCommit(() -> shard.send(heir, new ShardMessage.Unborn(id)));
   }
 
   /** The hint may be old, and the actor somewhere within reach, so the directory is asked once. */

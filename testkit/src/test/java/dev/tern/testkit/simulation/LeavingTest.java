@@ -13,6 +13,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.world.Links;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +96,31 @@ final class LeavingTest {
           .isInstanceOfAny(Answer.Rejected.class, orLater);
       scenario.world.runForMs(3 * 60_000);
     }
+  }
+
+  @Test
+  void aMintedKeyThatIsFirstUsedDuringTheLeaveDoesNotWaitForItsEnd() {
+    SimRegion south = scenario.cluster.start(new RegionShape("south", 1, 1, 1, 1 << 20));
+    SimClient inSouth = south.connect(CallerSettings.defaults());
+    scenario.world.runForMs(10_000);
+    String unused = scenario.inWest.caller().mintKey();
+    Request shared = MultiProbeRef.Requests.append("multi", 1, 0);
+    assertThat(versionAfter(inSouth, shared)).isEqualTo(1);
+    // An update that cannot reach its sequencer keeps the region from finishing.
+    Links.Cut cut = (from, to) -> from.region().equals("west") && to.region().equals("south");
+    scenario.cluster.links().add(cut);
+    scenario.call(scenario.inWest, shared);
+    scenario.west.nodes().getFirst().requestLeave("east");
+    scenario.world.runForMs(5000);
+
+    Request update = SingleProbeRef.Requests.append(unused, 1, 0);
+    assertThat(versionAfter(scenario.inEast, update)).isEqualTo(1);
+    assertThat(versionAfter(scenario.inWest, update)).isEqualTo(2);
+    assertThat(scenario.west.is(Standing.LEAVING)).isTrue();
+
+    scenario.cluster.links().remove(cut);
+    leave(scenario.west, "east");
+    assertThat(versionAfter(inSouth, update)).isEqualTo(3);
   }
 
   private void leave(SimRegion region, String heir) {
