@@ -30,7 +30,9 @@ final class Layout {
   private static final int ACTOR_OVERHEAD_BYTES = 200;
   private static final int GENERATOR_BYTES_AN_ACTOR = 150;
   private static final int BACKLOG_BYTES_AN_UPDATE = 400;
-  private static final double LEAST_HEAP_MIB = 1536;
+  private static final double LEAST_SPARE_HEAP_MIB = 384;
+  private static final double MOST_SPARE_HEAP_MIB = 1536;
+  private static final double HEAPS_SHARE_OF_MEMORY = 0.45;
   private static final double IDLE_NODE_BYTES = 0.4 * GIB;
   private static final double NODE_LOG_BYTES = 0.3 * GIB;
 
@@ -48,13 +50,14 @@ final class Layout {
    * Throws if the run will not fit the machine. It needs no world, which may be what does not fit.
    */
   void requireRoom(Path folder) throws IOException {
-    int nodes = IntStream.range(0, workload.regions().size()).map(this::nodes).sum();
+    int nodes = allNodes();
     double generator =
         sum(stock -> (double) scale.count(stock.stored()) * GENERATOR_BYTES_AN_ACTOR)
             + backlogBytes();
     double memory =
-        1.5 * sum(stock -> scale.count(stock.live()) * actorBytes(stock))
-            + nodes * IDLE_NODE_BYTES
+        IntStream.range(0, workload.regions().size())
+                .mapToDouble(it -> nodes(it) * (heapMib(it) * MIB + IDLE_NODE_BYTES))
+                .sum()
             + generator;
     double disk =
         REPLICAS * sum(stock -> scale.count(stock.stored()) * actorBytes(stock))
@@ -136,9 +139,21 @@ final class Layout {
     double fullest =
         sum(stock -> scale.count(stock.live()) * stock.homeShare().get(region) * actorBytes(stock))
             / Math.max(1, nodes(region) - 1);
-    return options.heapMib() > 0
-        ? options.heapMib()
-        : (int) (LEAST_HEAP_MIB + (2 * fullest + backlogBytes() / workload.regions().size()) / MIB);
+    double neededMib = (2 * fullest + backlogBytes() / workload.regions().size()) / MIB;
+    return options.heapMib() > 0 ? options.heapMib() : (int) (neededMib + spareHeapMib(neededMib));
+  }
+
+  /** Every heap is claimed at the start, so on a small machine each must do with less room. */
+  private double spareHeapMib(double neededMib) {
+    long machineBytes = Meter.procBytes(Path.of("/proc/meminfo"), "MemTotal:");
+    return Math.clamp(
+        HEAPS_SHARE_OF_MEMORY * machineBytes / MIB / allNodes() - neededMib,
+        LEAST_SPARE_HEAP_MIB,
+        MOST_SPARE_HEAP_MIB);
+  }
+
+  private int allNodes() {
+    return IntStream.range(0, workload.regions().size()).map(this::nodes).sum();
   }
 
   /** Tentative updates pile up for as long as the longest fault that can hold them back. */
