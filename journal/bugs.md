@@ -22,6 +22,8 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | the `Http` fuzzer | A client that sent its request and shut its output at once sometimes got no answer. Netty reads a half-closed socket even with reading switched off, and did so before the handlers were in place. | A connection is first registered on the loop that serves it, with its handlers. | `HttpServerTest` |
 | an input written for the `Messages` fuzzer's bound on allocation | A cluster report allocated 900 bytes for each of its own, so one message could ask for 58 GB. | A report names at most 100 regions. | `MessagesFuzzTest` |
 | `workloads/overload.toml` | Under twice its capacity a region served nothing, and still nothing 13 s after the load had gone. | Hosts queue calls where they can see them, and shed; see [overload.md](overload.md). | `IntakeTest` |
+| the failures of `ownership.toml` | A minted key that was first called after its region had been sealed failed until the whole region had left. | The sealed shard has its heir create the actor. | `LeavingTest` |
+| `tour.toml`, once commits were 4 ms apart | After a kill, the calls of one host took 20 to 80 ms for at least 35 s. A refusal reaches the host 20 ms late; the commits sent meanwhile were refused as too early, and so on for as long as one shard was in every commit. | After a failure, no new commit leaves until all in flight are through. | `ResendTest` |
 
 ## Known, and not fixed
 

@@ -48,6 +48,13 @@ public final class Lane {
   private long typicalNanos;
   private boolean sealScheduled;
   private boolean resendScheduled;
+
+  /**
+   * From a failure until nothing is in flight. A new commit could overtake one whose failure is not
+   * yet known, and so fail in its turn, and the next one too, for ever.
+   */
+  private boolean draining;
+
   private int resendMs = FIRST_RESEND_MS;
 
   public Lane(Site site, int group, long intervalNanos) {
@@ -84,7 +91,7 @@ public final class Lane {
   }
 
   private void scheduleSeal() {
-    boolean blocked = flights.size() >= MAX_IN_FLIGHT || resendScheduled;
+    boolean blocked = flights.size() >= MAX_IN_FLIGHT || draining;
     if (sealScheduled || touched.isEmpty() || (blocked && openBytes < LARGE_COMMIT_BYTES)) {
       return;
     }
@@ -166,10 +173,12 @@ public final class Lane {
         while (!flights.isEmpty() && flights.element().stale != null) {
           confirm(flights.remove());
         }
+        draining &= !flights.isEmpty();
         scheduleSeal();
       }
       case Result.Failed<int[]> _ -> {
         flight.failed = true;
+        draining = true;
         if (!resendScheduled) {
           resendScheduled = true;
           site.loop().scheduleMs(resendMs, this::resend);

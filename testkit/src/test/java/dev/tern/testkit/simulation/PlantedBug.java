@@ -8,7 +8,6 @@ import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.Wiring;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Classic mistakes, each made by a decorator between a host and its port. */
@@ -88,42 +87,4 @@ enum PlantedBug implements Wiring {
   };
 
   private static final Result<int[]> NONE_STALE = new Result.Ok<>(new int[0]);
-
-  private static class ForwardingStore implements Store {
-    private final Store store;
-
-    ForwardingStore(Store store) {
-      this.store = store;
-    }
-
-    @Override
-    public int groups() {
-      return store.groups();
-    }
-
-    @Override
-    public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
-      store.fence(shard, assignment, done);
-    }
-
-    @Override
-    public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
-      store.commit(group, commit, done);
-    }
-
-    @Override
-    public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
-      store.check(group, commit, done);
-    }
-
-    @Override
-    public void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
-      store.read(mark, key, done);
-    }
-
-    @Override
-    public void scan(Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done) {
-      store.scan(mark, from, to, maxBytes, done);
-    }
-  }
 }
