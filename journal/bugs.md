@@ -24,6 +24,8 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | `workloads/overload.toml` | Under twice its capacity a region served nothing, and still nothing 13 s after the load had gone. | Hosts queue calls where they can see them, and shed; see [overload.md](overload.md). | `IntakeTest` |
 | the failures of `ownership.toml` | A minted key that was first called after its region had been sealed failed until the whole region had left. | The sealed shard has its heir create the actor. | `LeavingTest` |
 | `tour.toml`, once commits were 4 ms apart | After a kill, the calls of one host took 20 to 80 ms for at least 35 s. A refusal reaches the host 20 ms late; the commits sent meanwhile were refused as too early, and so on for as long as one shard was in every commit. | After a failure, no new commit leaves until all in flight are through. | `ResendTest` |
+| `workloads/overload-hot.toml` | One actor called at twice its capacity had every node of its region dropped in turn. | Its queued calls run early once they would take 10 ms. | that workload only |
+| `workloads/overload-cold.toml` | Calls to cold actors slipped past the shedding, and goodput fell to 1%. | Cold calls are refused while the loop owes too much work to its reads. | `ReadsTest` |
 
 ## Known, and not fixed
 

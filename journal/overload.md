@@ -1,0 +1,92 @@
+# Overload and slow storage
+
+All runs are `./tern bench FILE --loops 1 --heap-mib 768`: three nodes a region, on eight cores that they
+shared with the generator and with other work, and on a busy disk. Each figure is from one run. No run had
+a safety violation.
+
+## The problem
+
+A host ran each call as it read it. Calls beyond its capacity waited in the sockets, where their
+two-second clock had not started, with heartbeats and the store's replies stuck behind them. Clients
+timed out, sent again, and replaced the silent connections. Under 1.9 times its capacity a region's goodput
+fell to nothing within 17 s, and was still nothing 13 s after the load had gone.
+
+## The design
+
+Refusing when the loop has had no idle moment was rejected without a trial: a loop at 100% that keeps up is
+healthy, and so is one that is warming up. The signal is how long calls wait, so they must wait where the
+host can see them.
+
+**`Intake`.** Calls run as they are read for 5 ms of a turn. The rest queue, and get a slice in each later
+turn, so the sockets are always read. Nothing is refused until a call has waited 750 ms, not counting pauses
+of the process. From then until the queue empties, whatever has waited 50 ms is refused. A single threshold
+would have to be long for bursts and short for retries, since a caller pays it at every attempt. The
+thresholds are reasoned, not tuned.
+
+I guessed that this was all. But the intake sees only work that is done in the call's own turn, and two kinds
+are not. Each still collapsed the region.
+
+**A hot actor** runs its calls together, just before the commit. Under twice the load each run was twice the
+last, the host was dropped, and the actor went on to do the same to the next. Now `Resident` runs its queue
+early once that would take 10 ms.
+
+**A cold actor** runs its call when the store answers. `Reads` multiplies the reads outstanding by what
+recent ones cost the loop, and refuses cold calls from 300 ms owed, and then from 40 ms until a calm second.
+My first try had one threshold, 150 ms, and no memory. It kept the goodput, but a host was dropped, only
+99.6% of attempts were answered in 2 s, and recovery took 7 s.
+
+## Twice the capacity
+
+Handlers burn 0.5 ms, and clients retry three times, 200 ms apart, with no jitter and no budget. The ceiling
+is what the loops could serve if handlers were all that they did. Goodput is successes within 2 s, in the
+worst 10 s.
+
+| workload | ceiling, calls/s | offered | goodput before | goodput after | attempts answered in 2 s |
+| --- | --- | --- | --- | --- | --- |
+| `overload` | 5,530 | 11,800 (before: 10,500) | 0 | 4,790 and 4,700 in two runs (85%) | 7% before, 100% after |
+| `overload-hot` | 2,000, and 2,040 cheap reads | 6,100 | 580, with the intake alone | 3,530 (87%) | 16%, 100% |
+| `overload-cold` | 6,000 | 11,900 | 66, with the intake alone | 5,530 (92%) | 37%, 100% |
+
+After the fixes no host was dropped and no store leader changed during the load, and calls were on time again
+within 2 s of its end. In `overload` the worst window is the first: one second of it fell to 2,800, because
+the 750 ms of waiting calls are refused together. Later windows hold about 5,200.
+
+`overload-cold` missed rule 7 *before* its flood, with 98.3% on time where 99% is needed. The machine's load
+average was over 30; I did not run it again.
+
+## Slow storage
+
+`workloads/storage.toml` needed no change to the system. It was run twice, with other changes in between.
+
+| | first run | second run |
+| --- | --- | --- |
+| one slow disk, the leader's; then a follower's | 0.03 and 0.00 s lost | 0.04 and 0.02 s lost |
+| requests a second to the store: healthy, then all disks slowed to seconds or hung | 1,300, then at most 24 | 700, then at most 23 |
+| the busiest second after it returned, against the healthy rate | 1.06 | 1.0 |
+| attempts answered or refused within 2 s | 100% | 100% |
+| p99 of tentative calls, in the median second: healthy, then slow | 6, then 5 ms | 6, then 5 ms |
+| the same in the worst second | 9, then 18 ms | 9, then 12 ms |
+| the verdict | passed | **missed rules 7 and 8** |
+
+The misses:
+
+- In 3 of 15 seconds of the first run, the tentative p99 was over 1.5 times the worst healthy second. I do
+  not know why, and the report has no p99 over the whole fault.
+- In the second run, calls that wait for a disk took 100 to 200 ms in *both* regions from 86 s, 4 s before a
+  fault began, while tentative calls stayed at 5 ms. That points at the one real disk, but is not proven.
+- The second in which the store returned had a p99 of 152 ms in the second run's last fault, and 84 ms in the
+  other region after the first run's hung disks.
+
+With two of three nodes killed, so that the store had no quorum, the survivor sent it at most 9 commits and
+checks a second, where it had sent about 230.
+
+## Not done
+
+- Shedding is blind. A task's nested calls are refused like any other, which wastes the parent's work, and a
+  hot actor's neighbours on its loop are refused with it.
+- A refusal is not free. The cheaper the calls, the more of the loop goes to refusing clients that retry
+  without a budget. The Java client has one by default. With 50 µs handlers and 96,000 calls a second, every
+  attempt was answered in time and the region recovered, but goodput was 40,000: **75% of its best second**.
+  That run was void, since the generator fell behind on the shared cores, so the target is unproven there.
+- A sequencer's work is never shed, since its updates are already accepted. Overload by multi-instance
+  updates alone was not tried.
