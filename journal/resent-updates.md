@@ -10,9 +10,9 @@ cannot both answer before journaling and keep a caller's own key rejected.
 | option | what it costs |
 | --- | --- |
 | Journal every update before answering | Not built. No tentative service while the region's own store is down. |
-| Journal updates with an idempotency key before answering, unless the store is stalled | Not built. One local commit for each such update. It should leave only a host that dies during a stall. |
+| Journal updates with an idempotency key before answering, unless the store is stalled | Added after review. One local commit for each such update, which includes all those over HTTP. It leaves only a host that dies while the store is slow. |
 | Reject the first receipt, and accept the repeat | Not built. One key would be both rejected and applied. |
-| Accept the repeat at a later place, and let the first receipt follow it | Chosen. |
+| Accept the repeat at a later place, and let the first receipt follow it | What happens in the cases that remain. |
 
 **This is a weaker promise than the design's,** and the audit's check was weakened with it: within a node's fault and 3 s
 after, a resent or unacknowledged update may change its place. It is still applied once, and no confirmed order changes.

@@ -244,7 +244,6 @@ public final class Copy extends Activation {
 
   /** {@code earlier} is what an earlier attempt at the call came to, if there was one. */
   private void update(Attempt attempt, @Nullable Answer earlier, long issuedAtS) {
-    CallId call = attempt.call().id();
     Answer answer = earlier;
     if (attempt.answered()) {
       return;
@@ -255,10 +254,7 @@ public final class Copy extends Activation {
       answer = accept(Update.of(attempt.call(), site.loop().wallMs()));
     }
     if (answer instanceof Answer.Tentative) {
-      if (call.named()) {
-        receipts.watch(call, attempt.from());
-      }
-      attempt.answer(answer, shard.receiptTimeS(issuedAtS));
+      receipts.issue(attempt, answer, shard.receiptTimeS(issuedAtS));
     } else if (earlier == null) {
       attempt.answer(answer);
     } else {

@@ -5,8 +5,10 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.Verdicts;
+import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
@@ -33,6 +35,10 @@ final class Receipts {
   private static final int MOST_LOST = 2_000_000;
 
   private static final int VERDICTS_A_TURN = 2048;
+
+  /** Longer than a host takes to notice that it may have been replaced. */
+  private static final int JOURNAL_WAIT_MS = 1000;
+
   private static final int MAX_WATCHERS = 16;
 
   private final Shard shard;
@@ -67,6 +73,39 @@ final class Receipts {
   /** Sends this client's verdicts to its latest connection. */
   void follow(long client, Peer peer) {
     clients.put(client, peer);
+  }
+
+  /**
+   * Gives an update its tentative answer. A named one may be sent again by anyone, and if this host
+   * died unjournaled the next could not tell the repeat from a new update. So its answer waits for
+   * the journal, unless the store is so slow that serving on matters more.
+   */
+  void issue(Attempt attempt, Answer tentative, long issuedAtS) {
+    CallId call = attempt.call().id();
+    if (call.named()) {
+      watch(call, attempt.from());
+    }
+    if (!call.named() || shard.storeSlow()) {
+      attempt.answer(tentative, issuedAtS);
+      return;
+    }
+    attempt.expose();
+    Loop.Timer patience =
+        shard
+            .site()
+            .loop()
+            .scheduleMs(
+                JOURNAL_WAIT_MS,
+                () -> {
+                  if (!shard.closed() && !shard.site().cluster().mayBeReplaced()) {
+                    attempt.answer(tentative, issuedAtS);
+                  }
+                });
+    shard.afterCommit(
+        () -> {
+          patience.cancel();
+          attempt.answer(tentative, issuedAtS);
+        });
   }
 
   /** Sends one update's verdict to a peer. */

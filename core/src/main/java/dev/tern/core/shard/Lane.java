@@ -29,6 +29,7 @@ public final class Lane {
 
   private static final long STALLED_AFTER_NANOS = 2_500_000_000L;
   private static final long LONGEST_INTERVAL_NANOS = 50_000_000;
+  private static final long SLOW_NANOS = 100_000_000;
   private static final int FIRST_RESEND_MS = 10;
   private static final int LONGEST_RESEND_MS = 100;
 
@@ -68,6 +69,13 @@ public final class Lane {
   public boolean stalled() {
     Flight oldest = flights.peek();
     return oldest != null && site.loop().nanos() - oldest.sealedNanos > STALLED_AFTER_NANOS;
+  }
+
+  /** Whether a commit that starts now is likely to keep a player waiting. */
+  boolean slow() {
+    Flight oldest = flights.peek();
+    return typicalNanos > SLOW_NANOS
+        || (oldest != null && site.loop().nanos() - oldest.sealedNanos > 10 * SLOW_NANOS);
   }
 
   /** Counts the commits sealed so far, and so names the one now open. */

@@ -170,6 +170,10 @@ public final class Shard {
     saveMeta(new Meta(clockS(), meta.hasMemories(), heir));
   }
 
+  public boolean storeSlow() {
+    return lane.slow();
+  }
+
   /** Null if the store is keeping up; otherwise the refusal for work that needs it. */
   public Answer.@Nullable Refused storeTrouble() {
     if (lane.stalled()) {

@@ -122,6 +122,22 @@ final class RetentionTest {
   }
 
   @Test
+  void aKeyedUpdateKeepsItsPlaceThoughItsHostDiesOnAnsweringAndTheKeyIsSentAgain() {
+    useInBothRegions();
+    scenario.partition();
+    Request keyed = append(2).withIdempotencyKey("first");
+    Answer first = scenario.call(scenario.inEast, keyed).getFirst();
+    scenario.inEast.process().kill();
+    restart(scenario.east.nodes().getFirst());
+    SimClient another = scenario.east.connect(CallerSettings.defaults());
+    scenario.world.runForMs(3000);
+    scenario.call(another, append(3));
+    Answer repeat = scenario.call(another, keyed).getFirst();
+
+    assertThat(((Answer.Tentative) repeat).result()).isEqualTo(((Answer.Tentative) first).result());
+  }
+
+  @Test
   void anUpdateLostAfterALongLullNeverReadsAsConfirmed() {
     useInBothRegions();
     scenario.world.runForMs(25 * MINUTE_MS);
