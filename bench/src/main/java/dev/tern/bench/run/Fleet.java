@@ -114,12 +114,15 @@ public final class Fleet {
         .toList();
   }
 
-  /** The first node of each founding region, and more of them if those are too few. */
+  /**
+   * The last node of each founding region, and more of them if those are too few. The first already
+   * coordinates the region and leads a group.
+   */
   private List<Node> directory() {
     long regions = workload.regions().size() - (long) workload.topology().absentAtStart().size();
     return nodes.stream()
         .filter(this::founds)
-        .sorted(Comparator.comparingInt(Node::index))
+        .sorted(Comparator.comparingInt(it -> in(it.region()).size() - it.index()))
         .limit(Math.max(regions, LEAST_DIRECTORY_REPLICAS))
         .toList();
   }
