@@ -36,6 +36,9 @@ on a busy machine), because the second kind of stall then dominated.
 its usual size. peak.toml at scale 0.2 (about 27 GB with replicas) then took over 70 GB within a minute of its load,
 and was stopped before it filled the disk. One replica held 2.3 GB of log and 3.6 GB of tables. The shards are leveled again.
 
+**What was left.** On a quiet machine the only late calls then came in three 50 ms stalls, each as one replica
+deleted the log behind a snapshot. Surplus segments, and the files of an old snapshot, are now freed one at a time.
+
 ## Stalls of the collector
 
 Young collections took 20 to 60 ms and promoted about 30 MB each. An idle actor was one array, reused while the

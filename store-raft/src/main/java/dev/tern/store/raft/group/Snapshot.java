@@ -93,6 +93,14 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums) {
     Path manifest = folder.resolve(MANIFEST);
     Folders.sync(Files.write(manifest, Sealed.write(new Output(), snapshot::write).toBytes()));
     writer.addFile(MANIFEST);
+    if (previous != null) {
+      Path oldFiles = machineFiles(folder.resolveSibling(PREFIX + previous.position().index()));
+      Farewell.prolong(
+          previous.checksums.keySet().stream()
+              .filter(name -> !checksums.containsKey(name))
+              .map(oldFiles::resolve)
+              .toList());
+    }
     return snapshot;
   }
 

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Spares {
   private static final Logger LOG = LoggerFactory.getLogger(Spares.class);
   private static final String SUFFIX = ".spare";
-  private static final int MAX_SPARES = 16;
+  private static final int KEPT_SPARES = 16;
 
   /**
    * Zeros must not delay the log. One that outruns them appends, until it has old segments to
@@ -59,12 +59,16 @@ final class Spares {
     if (spare != null) {
       Files.move(spare, path);
     }
+    // One at a time, because freeing many files together stalls every fsync on the disk.
+    if (ready.size() > KEPT_SPARES && ready.poll() instanceof Path surplus) {
+      background.execute(() -> discard(surplus));
+    }
     replenish();
   }
 
   void recycle(Path path) throws IOException {
     long size = Files.size(path);
-    if (ready.size() < MAX_SPARES && size >= segmentBytes && size <= 2L * segmentBytes) {
+    if (size >= segmentBytes && size <= 2L * segmentBytes) {
       ready.add(Files.move(path, freshName()));
     } else {
       // A commit is waiting, and deleting a large file takes milliseconds.
