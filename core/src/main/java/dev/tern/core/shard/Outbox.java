@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  */
 public final class Outbox {
   private static final int SURVEY_PAGE_BYTES = 64 << 10;
-  private static final int ENTRY_PAGE_BYTES = 512 << 10;
+  private static final int ENTRY_PAGE_BYTES = 2 << 20;
 
   /** An activation with entries in the outbox. */
   public record Sender(Keys.Role role, ActorId actor) {}
@@ -37,10 +37,12 @@ public final class Outbox {
         to,
         ENTRY_PAGE_BYTES,
         page -> {
-          page.entries().forEach(entry -> each.accept(entry.value()));
+          // The store finds the next page while this one is taken up.
           if (page.more()) {
             read(shard, Keys.after(page.entries().getLast().key()), to, each, done);
-          } else {
+          }
+          page.entries().forEach(entry -> each.accept(entry.value()));
+          if (!page.more()) {
             done.run();
           }
         });
