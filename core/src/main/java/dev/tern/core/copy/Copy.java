@@ -35,21 +35,20 @@ public final class Copy extends Activation {
   /** How long a copy with nothing queued goes on asking a sequencer that does not answer. */
   private static final long ASKS_FOR_S = 30;
 
+  /**
+   * The sequencer spaces its pushes by the state's size. Only outcomes, written whole, add a pause.
+   */
+  private static final int HEADER_BYTES_A_MS = 8 << 10;
+
+  private static final int LONGEST_PAUSE_MS = 250;
+
   private final Prefix prefix;
   private final Journal journal;
   private final TentativeView view;
   private final Receipts receipts;
   private final Subscription subscription;
   private final Anteroom anteroom;
-
-  /** The sequencer spaces its pushes, so a copy adds no pause of its own. */
-  private final Pace pace =
-      new Pace(
-          this,
-          () -> {
-            persist();
-            return 0;
-          });
+  private final Pace pace = new Pace(this, this::persist);
 
   private long usedAtS;
   private long savedUsedAtS;
@@ -360,7 +359,8 @@ public final class Copy extends Activation {
    * Caches the prefix and trims the journal in one batch. Verdicts and the acknowledgement wait for
    * it.
    */
-  private void persist() {
+  private int persist() {
+    int pauseMs = 0;
     if (dirty) {
       receipts.forgetExpired();
       savedUsedAtS = usedAtS;
@@ -376,6 +376,7 @@ public final class Copy extends Activation {
       byte[] delta = prefix.takeChange();
       save(header.toBytes(site.scratch()), prefix.state(), delta);
       journal.trim();
+      pauseMs = Math.min(image().header().length / HEADER_BYTES_A_MS, LONGEST_PAUSE_MS);
       dirty = false;
     }
     shard.afterCommit(receipts.takeUnsent());
@@ -385,5 +386,6 @@ public final class Copy extends Activation {
       owedAck = 0;
       shard.afterCommit(() -> subscription.send(ack));
     }
+    return pauseMs;
   }
 }
