@@ -36,7 +36,8 @@ B sends about the same bytes as A until the state saturates, and fewer after. We
 
 **What B costs.** Each save encodes the whole state, so an update of a large actor is O(state), shared among
 the updates of one commit. For a megabyte of primitives that is tens of microseconds; for a megabyte of small
-objects, milliseconds. `Pace` spaces a multi-instance actor's saves by the bytes they write (16 MB/s).
+objects, milliseconds. `Pace` spaces a multi-instance actor's saves by the bytes they write; see
+[the hot lobby](hot-lobby.md).
 
 ## Subscriptions are durable
 
