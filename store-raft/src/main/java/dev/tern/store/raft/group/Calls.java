@@ -27,15 +27,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * JRaft's outgoing requests. Responses to appends are handled on the loop, since that never waits
- * for a disk; the others are handled in the background.
+ * JRaft's outgoing requests. Responses to appends are handled on the loop, unless they come from a
+ * follower so far behind that its next entries must be read from the disk. Those, and all the
+ * others, are handled in the background.
  */
 final class Calls implements Courier {
   /** No vote is counted later than this after it was asked for. The guard relies on it. */
@@ -46,6 +50,9 @@ final class Calls implements Courier {
 
   private static final int INSTALL_TIMEOUT_MS = 3_600_000;
   private static final int VERIFY_GAP_MS = 10_000;
+
+  /** Half of the entries that the log keeps in memory. */
+  private static final int FAR_BEHIND_ENTRIES = 256;
 
   private record Call(
       long id, Address to, Kind kind, Parser<?> parser, InvokeCallback callback, long deadlineMs) {}
@@ -59,6 +66,8 @@ final class Calls implements Courier {
   private final Map<Long, Call> pending = new LinkedHashMap<>();
   private final Map<Address, Long> heardMs = new HashMap<>();
   private final Map<Address, Long> appendedMs = new HashMap<>();
+  private final Set<Address> farBehind = new HashSet<>();
+  private CompletableFuture<?> catchingUp = CompletableFuture.completedFuture(null);
   private long nextId;
   private long announcedCommit;
   private long verifiedUntilMs = Long.MIN_VALUE;
@@ -85,6 +94,11 @@ final class Calls implements Courier {
           case AppendEntriesRequest append -> {
             announcedCommit = Math.max(announcedCommit, append.getCommittedIndex());
             appendedMs.put(to, wire.nowMs());
+            if (append.getPrevLogIndex() < announcedCommit - FAR_BEHIND_ENTRIES) {
+              farBehind.add(to);
+            } else {
+              farBehind.remove(to);
+            }
             int timeoutMs = append.getEntriesCount() == 0 ? wire.timeoutMs() : DISK_TIMEOUT_MS;
             yield open(to, Kind.APPEND, AppendEntriesResponse.parser(), callback, timeoutMs);
           }
@@ -207,7 +221,11 @@ final class Calls implements Courier {
         // JRaft handles responses in order, and would wait out an earlier request that was lost.
         failAll(it -> isAppendTo(call.to(), it) && it.id() < call.id(), "missed a request");
       }
-      complete.run();
+      if (farBehind.contains(call.to())) {
+        catchingUp = catchingUp.whenCompleteAsync((_, _) -> complete.run(), wire.background());
+      } else {
+        complete.run();
+      }
     } else if (call.kind() != Kind.VOTE) {
       wire.background().execute(complete);
     } else if (wire.nowMs() < call.deadlineMs()) {
