@@ -374,6 +374,10 @@ public final class Copy extends Activation {
               subscription.sequencer(),
               receipts.outcomes());
       byte[] delta = prefix.takeChange();
+      if (delta == null) {
+        // Several pushes came since the last save. Together they may still have changed little.
+        delta = Image.change(image().state(), prefix.state());
+      }
       save(header.toBytes(site.scratch()), prefix.state(), delta);
       journal.trim();
       pauseMs = Math.min(image().header().length / HEADER_BYTES_A_MS, LONGEST_PAUSE_MS);
