@@ -160,7 +160,7 @@ public final class Growth {
   }
 
   private void remove(Ledger ledger, List<Seat> seats) {
-    launcher.kill(seats);
+    launcher.kill(ledger, seats);
     ledger.seats.removeAll(seats);
     folder.save(ledger);
     seats.forEach(seat -> FileTrees.delete(folder.data(seat)));

@@ -116,7 +116,7 @@ final class Launcher {
   /** Starts the node on whatever its data folder holds, and does not wait for it. */
   void start(Ledger ledger, Seat seat) {
     ledger.requireUp();
-    kill(List.of(seat));
+    kill(ledger, List.of(seat));
     requireFreePorts(ledger, seat);
     FileTrees.create(folder.data(seat));
     NodeConfigFile.write(folder, ledger, seat);
@@ -163,9 +163,11 @@ final class Launcher {
     }
   }
 
-  void kill(List<Seat> seats) {
-    OsProcess.kill(seats.stream().map(seat -> seat.process).toList());
+  /** The intent is saved first, because readers take no lock and must not see this as a crash. */
+  void kill(Ledger ledger, List<Seat> seats) {
     seats.forEach(seat -> seat.intended = NodeState.STOPPED);
+    folder.save(ledger);
+    OsProcess.kill(seats.stream().map(seat -> seat.process).toList());
   }
 
   Shim shim(Seat seat) {

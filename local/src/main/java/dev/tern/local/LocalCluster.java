@@ -76,7 +76,7 @@ public final class LocalCluster {
                 "The cluster in %s is already up. 'tern status' shows it, and 'tern down' stops it."
                     .formatted(dir()));
           }
-          launcher.kill(idle);
+          launcher.kill(ledger, idle);
           idle.forEach(seat -> launcher.requireFreePorts(ledger, seat));
           if (ledger.processes().stream().noneMatch(OsProcess::alive)) {
             launcher.install(ledger);
@@ -162,7 +162,7 @@ public final class LocalCluster {
                 seat.intended = NodeState.STOPPED;
                 seat.process.terminate();
               } else {
-                launcher.kill(List.of(seat));
+                launcher.kill(ledger, List.of(seat));
               }
               return seat.process;
             });
@@ -228,6 +228,12 @@ public final class LocalCluster {
   }
 
   public List<LocalNode> nodes() {
+    List<LocalNode> nodes = describeNodes();
+    // Such a node may have been killed on purpose since the ledger was read.
+    return nodes.stream().anyMatch(it -> it.state() == NodeState.CRASHED) ? describeNodes() : nodes;
+  }
+
+  private List<LocalNode> describeNodes() {
     Ledger ledger = folder.read();
     return ledger.seats.stream().map(seat -> folder.describe(ledger, seat)).toList();
   }

@@ -26,7 +26,7 @@ public final class NodeFaults {
 
   /** SIGKILL for all at once. */
   public void kill(Collection<String> nodes) {
-    folder.change(ledger -> launcher.kill(nodes.stream().map(ledger::seat).toList()));
+    folder.change(ledger -> launcher.kill(ledger, nodes.stream().map(ledger::seat).toList()));
   }
 
   /** Kills the node and empties its disk. */
@@ -34,7 +34,7 @@ public final class NodeFaults {
     folder.change(
         ledger -> {
           Seat seat = ledger.seat(node);
-          launcher.kill(List.of(seat));
+          launcher.kill(ledger, List.of(seat));
           FileTrees.renew(folder.data(seat));
         });
   }
