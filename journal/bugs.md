@@ -26,6 +26,8 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | `tour.toml`, once commits were 4 ms apart | After a kill, the calls of one host took 20 to 80 ms for at least 35 s. A refusal reaches the host 20 ms late; the commits sent meanwhile were refused as too early, and so on for as long as one shard was in every commit. | After a failure, no new commit leaves until all in flight are through. | `ResendTest` |
 | `workloads/overload-hot.toml` | One actor called at twice its capacity had every node of its region dropped in turn. | Its queued calls run early once they would take 10 ms. | that workload only |
 | `workloads/overload-cold.toml` | Calls to cold actors slipped past the shedding, and goodput fell to 1%. | Cold calls are refused while the loop owes too much work to its reads. | `ReadsTest` |
+| a full disk in `lobby.toml` | A copy that got two pushes between saves wrote its whole state. With a lobby of 1 MiB, fifteen nodes wrote 350 to 550 MB/s for 37,000 small updates a second. | It writes the difference from what it last saved. | `CopySaveTest` |
+| `tour.toml` | The bench said that the nodes of a region that had left "exited by themselves", and failed rule 6. It had looked between its own kill and the record of that kill. | The record comes first. | `CrashReportIT` |
 
 ## Known, and not fixed
 
