@@ -24,6 +24,7 @@ final class HotLobbyTest {
     scenario.world.runForMs(1000);
     scenario.call(scenario.inEast, MultiProbeRef.Requests.look("m"));
     List<Answer> answers = new ArrayList<>();
+    List<Answer> inWest = new ArrayList<>();
     for (int ms = 0; ms < UPDATES; ms++) {
       // A larger padding defeats the delta, and the sequencer pauses after the snapshot.
       int padding = ms < 350 ? 1000 : 900_000;
@@ -31,6 +32,11 @@ final class HotLobbyTest {
           .inEast
           .caller()
           .call(MultiProbeRef.Requests.append("m", 1 + ms, padding), answers::add);
+      // With two regions the order differs the second time, and so do the verdicts.
+      scenario
+          .inWest
+          .caller()
+          .call(MultiProbeRef.Requests.append("m", 1 + UPDATES + ms, padding), inWest::add);
       scenario.world.runForMs(1);
       if (ms == crashAtMs) {
         scenario.west.nodes().forEach(SimNode::crash);
@@ -39,9 +45,12 @@ final class HotLobbyTest {
     }
     scenario.world.runForMs(20_000);
 
+    assertThat(answers).filteredOn(Answer.Confirmed.class::isInstance).hasSize(UPDATES);
+    answers.addAll(inWest);
+    answers.removeIf(answer -> !(answer instanceof Answer.Confirmed));
     assertThat(answers)
-        .filteredOn(Answer.Confirmed.class::isInstance)
         .extracting(it -> ((Answer.Confirmed) it).version())
-        .containsExactlyInAnyOrderElementsOf(LongStream.range(2, 2 + UPDATES).boxed().toList());
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(2, 2 + answers.size()).boxed().toList());
   }
 }
