@@ -40,6 +40,9 @@ The longest wait of any call, from any region, and none failed:
 | --- | --- | --- | --- | --- |
 | `tour.toml`, scale 1 | 0.79 s | 1.34 s | | 0.54 s |
 | `peak.toml`, scale 0.03, less inlining | 0.53 s | 1.29 s | 2.08 s (3 calls over 1.5 s) | |
+| `peak.toml`, scale 0.05 | 0.68 s | 1.83 s (1 call over 1.5 s) | 2.11 s (5 calls over 1.5 s) | |
+
+We did not find out what those few slowest calls waited for.
 
 ## One failure that never ended
 
@@ -78,8 +81,8 @@ code changed between runs, and also for other reasons than those above.
 | --- | --- | --- | --- |
 | `tour.toml`, 1 | passed twice | rule 7 (the endless failure); rule 6 (the bench's own kill); rule 7, at 98.8% | rule 7: 3 windows of 129, the worst 98.7% at 15-25 s |
 | `ownership.toml`, 0.05 | rule 7, at 98.7% in its first 20 s; passed at 0.03 | **passed**; rule 6 (the bench's own kill) | not run |
-| `peak.toml`, 0.05 | rule 7, at 87% | rules 6 (full disk) and 7; rule 7 at 0.04; passed at 0.03 | **passed** |
-| `lobby.toml`, 0.05 | rule 7, at 84% | rule 7 in one window of 358, at 98.7%, with heaps of 1 GiB; twice rules 7 and 8, once void | rules 7 and 8, and void; a second run was about 97% on time |
+| `peak.toml`, 0.05 | rule 7, at 87% | rules 6 (full disk) and 7; rule 7 at 0.04; passed at 0.03 | **passed**, and at 0.03 |
+| `lobby.toml`, 0.05 | rule 7, at 84% | rule 7 in one window of 358, at 98.7%, with heaps of 1 GiB; twice rules 7 and 8, once void | twice rules 7 and 8, and void: the generator fell behind |
 
 The runs before the fixes had the compiler's priority lowered from outside, but for one of `tour.toml`.
 
@@ -87,7 +90,8 @@ The runs before the fixes had the compiler's priority lowered from outside, but 
 
 - `lobby.toml` does not pass on 8 cores. It was 100.00% on time when calm, until the lobby's saves were paced anew
   and the heaps shrank to 964 MiB. Since then it is about 97%, but 99.95% while the sequencer is cut off. So the cost
-  lies in ordering or pushing. Arrays of 1 MiB, which G1 treats as humongous in so small a heap, are a suspect.
+  lies in ordering or pushing. Arrays of 1 MiB, which G1 treats as humongous in so small a heap, are a suspect:
+  the late calls come in stalls of 30 to 130 ms on the lobby's hosts, and the collector's threads went from 0.1 to 0.3 cores.
 - A region that is leaving refuses tentative updates, and one that has left refuses every call to a
   multi-instance actor. None of our workloads keeps ordinary sessions there; one that did would miss rule 8.
 - A call that is in flight when a fault begins counts as steady. `tour.toml` has a rare op with only 707 steady
