@@ -51,4 +51,4 @@ The mean is flat. The most is a region's coordinator, which answers every heartb
 The first 1,500 seeds found one bug ([bugs.md](bugs.md)). After its fix, three runs of 3,000, 9,000 and
 14,000 seeds, with the faults made harsher in between, found none. In the last, 4,288 seeds deleted a region
 that had left, 3,702 lost a tentative update in a crash, and the rarest branch counted (a pointer bequeathed
-to an heir) was reached by 1,213. A run of 100,000 has not been made.
+to an heir) was reached by 1,213. A later run of 100,000 found none either ([scale.md](scale.md#the-simulator)).
