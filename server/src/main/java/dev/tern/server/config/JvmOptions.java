@@ -24,6 +24,8 @@ public final class JvmOptions {
         "-XX:+UnlockExperimentalVMOptions",
         "-XX:G1NewSizePercent=25",
         "-XX:MaxTenuringThreshold=2",
+        // An array of half a region or more starts collections, and a large state is such an array.
+        "-XX:G1HeapRegionSize=4m",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+UseTransparentHugePages",
         // So that all the compiler's threads are there when the node lowers their priority.
