@@ -54,6 +54,7 @@ final class Attendance {
   /** The same moment by the loop's clock, which a pause does not stop. */
   private long inTouchAtLoopMs;
 
+  private long backInTouchAtMs = Long.MIN_VALUE;
   private long waryUntilMs = Pace.NEVER;
   private long beatAtMs = Pace.NEVER;
   private long extraBeatAtMs = Pace.NEVER;
@@ -92,9 +93,16 @@ final class Attendance {
     return loop.millis() - inTouchAtLoopMs > Pace.UNSURE_MS || loop.millis() < waryUntilMs;
   }
 
+  long backInTouchAtMs() {
+    return backInTouchAtMs;
+  }
+
   private void wasInTouchAt(long atMs) {
     if (atMs > inTouchAtMs) {
       long silenceMs = loop.millis() - inTouchAtLoopMs;
+      if (silenceMs > Pace.UNSURE_MS) {
+        backInTouchAtMs = loop.millis();
+      }
       if (silenceMs > Pace.UNSURE_MS && silenceMs > clock.since(inTouchAtMs)) {
         // What arrives first after a pause was sent before it. Newer news gets time to follow.
         waryUntilMs = loop.millis() + Pace.HEARTBEAT_MS;

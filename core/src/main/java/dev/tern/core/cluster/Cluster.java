@@ -20,4 +20,9 @@ public interface Cluster extends Routes {
    * it.
    */
   boolean mayBeReplaced();
+
+  /** When this host last came back from being out of touch, by the loop's clock. */
+  default long backInTouchAtMs() {
+    return Long.MIN_VALUE;
+  }
 }

@@ -188,6 +188,11 @@ public final class Membership implements Cluster {
     return running != null && running.attendance().mayBeReplaced();
   }
 
+  @Override
+  public long backInTouchAtMs() {
+    return running == null ? Long.MIN_VALUE : running.attendance().backInTouchAtMs();
+  }
+
   /** Whether this host has lost touch with its region for longer than any failover takes. */
   public boolean isolated() {
     return running != null && running.attendance().isolated();

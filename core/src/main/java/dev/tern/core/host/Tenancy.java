@@ -87,9 +87,11 @@ final class Tenancy {
     } else if (shard.loadTrouble() instanceof Answer.Refused trouble
         && !copies.inMemory(call.actor())) {
       attempt.answer(trouble);
+    } else if (shard.vouchedFor()) {
+      visitCopy(call.actor(), copy -> copy.call(attempt));
     } else {
-      Copy copy = copies.activate(type, call.actor());
-      copy.submit(() -> copy.call(attempt));
+      // A host can hear from its region again before it hears that it has been replaced.
+      shard.afterCommit(() -> visitCopy(call.actor(), copy -> copy.call(attempt)));
     }
   }
 

@@ -14,16 +14,23 @@ final class Lease {
   private final Loop loop;
   private final long termNanos;
   private long endNanos;
+  private long renewedNanos;
 
   Lease(Loop loop, long termMs) {
     this.loop = loop;
     this.termNanos = (long) (termMs * 1e6 * TRUSTED_SHARE);
     this.endNanos = loop.nanos();
+    this.renewedNanos = endNanos;
   }
 
   /** Notes that a commit or fence check which began at this time has succeeded. */
   void renew(long beganNanos) {
     endNanos = beganNanos + termNanos;
+    renewedNanos = beganNanos;
+  }
+
+  boolean renewedSince(long momentMs) {
+    return Math.floorDiv(renewedNanos, 1_000_000) > momentMs;
   }
 
   boolean held() {

@@ -244,6 +244,11 @@ public final class Shard {
     touch();
   }
 
+  /** Whether the store has vouched for the epoch since the host was last out of touch. */
+  public boolean vouchedFor() {
+    return lease.renewedSince(site.cluster().backInTouchAtMs());
+  }
+
   /** Whether what is confirmed may be shown without a fence check. Asking keeps the lease alive. */
   public boolean leased() {
     boolean held = lease.held();
