@@ -29,6 +29,7 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | a full disk in `lobby.toml` | A copy that got two pushes between saves wrote its whole state. With a lobby of 1 MiB, fifteen nodes wrote 350 to 550 MB/s for 37,000 small updates a second. | It writes the difference from what it last saved. | `CopySaveTest` |
 | `tour.toml` | The bench said that the nodes of a region that had left "exited by themselves", and failed rule 6. It had looked between its own kill and the record of that kill. | The record comes first. | `CrashReportIT` |
 | an acceptance test, failing once | A host back from two seconds of isolation or pause showed a view that lacked its successor's last two updates. It had most likely heard from its region before hearing of the new assignment. | After any spell out of touch, a shard's copies answer only once the store has confirmed its epoch. | `FiveRegionsIT`, which does not hit the moment every time |
+| the repeated audit | A view showed a keyed update whose own answer was waiting for the journal. The host was replaced, and the retry landed behind later updates. | Such a view waits with the answer. | `RetentionTest` |
 
 ## Known, and not fixed
 

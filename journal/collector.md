@@ -21,6 +21,10 @@ The machines differ more than the collectors do. On a shortened peak.toml at sca
 32-core machine, one run each), G1 took 9.5 cores with 99.0% of player calls on time, and ZGC 10.6 with 93.5%.
 G1's pauses there were 5 to 10 ms, every three or four seconds.
 
+**Regions of 4 MB.** With small heaps G1 picks 1 MB regions, so every copy of a 1 MiB lobby was a humongous
+array and set off collections. lobby.toml at scale 0.05 then missed 91 to 125 of its 358 windows; with regions of
+4 or 8 MB, on the same three machines, it missed 0 to 31.
+
 ## Choice
 
 G1. ZGC bought no clear gain in the tail and cost CPU where nodes are many and small. Parallel's full

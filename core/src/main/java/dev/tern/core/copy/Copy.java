@@ -202,7 +202,7 @@ public final class Copy extends Activation {
       return;
     }
     if (attempt.isQuery()) {
-      attempt.answer(query(attempt.call()));
+      receipts.show(attempt, query(attempt.call()));
     } else if (call.named()) {
       shard
           .memories()

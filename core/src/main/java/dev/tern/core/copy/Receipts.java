@@ -52,6 +52,9 @@ final class Receipts {
   /** Verdicts that leave once the copy is next saved. */
   private List<CallMessage.Verdict> unsent = new ArrayList<>();
 
+  /** How many updates have an answer that waits for the journal. */
+  private int unanswered;
+
   Receipts(Shard shard, ActorId id, QueuedIds queued) {
     this.shard = shard;
     this.id = id;
@@ -90,6 +93,23 @@ final class Receipts {
       return;
     }
     attempt.expose();
+    unanswered++;
+    shard.afterCommit(() -> unanswered--);
+    answerOnceJournaled(attempt, tentative, issuedAtS);
+  }
+
+  /**
+   * Answers a query. A view must not show an update whose own answer waits, and may yet be retried.
+   */
+  void show(Attempt query, Answer answer) {
+    if (unanswered > 0 && answer instanceof Answer.Tentative && !shard.storeSlow()) {
+      answerOnceJournaled(query, answer, 0);
+    } else {
+      query.answer(answer);
+    }
+  }
+
+  private void answerOnceJournaled(Attempt attempt, Answer tentative, long issuedAtS) {
     Loop.Timer patience =
         shard
             .site()

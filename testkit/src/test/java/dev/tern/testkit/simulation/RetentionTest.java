@@ -16,6 +16,7 @@ import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimProcess;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -135,6 +136,26 @@ final class RetentionTest {
     Answer repeat = scenario.call(another, keyed).getFirst();
 
     assertThat(((Answer.Tentative) repeat).result()).isEqualTo(((Answer.Tentative) first).result());
+  }
+
+  @Test
+  void noViewShowsAKeyedUpdateThatItsHostCannotJournal() {
+    useInBothRegions();
+    SimProcess doomed = scenario.east.nodes().getFirst().process();
+    scenario
+        .cluster
+        .links()
+        .add((from, to) -> from == doomed && to.role() == SimProcess.Role.STORE);
+    List<Answer> answers = new ArrayList<>();
+    Request keyed = append(2).withIdempotencyKey("first");
+    scenario.inEast.caller().call(keyed, answers::add);
+    scenario.world.runForMs(50);
+    scenario.inEast.caller().call(MultiProbeRef.Requests.look(keyed.key()), answers::add);
+    scenario.world.runForMs(500);
+    assertThat(answers).isEmpty();
+
+    scenario.world.runForMs(1000);
+    assertThat(answers).hasSize(2).allMatch(Answer.Tentative.class::isInstance);
   }
 
   @Test
