@@ -1,0 +1,29 @@
+# The journal
+
+One page for each key decision: the problem, what was tried, and what failed.
+
+- [The baseline](baseline.md)
+- [Bugs](bugs.md)
+- [The launcher and the build](build.md)
+- [The caller](caller.md)
+- [Checking every answer at two million calls a second](checker.md)
+- [Proving that a rejection changed nothing](clean-rejections.md)
+- [The garbage collector: G1](collector.md)
+- [Failover under load: which misses were real](failover.md)
+- [The hot lobby, the hot player, and the size of an idle actor](hot-lobby.md)
+- [The local cluster: faults that are real enough to trust](local-cluster.md)
+- [Membership: who coordinates, when a host is dead, and where its shards go](membership.md)
+- [Overload and slow storage](overload.md)
+- [Ownership: the record is the authority, and the highest generation wins](ownership.md)
+- [The Raft log, and the cost of a round](raft-log.md)
+- [Reads: a fence check for each, or a lease](reads.md)
+- [The guard for a returning replica, and elections](replica-guard.md)
+- [A lost update that is sent again](resent-updates.md)
+- [Runs on many machines](scale.md)
+- [Sequencing: copies follow by state deltas, not by replaying updates](sequencing.md)
+- [The shard: one commit a loop, and actors that rest as bytes](shard.md)
+- [The simulator](simulator.md)
+- [Encoding an actor's state](state-encoding.md)
+- [The store](store.md)
+- [The tail: why 5% of calls were late when the CPU was mostly idle](tail-latency.md)
+- [The transport](transport.md)
