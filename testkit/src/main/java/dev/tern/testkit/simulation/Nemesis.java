@@ -164,7 +164,7 @@ final class Nemesis {
     }
   }
 
-  private void takeDown(SimNode node, long ms, Consumer<SimNode> how) {
+  void takeDown(SimNode node, long ms, Consumer<SimNode> how) {
     if (down.add(node)) {
       how.accept(node);
       Runnable restart =
@@ -200,7 +200,7 @@ final class Nemesis {
     }
   }
 
-  private void join() {
+  void join() {
     if (!joined) {
       joined = true;
       SimRegion region = cluster.start(shape.latecomer());
@@ -212,7 +212,7 @@ final class Nemesis {
     }
   }
 
-  private void leave(SimRegion region, SimRegion heir) {
+  void leave(SimRegion region, SimRegion heir) {
     if (leaving || region == heir || !region.is(Standing.ACTIVE) || !heir.is(Standing.ACTIVE)) {
       return;
     }

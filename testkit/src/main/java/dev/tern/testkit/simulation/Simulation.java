@@ -49,10 +49,10 @@ public final class Simulation {
   private final long seed;
   private final World world;
   private final Shape shape;
-  private final SimCluster cluster;
-  private final Recorder recorder;
-  private final Workload workload;
-  private final Nemesis nemesis;
+  final SimCluster cluster;
+  final Recorder recorder;
+  final Workload workload;
+  final Nemesis nemesis;
 
   public Simulation(long seed) {
     this(seed, Wiring.DIRECT);
@@ -67,7 +67,7 @@ public final class Simulation {
     return new Simulation(seed, Wiring.DIRECT, shape -> shape.grownTo(nodes));
   }
 
-  private Simulation(long seed, Wiring wiring, UnaryOperator<Shape> resize) {
+  Simulation(long seed, Wiring wiring, UnaryOperator<Shape> resize) {
     this.seed = seed;
     this.world = new World(seed);
     this.shape = resize.apply(Shape.draw(world.random()));
@@ -84,11 +84,16 @@ public final class Simulation {
   }
 
   public Report run() {
+    return run(this::storm);
+  }
+
+  /** Runs a script in place of the seed's calls and faults, and then makes the same checks. */
+  Report run(Runnable storm) {
     Throwable failure = null;
     try {
       world.trace(shape::toString);
       boot();
-      storm();
+      storm.run();
       settle();
       check(readBack());
     } catch (RuntimeException | AssertionError | StackOverflowError e) {

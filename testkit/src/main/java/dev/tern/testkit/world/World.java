@@ -110,7 +110,7 @@ public final class World {
   /**
    * Sends a line for each message, store request and fault to the sink. It changes nothing else.
    */
-  public void traceTo(Consumer<String> sink) {
+  public void traceTo(@Nullable Consumer<String> sink) {
     trace = sink;
   }
 
