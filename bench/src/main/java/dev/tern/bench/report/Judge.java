@@ -7,6 +7,7 @@ import dev.tern.bench.score.ServiceRules;
 import dev.tern.bench.score.Tally;
 import dev.tern.bench.score.Totals;
 import dev.tern.bench.score.Verdict;
+import dev.tern.bench.workload.Fault;
 import dev.tern.bench.workload.Kind;
 import dev.tern.bench.workload.Workload;
 import java.util.ArrayList;
@@ -107,16 +108,19 @@ public final class Judge {
   }
 
   private List<Report.FaultCost> faults() {
-    return workload.faults().stream()
-        .map(
-            it ->
-                new Report.FaultCost(
-                    it.label(),
-                    it.atS(),
-                    it.endMs() / 1000.0,
-                    it.recoveredMs() / 1000.0,
-                    totals.lostSeconds(totals.seconds(it.startMs(), it.recoveredMs()))))
-        .toList();
+    return workload.faults().stream().map(this::costOf).toList();
+  }
+
+  private Report.FaultCost costOf(Fault fault) {
+    List<Integer> seconds = totals.seconds(fault.startMs(), fault.recoveredMs());
+    return new Report.FaultCost(
+        fault.label(),
+        fault.atS(),
+        fault.endMs() / 1000.0,
+        fault.recoveredMs() / 1000.0,
+        totals.lostSeconds(seconds),
+        totals.sum(Counter.OFFERED, seconds) - totals.sum(Counter.SUCCEEDED, seconds),
+        totals.latencies(seconds).percentileMs(100));
   }
 
   private List<Report.OpResult> ops() {

@@ -39,9 +39,21 @@ public record Report(
     List<Series> regions,
     List<Double> serverCoresBySecond) {
 
-  /** The missed calls of a fault and its recovery, excused ones included, over the offered rate. */
+  /**
+   * What a fault and its recovery cost the calls scheduled meanwhile, excused ones included.
+   *
+   * @param lostSeconds the calls that were not on time, over the offered rate
+   * @param failedCalls those that did not succeed even with their retries
+   * @param longestWaitMs of those that did
+   */
   public record FaultCost(
-      String fault, double startS, double endS, double recoveredS, double lostSeconds) {}
+      String fault,
+      double startS,
+      double endS,
+      double recoveredS,
+      double lostSeconds,
+      long failedCalls,
+      double longestWaitMs) {}
 
   /** One op over all regions. */
   public record OpResult(String op, long offered, double succeededPct, double onTimePct) {}

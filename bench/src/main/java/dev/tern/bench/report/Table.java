@@ -81,7 +81,13 @@ public final class Table {
                 line(
                     "%2d %-4s %-22s %s",
                     it.rule(), it.passed() ? "ok" : "FAIL", it.title(), it.summary()));
-    report.faults().forEach(it -> line("lost %6.2f s to %s", it.lostSeconds(), it.fault()));
+    report
+        .faults()
+        .forEach(
+            it ->
+                line(
+                    "lost %6.2f s to %s; %,d calls failed, and the longest wait was %.0f ms",
+                    it.lostSeconds(), it.fault(), it.failedCalls(), it.longestWaitMs()));
     report.voidBecause().forEach(it -> line("void: %s", it));
     line(
         "%s %s at scale %s: safetyViolations %d, callsPerSecond %.0f, serverCpuCores %.2f, callsPerServerCpuSecond %.0f",

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One host's part in its region. Every method must be called on the host's loop. */
-public final class Membership implements Cluster {
+public final class Membership extends ChartedRoutes implements Cluster {
   /** The silence of a region that has never been heard of. */
   private static final long UNKNOWN_MS = Integer.MAX_VALUE;
 
@@ -32,11 +32,9 @@ public final class Membership implements Cluster {
 
   private final Loop loop;
   private final Member self;
-  private final Chart chart = new Chart(this::chartChanged);
   private final Abroad abroad;
   private final Watchers watchers;
   private final Attendance.Parts parts;
-  private final List<Runnable> listeners = new ArrayList<>();
   private @Nullable Running running;
   private boolean servedAll;
 
@@ -149,21 +147,6 @@ public final class Membership implements Cluster {
   }
 
   @Override
-  public int region() {
-    return chart.region();
-  }
-
-  @Override
-  public Topology topology() {
-    return chart.topology();
-  }
-
-  @Override
-  public @Nullable Address owner(int shard) {
-    return chart.assignment().ownerAddress(shard);
-  }
-
-  @Override
   public @Nullable Peer owner(int region, int shard) {
     if (region == region()) {
       Address owner = owner(shard);
@@ -205,11 +188,6 @@ public final class Membership implements Cluster {
     }
   }
 
-  @Override
-  public void onChange(Runnable listener) {
-    listeners.add(listener);
-  }
-
   private void receive(Running started, Peer from, Input in) {
     switch (ClusterMessage.read(in)) {
       case Heartbeat heartbeat -> {
@@ -240,7 +218,8 @@ public final class Membership implements Cluster {
     return other.region().equals(self.address().region());
   }
 
-  private void chartChanged(Known before) {
+  @Override
+  void chartChanged(Known before) {
     if (running instanceof Running(Holdings holdings, Attendance attendance)) {
       Report report = attendance.report(before);
       attendance.announce(report);
@@ -250,10 +229,5 @@ public final class Membership implements Cluster {
         holdings.apply(chart.assignment());
       }
     }
-    tellListeners();
-  }
-
-  private void tellListeners() {
-    listeners.forEach(Runnable::run);
   }
 }

@@ -3,13 +3,11 @@ package dev.tern.core.cluster;
 import dev.tern.api.spi.Input;
 import dev.tern.core.cluster.ClusterMessage.Ask;
 import dev.tern.core.cluster.ClusterMessage.Report;
-import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * turn, and each pushes changes for a while after being asked, so one that is paused or isolated
  * delays nothing. Construct it on its loop; it starts by itself.
  */
-public final class RemoteRoutes implements Routes {
+public final class RemoteRoutes extends ChartedRoutes {
   /** How many nodes are watched while all is well. */
   private static final int WATCHED = 3;
 
@@ -31,8 +29,6 @@ public final class RemoteRoutes implements Routes {
   private final Network network;
   private final List<Address> seeds;
   private final long watcher;
-  private final Chart chart = new Chart(this::changed);
-  private final List<Runnable> listeners = new ArrayList<>();
   private List<Address> nodes;
 
   /** The watched nodes are {@link #WATCHED} in a row from here. It moves on when they fail. */
@@ -60,28 +56,8 @@ public final class RemoteRoutes implements Routes {
   }
 
   @Override
-  public int region() {
-    return chart.region();
-  }
-
-  @Override
-  public Topology topology() {
-    return chart.topology();
-  }
-
-  @Override
-  public @Nullable Address owner(int shard) {
-    return chart.assignment().ownerAddress(shard);
-  }
-
-  @Override
   public void doubt(int shard) {
     suspect(owner(shard));
-  }
-
-  @Override
-  public void onChange(Runnable listener) {
-    listeners.add(listener);
   }
 
   /** Asks the next node but the suspect, going round them all for as long as doubts keep coming. */
@@ -135,7 +111,8 @@ public final class RemoteRoutes implements Routes {
     }
   }
 
-  private void changed(Known before) {
+  @Override
+  void chartChanged(Known before) {
     // Seeds stay on the list, in case every member is one day replaced at once.
     List<Address> members = chart.assignment().processes();
     Stream<Address> others =
@@ -146,6 +123,5 @@ public final class RemoteRoutes implements Routes {
       nodes = now;
       watchAll();
     }
-    listeners.forEach(Runnable::run);
   }
 }
