@@ -30,6 +30,7 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | `tour.toml` | The bench said that the nodes of a region that had left "exited by themselves", and failed rule 6. It had looked between its own kill and the record of that kill. | The record comes first. | `CrashReportIT` |
 | an acceptance test, failing once | A host back from two seconds of isolation or pause showed a view that lacked its successor's last two updates. It had most likely heard from its region before hearing of the new assignment. | After any spell out of touch, a shard's copies answer only once the store has confirmed its epoch. | `FiveRegionsIT`, which does not hit the moment every time |
 | the repeated audit | A view showed a keyed update whose own answer was waiting for the journal. The host was replaced, and the retry landed behind later updates. | Such a view waits with the answer. | `RetentionTest` |
+| reading | `staleMs` counted from when the host noticed a silence. After a restart inside a partition, or in a copy that had unsubscribed, the state was older than it said. | A copy stores when it was last current. | `RetentionTest` |
 
 ## Known, and not fixed
 
@@ -46,5 +47,3 @@ These were found by reading, and have no test:
 - A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks.
 - An actor's header has an entry for each client of the last 20 minutes, and each calling task's actor
   counts as a client. Every update encodes them all, so tens of thousands make the actor slow.
-- `staleMs` counts from when the host noticed. After a restart inside a partition, or in a copy that had
-  unsubscribed, the state may be older than it says.

@@ -15,6 +15,11 @@ public interface Cluster extends Routes {
   long silenceMs(int region, int shard);
 
   /**
+   * Whether a region has answered this host at all. Until then, it may have been silent for long.
+   */
+  boolean heardFrom(int region);
+
+  /**
    * Whether this host has been out of touch with its region, cut off or paused, for so long that
    * others may have taken its shards. It is a matter of timing, so nothing confirmed may rest on
    * it.
@@ -22,7 +27,5 @@ public interface Cluster extends Routes {
   boolean mayBeReplaced();
 
   /** When this host last came back from being out of touch, by the loop's clock. */
-  default long backInTouchAtMs() {
-    return Long.MIN_VALUE;
-  }
+  long backInTouchAtMs();
 }

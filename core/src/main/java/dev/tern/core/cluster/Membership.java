@@ -167,6 +167,12 @@ public final class Membership extends ChartedRoutes implements Cluster {
   }
 
   @Override
+  public boolean heardFrom(int region) {
+    return region == region()
+        || (abroad.region(region) instanceof FarRegion far && far.roundTripMs() >= 0);
+  }
+
+  @Override
   public boolean mayBeReplaced() {
     return running != null && running.attendance().mayBeReplaced();
   }

@@ -35,7 +35,7 @@ final class Anteroom {
   }
 
   void enter(Attempt attempt) {
-    if (!attempt.isQuery() && !savingClock && shard.unconfirmedS() > Shard.CLOCK_SLACK_S) {
+    if (!attempt.isQuery() && !savingClock && shard.clock().pastSlack()) {
       savingClock = true;
       clockAwaitedUntilMs = shard.site().loop().millis() + CLOCK_WAIT_MS;
       shard.confirmClock(activation.pinned(this::clockSaved));

@@ -253,7 +253,7 @@ public final class Copy extends Activation {
       answer = accept(Update.of(attempt.call(), site.loop().wallMs()));
     }
     if (answer instanceof Answer.Tentative) {
-      receipts.issue(attempt, answer, shard.receiptTimeS(issuedAtS));
+      receipts.issue(attempt, answer, shard.clock().receiptTimeS(issuedAtS));
     } else if (earlier == null) {
       attempt.answer(answer);
     } else {
@@ -370,6 +370,7 @@ public final class Copy extends Activation {
               prefix.version(),
               journal.resolved(),
               following,
+              subscription.currentAtWallS(),
               usedAtS,
               subscription.sequencer(),
               receipts.outcomes());

@@ -10,21 +10,24 @@ import dev.tern.core.state.Outcomes;
  *
  * @param position of the region's last update that the state reflects
  * @param subscription under which the sequencer keeps the cache current, or 0 if it does not
+ * @param currentAtWallS when the state was last known to be current, or 0 if it never was
  * @param usedAtS roughly when a caller last used the copy, on the shard's clock
  */
 record CopyHeader(
     long version,
     long position,
     long subscription,
+    long currentAtWallS,
     long usedAtS,
     Location sequencer,
     Outcomes outcomes) {
   static CopyHeader read(byte[] bytes) {
     if (bytes.length == 0) {
-      return new CopyHeader(0, 0, 0, 0, Location.UNKNOWN, new Outcomes());
+      return new CopyHeader(0, 0, 0, 0, 0, Location.UNKNOWN, new Outcomes());
     }
     Input in = new Input(bytes);
     return new CopyHeader(
+        in.readVarLong(),
         in.readVarLong(),
         in.readVarLong(),
         in.readVarLong(),
@@ -39,6 +42,7 @@ record CopyHeader(
         .writeVarLong(version)
         .writeVarLong(position)
         .writeVarLong(subscription)
+        .writeVarLong(currentAtWallS)
         .writeVarLong(usedAtS);
     sequencer.write(scratch);
     outcomes.write(scratch);

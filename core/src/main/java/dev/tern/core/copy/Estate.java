@@ -10,6 +10,7 @@ import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memories;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.Outcomes;
@@ -31,7 +32,7 @@ public final class Estate {
           "this receipt has expired or was not issued here; ask the region that issued it, within 15 minutes of the verdict");
 
   /** Less than outcomes are kept, by more than a crash can set a shard's clock back. */
-  private static final long RECENT_S = Outcomes.KEPT_S - Shard.CLOCK_SLACK_S - 5;
+  private static final long RECENT_S = Outcomes.KEPT_S - ShardClock.SLACK_S - 5;
 
   private Estate() {}
 

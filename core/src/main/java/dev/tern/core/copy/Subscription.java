@@ -31,6 +31,9 @@ final class Subscription {
    */
   private boolean current;
 
+  /** When the cache was last seen to be current, or 0. It outlives restarts, so it is wall time. */
+  private long currentAtWallS;
+
   private long askedAtMs;
   private long nextGapReportMs = Long.MIN_VALUE;
 
@@ -43,6 +46,7 @@ final class Subscription {
     sequencer = header.sequencer();
     number = header.subscription();
     current = number != 0;
+    currentAtWallS = header.currentAtWallS();
   }
 
   long number() {
@@ -79,6 +83,7 @@ final class Subscription {
   }
 
   void end() {
+    currentAtWallS = currentAtWallS();
     number = 0;
     current = false;
   }
@@ -90,6 +95,7 @@ final class Subscription {
       number = pushedUnder;
       current = true;
     }
+    currentAtWallS = currentAtWallS();
     return changed;
   }
 
@@ -98,10 +104,19 @@ final class Subscription {
     return !current && shard.site().loop().millis() - askedAtMs < COLD_WAIT_MS && reachable();
   }
 
-  /** For how long the copy may have been missing confirmed updates, as far as it can tell. */
+  /**
+   * For how long the copy may have been missing confirmed updates. Unless this host saw the silence
+   * begin, that is ever since the cache was last known to be current.
+   */
   long staleMs() {
-    long outageMs = shard.site().links().outageMs(region(), shard.number());
-    return current ? outageMs : Math.max(outageMs, shard.site().loop().millis() - askedAtMs + 1);
+    if (current && shard.site().cluster().heardFrom(region())) {
+      return shard.site().links().outageMs(region(), shard.number());
+    }
+    return Math.max(1, shard.site().loop().wallMs() - 1000 * currentAtWallS);
+  }
+
+  long currentAtWallS() {
+    return staleMs() == 0 ? shard.site().loop().wallMs() / 1000 : currentAtWallS;
   }
 
   void pursue(long nowMs, long version) {

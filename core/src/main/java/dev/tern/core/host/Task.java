@@ -58,7 +58,7 @@ final class Task implements TaskContext {
               Answer.Flaw.MALFORMED, "a task is not atomic; put ifVersion on one of its updates"));
       return;
     }
-    if (shard.longUnconfirmed()) {
+    if (shard.clock().longUnconfirmed()) {
       shard.confirmClock(() -> unlessRemembered(this::run));
     } else {
       unlessRemembered(this::run);

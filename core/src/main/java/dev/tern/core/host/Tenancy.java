@@ -87,10 +87,9 @@ final class Tenancy {
     } else if (shard.loadTrouble() instanceof Answer.Refused trouble
         && !copies.inMemory(call.actor())) {
       attempt.answer(trouble);
-    } else if (shard.vouchedFor()) {
+    } else if (shard.tenure().vouchedFor()) {
       visitCopy(call.actor(), copy -> copy.call(attempt));
     } else {
-      // A host can hear from its region again before it hears that it has been replaced.
       shard.afterCommit(() -> visitCopy(call.actor(), copy -> copy.call(attempt)));
     }
   }

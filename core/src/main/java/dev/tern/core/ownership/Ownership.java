@@ -100,7 +100,7 @@ public final class Ownership {
     if (attempt.answered()) {
       return;
     }
-    if (shard.longUnconfirmed()) {
+    if (shard.clock().longUnconfirmed()) {
       shard.confirmClock(() -> forward(attempt, region, believed));
       return;
     }

@@ -196,7 +196,7 @@ final class Resident implements Sequencer.Seat {
     if (attempt.isQuery() && queued.isEmpty() && sequencer == null && live().unreadable() == null) {
       CallMessage.Call call = attempt.call();
       Answer answer = live().query(call.method(), call.arguments(), shard.site().loop().wallMs());
-      if (home.settled() && shard.leased()) {
+      if (home.settled() && shard.tenure().leased()) {
         attempt.answer(answer);
       } else {
         attempt.answerAfterCommit(answer);

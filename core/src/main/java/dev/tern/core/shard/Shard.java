@@ -6,7 +6,6 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
-import dev.tern.core.state.Outcomes;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
@@ -29,9 +28,6 @@ public final class Shard {
    */
   private static final int CLOCK_SAVE_S = 30;
 
-  /** A crash never sets a receipt's time back by more than this; see {@link #receiptTimeS}. */
-  public static final int CLOCK_SLACK_S = 55;
-
   /** A batch must fit one message. This leaves room for the largest save that may yet join it. */
   private static final int FULL_BATCH_BYTES = 12 << 20;
 
@@ -42,7 +38,8 @@ public final class Shard {
   private final int number;
   private final long epoch;
   private final Consumer<Shard> onLost;
-  private final Lease lease;
+  private final Tenure tenure;
+  private final ShardClock clock;
   private final Memories memories = new Memories(this);
   private final List<Runnable> beforeCommit = new ArrayList<>();
   private Output writes = new Output();
@@ -52,8 +49,6 @@ public final class Shard {
   private boolean closed;
 
   private Meta meta = Meta.FRESH;
-  private long clockOriginMs;
-  private long confirmedClockS;
   private long lastTicket;
 
   /**
@@ -83,7 +78,8 @@ public final class Shard {
     this.number = number;
     this.epoch = epoch;
     this.onLost = onLost;
-    this.lease = new Lease(site.loop(), site.leaseMs());
+    this.tenure = new Tenure(site, this::touch);
+    this.clock = new ShardClock(site.loop());
   }
 
   /** Reads what the shard stores about itself, and finds whose entries lie in its outbox. */
@@ -92,8 +88,7 @@ public final class Shard {
         this,
         (stored, senders) -> {
           meta = stored;
-          confirmedClockS = stored.clockS();
-          clockOriginMs = site.loop().millis() - 1000 * stored.clockS();
+          clock.startAt(stored.clockS());
           memories.open(stored.hasMemories());
           opened.accept(senders);
         });
@@ -115,22 +110,16 @@ public final class Shard {
     return memories;
   }
 
-  /** Seconds for which the shard has had an owner. It never runs fast, whatever wall clocks do. */
+  public Tenure tenure() {
+    return tenure;
+  }
+
+  public ShardClock clock() {
+    return clock;
+  }
+
   public long clockS() {
-    return (site.loop().millis() - clockOriginMs) / 1000;
-  }
-
-  /** For how long the clock has run since the store last confirmed it, and so the epoch. */
-  public long unconfirmedS() {
-    return clockS() - confirmedClockS;
-  }
-
-  /**
-   * Whether the host may have slept for a good part of the time that outcomes are kept. A call may
-   * then have waited as long, so it must not leave the shard before {@link #confirmClock}.
-   */
-  public boolean longUnconfirmed() {
-    return unconfirmedS() > Outcomes.KEPT_S / 4;
+    return clock.nowS();
   }
 
   /** Saves the clock, and runs a turn once that is confirmed. */
@@ -139,14 +128,6 @@ public final class Shard {
       saveClock();
     }
     afterCommit(then);
-  }
-
-  /**
-   * The time for a receipt. If it lay far ahead of what a later epoch starts from, the receipt
-   * would seem recent there long after its outcome had been forgotten.
-   */
-  public long receiptTimeS(long issuedAtS) {
-    return Math.min(issuedAtS, confirmedClockS + CLOCK_SLACK_S);
   }
 
   /** A number above all that this shard has given out, in any epoch. */
@@ -242,20 +223,6 @@ public final class Shard {
   public void afterCommit(Runnable output) {
     lane.hold(this, output);
     touch();
-  }
-
-  /** Whether the store has vouched for the epoch since the host was last out of touch. */
-  public boolean vouchedFor() {
-    return lease.renewedSince(site.cluster().backInTouchAtMs());
-  }
-
-  /** Whether what is confirmed may be shown without a fence check. Asking keeps the lease alive. */
-  public boolean leased() {
-    boolean held = lease.held();
-    if (held && lease.halfSpent()) {
-      touch();
-    }
-    return held;
   }
 
   /** Sends a message to this shard's owner in a region, at once. */
@@ -359,7 +326,7 @@ public final class Shard {
   }
 
   void confirmed(long sequence, long sealedNanos) {
-    lease.renew(sealedNanos);
+    tenure.confirmed(sealedNanos);
     confirmedSequence = sequence;
   }
 
@@ -382,7 +349,7 @@ public final class Shard {
   private void saveMeta(Meta next) {
     meta = next;
     put(Keys.META, next.write().toBytes());
-    afterCommit(() -> confirmedClockS = next.clockS());
+    afterCommit(() -> clock.confirmed(next.clockS()));
   }
 
   private void touch() {

@@ -15,7 +15,7 @@ import dev.tern.core.store.Store;
  * @param queued bounds the tentative updates held in memory; beyond it they spill to the journal
  * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
  * @param scratch for encoding within one call, never across a callback
- * @param leaseMs the term of a {@link Lease}, or 0 for none
+ * @param leaseMs the term of a lease, or 0 for none; see {@link Tenure#leased}
  */
 public record Site(
     Loop loop,

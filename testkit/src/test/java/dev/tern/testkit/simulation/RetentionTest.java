@@ -62,6 +62,22 @@ final class RetentionTest {
   }
 
   @Test
+  void aCopyThatRestartsInsideAPartitionDoesNotUnderstateHowStaleItIs() {
+    useInBothRegions();
+    scenario.partition();
+    scenario.world.runForMs(30 * MINUTE_MS);
+    restart(scenario.east.nodes().getFirst());
+    Request look = MultiProbeRef.Requests.look("m").withView(View.CONFIRMED);
+
+    assertThat(staleMs(scenario.call(scenario.inEast, look)))
+        .isBetween(30 * MINUTE_MS, 31 * MINUTE_MS);
+
+    scenario.heal();
+    scenario.world.runForMs(5000);
+    assertThat(staleMs(scenario.call(scenario.inEast, look))).isZero();
+  }
+
+  @Test
   void anUpdateLostLateInALongPartitionIsStillRejectedOutright() {
     useInBothRegions();
     scenario.partition();
@@ -229,6 +245,10 @@ final class RetentionTest {
     scenario.call(scenario.inWest, append(1));
     scenario.world.runForMs(2000);
     assertThat(version(scenario.call(scenario.inEast, look()))).isEqualTo(1);
+  }
+
+  private static long staleMs(List<Answer> answers) {
+    return ((Answer.Confirmed) answers.getLast()).staleMs();
   }
 
   private void restart(SimNode node) {

@@ -1,0 +1,56 @@
+package dev.tern.core.shard;
+
+import dev.tern.core.port.Loop;
+import dev.tern.core.state.Outcomes;
+
+/**
+ * Seconds for which a shard has had an owner, by which its outcomes expire. It never runs fast,
+ * whatever wall clocks do. A new epoch starts from the time last saved, so what is done while the
+ * clock is far ahead of that would seem younger there than it is.
+ */
+public final class ShardClock {
+  /** A crash never sets a receipt's time back by more than this; see {@link #receiptTimeS}. */
+  public static final int SLACK_S = 55;
+
+  private final Loop loop;
+  private long originMs;
+  private long confirmedS;
+
+  ShardClock(Loop loop) {
+    this.loop = loop;
+  }
+
+  public long nowS() {
+    return (loop.millis() - originMs) / 1000;
+  }
+
+  /** Whether a receipt that was issued now would have to bear an earlier time. */
+  public boolean pastSlack() {
+    return nowS() - confirmedS > SLACK_S;
+  }
+
+  /**
+   * Whether the host may have slept for a good part of the time that outcomes are kept. A call may
+   * then have waited as long, so it must not leave the shard before {@link Shard#confirmClock}.
+   */
+  public boolean longUnconfirmed() {
+    return nowS() - confirmedS > Outcomes.KEPT_S / 4;
+  }
+
+  /**
+   * The time for a receipt. If it lay far ahead of what a later epoch starts from, the receipt
+   * would seem recent there long after its outcome had been forgotten.
+   */
+  public long receiptTimeS(long issuedAtS) {
+    return Math.min(issuedAtS, confirmedS + SLACK_S);
+  }
+
+  void startAt(long storedS) {
+    confirmedS = storedS;
+    originMs = loop.millis() - 1000 * storedS;
+  }
+
+  void confirmed(long savedS) {
+    confirmedS = savedS;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.tern.core.shard;
+
+/**
+ * What a shard's owner may assume about its epoch without asking the store again. All of it follows
+ * from one fact: a commit or fence check that succeeded began before any successor's fence.
+ *
+ * <p>Each answer here rests on timing. Whatever must be right regardless waits at the output gate.
+ */
+public final class Tenure {
+  /** The holder gives up a twentieth of a lease, for clocks that run at different rates. */
+  private static final double TRUSTED_SHARE = 0.95;
+
+  private final Site site;
+  private final Runnable checkFence;
+  private final long leaseNanos;
+  private long confirmedNanos;
+
+  Tenure(Site site, Runnable checkFence) {
+    this.site = site;
+    this.checkFence = checkFence;
+    this.leaseNanos = (long) (site.leaseMs() * 1e6 * TRUSTED_SHARE);
+    this.confirmedNanos = site.loop().nanos() - leaseNanos;
+  }
+
+  /**
+   * Whether the store has vouched for the epoch since the host was last out of touch. A host can
+   * hear from its region again before it hears that it has been replaced.
+   */
+  public boolean vouchedFor() {
+    return Math.floorDiv(confirmedNanos, 1_000_000) > site.cluster().backInTouchAtMs();
+  }
+
+  /**
+   * Whether what is confirmed may be shown without a fence check, because a successor waits out a
+   * whole lease after its fence. That holds only if every host has the same lease and no host's
+   * clock stands still. Asking keeps the lease alive.
+   */
+  public boolean leased() {
+    if (leaseNanos == 0) {
+      return false;
+    }
+    long ageNanos = site.loop().nanos() - confirmedNanos;
+    if (ageNanos > leaseNanos / 2) {
+      checkFence.run();
+    }
+    return ageNanos < leaseNanos;
+  }
+
+  /** Notes that a commit or fence check which began at this time has succeeded. */
+  void confirmed(long beganNanos) {
+    confirmedNanos = beganNanos;
+  }
+}
