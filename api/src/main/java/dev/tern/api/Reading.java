@@ -3,7 +3,7 @@ package dev.tern.api;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a query of a multi-instance actor saw, and how far it can be trusted.
+ * What a watch, or a query of a multi-instance actor, saw, and how far it can be trusted.
  *
  * @param version the confirmed version that the view rests on
  * @param tentative whether the view may also hold the region's unconfirmed updates

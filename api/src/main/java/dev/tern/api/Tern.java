@@ -17,6 +17,17 @@ public interface Tern {
   /** Asks what became of the tentative update whose {@link Receipt#token} this is. */
   void inquire(String receipt, Consumer<Answer> listener);
 
+  /**
+   * Tells the listener a query's result, and again each time that it changes, never going
+   * backwards. Changes that come faster than it listens are skipped. An answer that is neither
+   * confirmed nor tentative is the last.
+   *
+   * @return the way to stop
+   */
+  default Runnable watch(Request query, Consumer<Answer> listener) {
+    throw new UnsupportedOperationException("only a client can watch; make a plain query here");
+  }
+
   /** A new key that names this region as its birthplace, so using it needs no other region. */
   String mintKey();
 }

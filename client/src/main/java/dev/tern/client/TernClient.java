@@ -90,6 +90,22 @@ public final class TernClient implements Tern, AutoCloseable {
     handOver(() -> caller.inquire(receipt, listener), listener);
   }
 
+  /** As {@link #inquire}, except that a tentative answer is followed by the verdict. */
+  public void follow(String receipt, Consumer<Answer> listener) {
+    handOver(() -> caller.follow(receipt, listener), listener);
+  }
+
+  @Override
+  public Runnable watch(Request query, Consumer<Answer> listener) {
+    CompletableFuture<Runnable> started = new CompletableFuture<>();
+    handOver(() -> started.complete(caller.watch(query, listener)), listener);
+    return () -> {
+      if (!closed.get()) {
+        var _ = started.thenAccept(endpoint::execute);
+      }
+    };
+  }
+
   @Override
   public String mintKey() {
     return ActorId.mintKey(birthRegion, ThreadLocalRandom.current());

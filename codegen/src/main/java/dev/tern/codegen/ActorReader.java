@@ -39,6 +39,7 @@ final class ActorReader {
           "moveHere",
           "withView",
           "withVersion",
+          "watching",
           "tentatively",
           "instance",
           "clone",

@@ -18,6 +18,7 @@ import dev.tern.api.Reading;
 import dev.tern.api.Tentative;
 import dev.tern.api.Tern;
 import dev.tern.api.View;
+import dev.tern.api.Watch;
 import dev.tern.api.spi.ActorMethod.Kind;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.Target;
@@ -25,6 +26,7 @@ import dev.tern.codegen.ActorModel.Method;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Writes an actor's typed reference. It offers only the options that suit the kind of actor. */
 final class RefWriter {
@@ -58,6 +60,7 @@ final class RefWriter {
       type.addMethod(call(method, "result", method.result().boxed()));
     }
     addVersioned(type);
+    addWatching(type);
     if (multi) {
       addTentatively(type);
     }
@@ -111,6 +114,31 @@ final class RefWriter {
             .map(method -> wrappedCall(method, Tentative.class))
             .toList();
     addFace(type, "tentatively", "Tentatively", "Updates that this region answers at once.", calls);
+  }
+
+  private void addWatching(TypeSpec.Builder type) {
+    List<MethodSpec> watches =
+        model.methods().stream()
+            .filter(method -> method.kind() == Kind.QUERY)
+            .map(this::watch)
+            .toList();
+    addFace(type, "watching", "Watching", "Queries whose changes are pushed.", watches);
+  }
+
+  private MethodSpec watch(Method method) {
+    NameAllocator names = new NameAllocator();
+    MethodSpec.Builder watch =
+        MethodSpec.methodBuilder(method.name()).addModifiers(PUBLIC).returns(Watch.class);
+    for (ActorModel.Parameter each : method.parameters()) {
+      watch.addParameter(each.type().java(), names.newName(each.name()));
+    }
+    String listener = names.newName("listener");
+    return watch
+        .addParameter(
+            generic(Consumer.class, generic(Reading.class, method.result().boxed())), listener)
+        .addStatement(
+            "return this.target.watch($L, $L, $L)", constant(method), encoded(method), listener)
+        .build();
   }
 
   /** Adds another face of the reference: the same calls, with other results. */

@@ -10,8 +10,10 @@ import dev.tern.api.Rejected;
 import dev.tern.api.Tentative;
 import dev.tern.api.Tern;
 import dev.tern.api.View;
+import dev.tern.api.Watch;
 import dev.tern.api.spi.codec.Shape;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +80,12 @@ public record Target(
           }
         });
     return first;
+  }
+
+  /** Watches a query. */
+  public <R> Watch watch(TypedMethod<R> method, byte[] arguments, Consumer<Reading<R>> listener) {
+    return TypedWatch.start(
+        tern, request(method, arguments), answer -> listener.accept(readingOf(method, answer)));
   }
 
   private <T> CompletableFuture<T> lastAnswer(

@@ -142,6 +142,12 @@ public abstract class Activation implements Chores.Chore {
     pins++;
     unconfirmedSaves++;
     shard.afterCommit(this::saved);
+    changed();
+  }
+
+  /** Tells the actor's watchers, if it has any, to look again. */
+  public final void changed() {
+    shard.changed(id);
   }
 
   /** Whether the store has confirmed all that was saved. */

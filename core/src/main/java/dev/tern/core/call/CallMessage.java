@@ -110,6 +110,23 @@ public sealed interface CallMessage extends Message {
   /** Asks what became of one update. If the reply is tentative, a {@link Verdict} follows. */
   record Inquiry(long ticket, UpdateReceipt receipt) implements CallMessage {}
 
+  /**
+   * Asks for one {@link Change}, as soon as the question has a value that follows the mark. Not
+   * acknowledged: send it again after each change, and every {@link #RENEW_MS}.
+   *
+   * @param watch a random number that names the watch; a later request replaces an earlier one
+   */
+  record Await(long watch, Question question, Mark seen) implements CallMessage {
+    public static final long RENEW_MS = 5000;
+  }
+
+  /** A value of a watch, or with any other answer, the end of it at this host. */
+  record Change(long watch, Answer answer, Mark mark) implements CallMessage {
+    public static Change ending(long watch, Answer failure) {
+      return new Change(watch, failure, Mark.START);
+    }
+  }
+
   @Override
   default Protocol protocol() {
     return Protocol.CALL;
@@ -134,6 +151,14 @@ public sealed interface CallMessage extends Message {
         out.writeList(it.except(), (number, to) -> to.writeVarLong(number));
         out.writeVarLong(it.issuedAtS());
       }
+      case Await it -> {
+        it.question().write(out.writeByte(20).writeLong(it.watch()));
+        it.seen().write(out);
+      }
+      case Change it -> {
+        Answers.write(it.answer(), out.writeByte(21).writeLong(it.watch()));
+        it.mark().write(out);
+      }
       case Inquiry it -> it.receipt().write(out.writeByte(4).writeVarLong(it.ticket()));
     }
   }
@@ -152,6 +177,8 @@ public sealed interface CallMessage extends Message {
               in.readList(Input::readVarLong),
               in.readVarLong());
       case 4 -> new Inquiry(in.readVarLong(), UpdateReceipt.read(in));
+      case 20 -> new Await(in.readLong(), Question.read(in), Mark.read(in));
+      case 21 -> new Change(in.readLong(), Answers.read(in), Mark.read(in));
       default -> throw new Malformed("unknown kind of call message");
     };
   }

@@ -10,6 +10,8 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.Mark;
+import dev.tern.core.call.Question;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.WatchedUpdates.Interest;
 import dev.tern.core.cluster.Routes;
@@ -26,6 +28,9 @@ public final class Caller implements Tern {
   private static final Answer TOO_MANY =
       new Answer.Refused(
           Answer.Cause.OVERLOADED, "this caller has too many calls open; let some end first");
+  private static final int MOST_WATCHES = 1 << 17;
+  private static final Answer TOO_MANY_WATCHES =
+      new Answer.Refused(Answer.Cause.OVERLOADED, "this caller has too many watches; close some");
   private static final Answer CLOSED =
       new Answer.Refused(Answer.Cause.NOT_OWNER, "this caller is closed; use another");
 
@@ -35,6 +40,7 @@ public final class Caller implements Tern {
   private final Courier courier;
   private final NumberedUpdates numbered;
   private final WatchedUpdates watched;
+  private final Watches watches;
   private boolean closed;
 
   public Caller(Loop loop, Network network, Routes routes, CallerSettings settings) {
@@ -44,6 +50,7 @@ public final class Caller implements Tern {
     this.courier = new Courier(loop, network, routes, settings);
     this.numbered = new NumberedUpdates(loop, routes, courier);
     this.watched = new WatchedUpdates(loop, routes, courier, settings.deadlineMs());
+    this.watches = new Watches(loop, routes, courier);
     // In a turn of its own, because a doubt voiced in the middle of a call may change the routes.
     routes.onChange(() -> loop.execute(this::routesChanged));
     network.onDisconnect(
@@ -51,6 +58,7 @@ public final class Caller implements Tern {
           courier.disconnected(address);
           numbered.disconnected(address);
           watched.disconnected(address);
+          watches.disconnected(address);
         });
   }
 
@@ -107,6 +115,38 @@ public final class Caller implements Tern {
     }
   }
 
+  /** As {@link #inquire}, except that a tentative answer is followed by the verdict. */
+  public void follow(String receipt, Consumer<Answer> listener) {
+    inquire(
+        receipt,
+        answer -> {
+          if (!(answer instanceof Answer.Tentative it)) {
+            listener.accept(answer);
+          } else if (hasRoom(true, listener)) {
+            watched.follow(UpdateReceipt.parse(receipt), it, listener);
+          }
+        });
+  }
+
+  @Override
+  public Runnable watch(Request query, Consumer<Answer> listener) {
+    return watch(query, Mark.START, change -> Submission.tell(listener, change.answer()));
+  }
+
+  /**
+   * Resumes a watch after a mark. All listeners to one query are given the same object for a
+   * change, so that they can share its encoding. They must not throw.
+   */
+  public Runnable watch(Request query, Mark after, Consumer<CallMessage.Change> listener) {
+    Consumer<Answer> ending = answer -> listener.accept(CallMessage.Change.ending(0, answer));
+    if (watches.count() >= MOST_WATCHES) {
+      decline(ending, TOO_MANY_WATCHES);
+    } else if (admits(actorOf(query), query, ending)) {
+      return watches.add(Question.of(query), after, listener);
+    }
+    return () -> {};
+  }
+
   @Override
   public String mintKey() {
     return ActorId.mintKey(birthRegion(routes.region(), routes.topology()), loop.random());
@@ -127,6 +167,7 @@ public final class Caller implements Tern {
       case CallMessage.Verdict verdict when numbered.issued(verdict.id()) ->
           numbered.receive(verdict);
       case CallMessage.Verdict verdict -> watched.receive(verdict);
+      case CallMessage.Change change -> watches.receive(change);
       default -> {}
     }
   }
@@ -149,6 +190,7 @@ public final class Caller implements Tern {
         new Answer.InDoubt("the caller closed before the verdict came; inquire with the receipt");
     numbered.abandonAll(unknown);
     watched.abandonAll(unknown);
+    watches.endAll(CLOSED);
   }
 
   private void callNumbered(Request request, Consumer<Answer> listener) {
@@ -198,6 +240,7 @@ public final class Caller implements Tern {
     courier.routesChanged();
     numbered.routesChanged();
     watched.routesChanged();
+    watches.routesChanged();
   }
 
   private void decline(Consumer<Answer> listener, Answer answer) {

@@ -125,6 +125,16 @@ final class Courier {
     return link == null ? null : link.address;
   }
 
+  /** As {@link #post}, but returns null unless the message left. */
+  @Nullable Address send(int shard, CallMessage message) {
+    Link link = route(shard);
+    if (link != null && link.peer.send(message)) {
+      return link.address;
+    }
+    routes.doubt(shard);
+    return null;
+  }
+
   void receive(CallMessage.Reply reply) {
     Exchange exchange = open.get(reply.ticket() >>> ATTEMPT_BITS);
     if (exchange == null) {

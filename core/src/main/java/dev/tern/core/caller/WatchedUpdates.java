@@ -87,6 +87,15 @@ final class WatchedUpdates {
     courier.open(submission);
   }
 
+  /** Awaits the verdict of an update that an inquiry has just found tentative. */
+  void follow(UpdateReceipt receipt, Answer.Tentative standing, Consumer<Answer> listener) {
+    Watch watch = new Watch(new Key(receipt.actor(), receipt.id()), Interest.BOTH, listener);
+    watches.computeIfAbsent(watch.key, key -> new ArrayList<>(1)).add(watch);
+    count++;
+    watch.host = routes.owner(receipt.actor().shard());
+    watch.accepted(standing, receipt, loop.millis());
+  }
+
   void receive(CallMessage.Verdict verdict) {
     for (Watch watch :
         List.copyOf(watches.getOrDefault(new Key(verdict.actor(), verdict.id()), List.of()))) {

@@ -280,6 +280,7 @@ public final class Copy extends Activation {
       shard.memories().keep(receipts.key(update.id()), update.method(), answer);
     }
     site.stats().add(Stats.Event.UPDATE_TENTATIVE);
+    changed();
     return answer;
   }
 

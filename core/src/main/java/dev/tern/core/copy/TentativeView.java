@@ -102,6 +102,7 @@ final class TentativeView {
       boolean stillOutdated = outdated;
       own.takeOver();
       outdated = stillOutdated;
+      activation.changed();
       restUntilMs =
           loop.millis()
               + Math.clamp(

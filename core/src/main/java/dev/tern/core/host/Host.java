@@ -36,6 +36,7 @@ import dev.tern.core.shard.Site;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.store.Store;
+import dev.tern.core.watch.Topics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -65,6 +66,7 @@ public final class Host implements Tenant {
   private final Lane[] lanes;
   private final @Nullable Slot[] slots = new Slot[Limits.SHARDS];
   private final Intake intake;
+  private final Topics.Desk desk;
   private final Attempts ownAttempts;
   private final Attempts forwardedAttempts;
   private final Departure.Turns departureTurns = new Departure.Turns();
@@ -108,6 +110,9 @@ public final class Host implements Tenant {
     Budget unanswered = new Budget(LEAST_WORKING_BYTES);
     ownAttempts = new Attempts(loop, stats, CallMessage.REPLY_WITHIN_MS, unanswered);
     forwardedAttempts = new Attempts(loop, stats, FORWARDED_PATIENCE_MS, unanswered);
+    desk =
+        new Topics.Desk(
+            catalog, this::receive, new Budget(Math.max(memory / 16, LEAST_WORKING_BYTES)));
     lanes = new Lane[store.groups()];
     Arrays.setAll(lanes, group -> new Lane(site, group, settings.commitIntervalNanos()));
     caller = new Caller(loop, network, cluster, CallerSettings.withinHost());
@@ -200,7 +205,9 @@ public final class Host implements Tenant {
       }
       case CallMessage.Track track ->
           deliver(track.actor().shard(), tenancy -> tenancy.track(track, from));
-      case CallMessage.Reply _, CallMessage.Verdict _ -> caller.receive(message);
+      case CallMessage.Await await -> await(from, await);
+      case CallMessage.Change _, CallMessage.Reply _, CallMessage.Verdict _ ->
+          caller.receive(message);
     }
   }
 
@@ -212,11 +219,27 @@ public final class Host implements Tenant {
       admit(from, forward.call(), envelope, Tenancy::call);
       return;
     }
+    if (envelope.body() instanceof ShardMessage.Watching watching) {
+      deliver(envelope.shard(), it -> it.topics(desk).receive(envelope.from(), watching));
+      return;
+    }
     // Ordering or patching is cheaper than a call, but grows with what a message carries.
     if (envelope.body() instanceof ShardMessage.Submit submit) {
       slot(envelope.shard()).work += submit.batch().length / 256;
     }
     deliver(envelope.shard(), tenancy -> tenancy.receive(envelope.from(), envelope.body()));
+  }
+
+  private void await(Peer from, CallMessage.Await await) {
+    slot(await.question().actor().shard())
+        .enter(
+            tenancy -> {
+              if (tenancy == null) {
+                from.send(CallMessage.Change.ending(await.watch(), Topics.NOT_HERE));
+              } else {
+                tenancy.topics(desk).await(await, from::send);
+              }
+            });
   }
 
   /** Passes on a message whose sender repeats it if it is dropped. */

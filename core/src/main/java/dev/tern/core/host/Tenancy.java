@@ -23,6 +23,7 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Outbox;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.watch.Topics;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ final class Tenancy {
   private final Ownership ownership;
   private final Activations<Copy> copies;
   private @Nullable Departure departure;
+  private @Nullable Topics topics;
 
   /**
    * Whether the outbox has entries of a type that this build lacks. They wait for one that has it.
@@ -112,6 +114,14 @@ final class Tenancy {
     }
   }
 
+  /** What is watched here. It is made at the first watch, so that other shards pay nothing. */
+  Topics topics(Topics.Desk desk) {
+    if (topics == null) {
+      topics = new Topics(shard, desk, ownership);
+    }
+    return topics;
+  }
+
   void track(CallMessage.Track track, Peer from) {
     visitCopy(track.actor(), copy -> copy.track(track, from));
   }
@@ -138,6 +148,9 @@ final class Tenancy {
 
   void followOwners() {
     shard.run(ownership::followOwners);
+    if (topics != null) {
+      shard.run(topics::followOwners);
+    }
   }
 
   /** Starts emptying the shard, if the region is leaving. */
@@ -181,6 +194,9 @@ final class Tenancy {
   void discard() {
     ownership.homes().discard();
     copies.discard();
+    if (topics != null) {
+      topics.discard();
+    }
     if (departure != null) {
       departure.abandon();
     }

@@ -23,6 +23,7 @@ import dev.tern.core.link.ShardMessage.Submit;
 import dev.tern.core.link.ShardMessage.Subscribe;
 import dev.tern.core.link.ShardMessage.Taken;
 import dev.tern.core.link.ShardMessage.Unborn;
+import dev.tern.core.link.ShardMessage.Watching;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.store.Store;
@@ -55,6 +56,7 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
             .writeList(it.memories(), Envelope::writeEntry);
       }
       case Taken it -> begin(6, it, out).writeVarLong(it.generation());
+      case Watching it -> it.message().write(begin(20, it, out));
       case Unborn it -> begin(13, it, out);
       case Bequest it -> {
         out.writeByte(7).writeLong(it.ticket());
@@ -84,6 +86,9 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
     boolean misrouted =
         envelope.body instanceof ShardMessage.AboutActor about
             && about.actor().shard() != envelope.shard;
+    misrouted |=
+        envelope.body instanceof Watching(ActorId actor, CallMessage.Await await)
+            && !actor.equals(await.question().actor());
     if (envelope.shard >= Limits.SHARDS || misrouted) {
       throw new Malformed("a message names the wrong shard");
     }
@@ -131,6 +136,7 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
               in.readList(Input::readBytes),
               in.readVarInt());
       case 13 -> new Unborn(ActorId.read(in));
+      case 20 -> new Watching(ActorId.read(in), CallMessage.read(in));
       default -> throw new Malformed("unknown kind of shard message");
     };
   }

@@ -30,6 +30,9 @@ public sealed interface ShardMessage {
   /** Says that a {@link Forward} was not run, and where to try instead. */
   record Redirect(long ticket, Location location) implements ShardMessage {}
 
+  /** An await from a topic to the topic in its actor's region, or a change on the way back. */
+  record Watching(ActorId actor, CallMessage message) implements AboutActor {}
+
   /** A hint of where an actor is. */
   record Moved(ActorId actor, Location location) implements AboutActor {}
 

@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The homes of one shard, and what they have sent to other regions and not yet had answered. */
@@ -57,6 +58,11 @@ public final class Ownership {
     home.submit(() -> home.call(attempt));
   }
 
+  /** Tells the region that is believed to have the actor, or 0 if none is known. */
+  public void locate(ActorId actor, IntConsumer then) {
+    visit(actor, home -> then.accept(home.region()));
+  }
+
   /** Takes any message but a forwarded call and a push, which are not the homes' to read. */
   public void receive(int from, ShardMessage message) {
     switch (message) {
@@ -76,7 +82,7 @@ public final class Ownership {
           then.run();
         }
       }
-      case ShardMessage.Forward _, ShardMessage.Push _ ->
+      case ShardMessage.Watching _, ShardMessage.Forward _, ShardMessage.Push _ ->
           throw new IllegalArgumentException("not for a home: " + message);
     }
   }

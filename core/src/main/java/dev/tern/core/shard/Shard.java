@@ -3,6 +3,7 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
@@ -72,6 +73,8 @@ public final class Shard {
    * {@code onLost} runs if the store refuses the epoch, or a turn fails and memory is not to be
    * trusted.
    */
+  private @Nullable Consumer<ActorId> changeListener;
+
   public Shard(Site site, Lane lane, int number, long epoch, Consumer<Shard> onLost) {
     this.site = site;
     this.lane = lane;
@@ -92,6 +95,18 @@ public final class Shard {
           memories.open(stored.hasMemories());
           opened.accept(senders);
         });
+  }
+
+  /** Sets the one listener for {@link #changed}. It must not call the actor in the same turn. */
+  public void onChange(Consumer<ActorId> listener) {
+    changeListener = listener;
+  }
+
+  /** Says that a query of the actor may now give another result. */
+  public void changed(ActorId actor) {
+    if (changeListener != null) {
+      changeListener.accept(actor);
+    }
   }
 
   public Site site() {

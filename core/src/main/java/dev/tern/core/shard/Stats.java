@@ -12,6 +12,8 @@ public final class Stats {
     CALL_REFUSED,
     CALL_IN_DOUBT,
     CALL_REPEATED,
+    WATCH_EVALUATED,
+    WATCH_PUSHED,
     CALL_FORWARDED,
     CALL_REDIRECTED,
     TASK,

@@ -177,7 +177,7 @@ final class Recorder {
     };
   }
 
-  private static @Nullable Sight sight(Answer answer) {
+  static @Nullable Sight sight(Answer answer) {
     byte[] result =
         switch (answer) {
           case Answer.Confirmed it -> it.result();

@@ -18,6 +18,7 @@ import dev.tern.testkit.history.Operation;
 import dev.tern.testkit.history.Subject;
 import dev.tern.testkit.invariant.Invariant;
 import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.invariant.WatchesAdvance;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.Sight;
 import dev.tern.testkit.probe.SingleProbeType;
@@ -52,6 +53,7 @@ public final class Simulation {
   final SimCluster cluster;
   final Recorder recorder;
   final Workload workload;
+  private final Audience audience;
   final Nemesis nemesis;
 
   public Simulation(long seed) {
@@ -74,6 +76,7 @@ public final class Simulation {
     this.cluster = new SimCluster(world, PROBES, wiring);
     this.recorder = new Recorder(world);
     this.workload = new Workload(world, recorder, shape.magnitude());
+    this.audience = new Audience(world, recorder, workload::clients);
     this.nemesis = new Nemesis(cluster, shape, workload::connect);
   }
 
@@ -113,6 +116,10 @@ public final class Simulation {
 
   private void storm() {
     workload.runUntilMs(world.millis() + 1000 + shape.stormMs());
+    // Not in every run, because a watched shard is never idle, and idle ones have their own traps.
+    if (seed % 3 == 0) {
+      audience.runUntilMs(world.millis() + 1000 + shape.stormMs());
+    }
     world.runForMs(1000);
     nemesis.unleash();
     world.runForMs(shape.stormMs() + 1);
@@ -187,6 +194,8 @@ public final class Simulation {
     for (Invariant invariant : Invariant.all()) {
       history.actors().forEach(actor -> invariant.check(actor, history));
     }
+    Invariant watches = new WatchesAdvance(audience.conclude());
+    history.actors().forEach(actor -> watches.check(actor, history));
   }
 
   /** A host recovers from these by itself, so no client would show that they had happened. */

@@ -1,0 +1,84 @@
+import { execFile } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+const LAUNCHER = fileURLToPath(new URL("../../../../../tern", import.meta.url));
+const PORTS_A_CLUSTER = 100;
+
+export interface Node {
+  name: string;
+  pid: number;
+  http: string;
+}
+
+/** Runs the command line, and returns what it printed. */
+export async function tern(...args: string[]): Promise<string> {
+  return (await promisify(execFile)(LAUNCHER, args)).stdout;
+}
+
+/** A real local cluster that hosts the sample, driven as a user would drive it. */
+export class Cluster {
+  private constructor(readonly dir: string) {}
+
+  static async up(regions: number, nodes: number, ...options: string[]): Promise<Cluster> {
+    const cluster = new Cluster(mkdtempSync(join(tmpdir(), "tern-web-")));
+    const shape = `--regions ${regions} --nodes ${nodes} --loops 1 --heap-mib 384`.split(" ");
+    try {
+      const port = String(await freeBasePort());
+      await tern("up", "--dir", cluster.dir, "--base-port", port, ...shape, ...options);
+    } catch (failure) {
+      await cluster.down().catch(() => {});
+      throw failure;
+    }
+    return cluster;
+  }
+
+  /** A region by its place in `cluster.json`, as it is now. */
+  region(index: number): { name: string; nodes: Node[] } {
+    return JSON.parse(readFileSync(join(this.dir, "cluster.json"), "utf8")).regions[index];
+  }
+
+  /** `tern fault`, such as `fault("cut", "virginia", "oregon")`. */
+  async fault(...args: string[]): Promise<void> {
+    await tern("fault", "--dir", this.dir, ...args);
+  }
+
+  async down(): Promise<void> {
+    try {
+      await tern("down", "--dir", this.dir);
+    } finally {
+      rmSync(this.dir, { recursive: true, force: true });
+    }
+  }
+}
+
+/** Waits until something holds. The limit is only there so that a failure ends. */
+export async function eventually(what: string, holds: () => unknown): Promise<void> {
+  const deadline = Date.now() + 60_000;
+  while (!(await holds())) {
+    if (Date.now() > deadline) throw new Error(`a minute was not enough for ${what}`);
+    await sleep(20);
+  }
+}
+
+async function freeBasePort(): Promise<number> {
+  if (process.env["BASE_PORT"]) return Number(process.env["BASE_PORT"]);
+  for (;;) {
+    const base = PORTS_A_CLUSTER * randomInt(210, 320);
+    const ports = Array.from({ length: PORTS_A_CLUSTER }, (_, offset) => base + offset);
+    if ((await Promise.all(ports.map(isFree))).every(Boolean)) return base;
+  }
+}
+
+function isFree(port: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const server = createServer().once("error", () => resolve(false));
+    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+  });
+}

@@ -1,0 +1,66 @@
+package dev.tern.core.call;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import java.util.Base64;
+
+/**
+ * The place of one value among those of a watch. A watcher keeps the mark of the last value that it
+ * was given, and nothing else has to survive for it to resume without going backwards.
+ *
+ * @param version the actor's confirmed version, which every region agrees on
+ * @param region where the value was evaluated
+ * @param epoch of the actor's shard in that region
+ * @param serial of the evaluation in that epoch. It orders the tentative views of one version.
+ * @param digest of what a watcher would see, or 0 if any value would be news
+ */
+public record Mark(long version, int region, long epoch, long serial, long digest) {
+  /** Comes before every value. */
+  public static final Mark START = new Mark(0, 0, 0, 0, 0);
+
+  /** Whether a value with this mark is news to a watcher that has seen the other. */
+  public boolean follows(Mark seen) {
+    boolean later =
+        region != seen.region || (epoch != seen.epoch ? epoch > seen.epoch : serial > seen.serial);
+    return later && version >= seen.version && digest != seen.digest;
+  }
+
+  /** The same place, after which even an equal value is news. */
+  public Mark withoutDigest() {
+    return new Mark(version, region, epoch, serial, 0);
+  }
+
+  /** The mark as URL-safe text. */
+  public String token() {
+    Output out = new Output(32);
+    write(out);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+  }
+
+  /**
+   * Reads a {@link #token}.
+   *
+   * @throws Malformed if the text is not one
+   */
+  public static Mark parse(String token) {
+    try {
+      Input in = new Input(Base64.getUrlDecoder().decode(token));
+      Mark mark = read(in);
+      in.expectEnd();
+      return mark;
+    } catch (IllegalArgumentException e) {
+      throw new Malformed("this is not a mark");
+    }
+  }
+
+  void write(Output out) {
+    out.writeVarLong(version).writeVarLong(region).writeVarLong(epoch).writeVarLong(serial);
+    out.writeLong(digest);
+  }
+
+  static Mark read(Input in) {
+    return new Mark(
+        in.readVarLong(), in.readVarInt(), in.readVarLong(), in.readVarLong(), in.readLong());
+  }
+}

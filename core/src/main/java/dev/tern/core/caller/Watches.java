@@ -1,0 +1,196 @@
+package dev.tern.core.caller;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.call.CallMessage.Await;
+import dev.tern.core.call.CallMessage.Change;
+import dev.tern.core.call.Mark;
+import dev.tern.core.call.Question;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queries that one caller watches. All its listeners to one question share one watch at the
+ * host, which is asked for the next change only when they have all been given the last.
+ */
+final class Watches {
+  private static final long RETRY_MS = 100;
+
+  private final Loop loop;
+  private final Routes routes;
+  private final Courier courier;
+  private final Map<Question, Shared> byQuestion = new LinkedHashMap<>();
+  private final Map<Long, Shared> byId = new LinkedHashMap<>();
+  private int listeners;
+
+  Watches(Loop loop, Routes routes, Courier courier) {
+    this.loop = loop;
+    this.routes = routes;
+    this.courier = courier;
+  }
+
+  int count() {
+    return listeners;
+  }
+
+  /** Returns the way to stop. */
+  Runnable add(Question question, Mark after, Consumer<Change> tell) {
+    Shared shared = byQuestion.computeIfAbsent(question, Shared::new);
+    Listener listener = new Listener(after, tell);
+    shared.audience.add(listener);
+    listeners++;
+    loop.execute(() -> shared.welcome(listener));
+    return () -> shared.remove(listener);
+  }
+
+  void receive(Change change) {
+    if (byId.get(change.watch()) instanceof Shared shared) {
+      shared.receive(change);
+    }
+  }
+
+  void routesChanged() {
+    for (Shared shared : byId.values()) {
+      if (!Objects.equals(routes.owner(shared.shard()), shared.host)) {
+        shared.await();
+      }
+    }
+  }
+
+  void disconnected(Address address) {
+    for (Shared shared : byId.values()) {
+      if (address.equals(shared.host)) {
+        shared.awaitAfterMs(RETRY_MS);
+      }
+    }
+  }
+
+  void endAll(Answer failure) {
+    List.copyOf(byId.values()).forEach(shared -> shared.end(failure));
+  }
+
+  private static final class Listener {
+    final Consumer<Change> tell;
+    Mark seen;
+
+    Listener(Mark seen, Consumer<Change> tell) {
+      this.seen = seen;
+      this.tell = tell;
+    }
+
+    /** Returns whether the listener now shows this value. */
+    boolean offer(Change change) {
+      if (change.mark().follows(seen)) {
+        seen = change.mark();
+        tell.accept(change);
+      }
+      return seen.digest() == change.mark().digest();
+    }
+  }
+
+  private final class Shared {
+    final long id = loop.random().nextLong();
+    final Question question;
+    final Set<Listener> audience = new LinkedHashSet<>();
+    @Nullable Address host;
+    private @Nullable Change latest;
+    private Mark seen = Mark.START;
+    private Loop.@Nullable Timer renewal;
+
+    Shared(Question question) {
+      this.question = question;
+      byId.put(id, this);
+      awaitAfterMs(0);
+    }
+
+    int shard() {
+      return question.actor().shard();
+    }
+
+    void welcome(Listener listener) {
+      if (latest != null && audience.contains(listener) && !listener.offer(latest)) {
+        askForAnyNewer();
+        await();
+      }
+    }
+
+    void receive(Change change) {
+      switch (change.answer()) {
+        case Answer.Confirmed _, Answer.Tentative _ -> {
+          if (change.mark().follows(seen)) {
+            spread(change);
+          }
+          await();
+        }
+        case Answer.Refused it when it.cause() == Answer.Cause.NOT_OWNER -> {
+          routes.doubt(shard());
+          awaitAfterMs(RETRY_MS);
+        }
+        default -> end(change.answer());
+      }
+    }
+
+    private void spread(Change change) {
+      latest = change;
+      seen = change.mark();
+      for (Listener listener : List.copyOf(audience)) {
+        if (audience.contains(listener) && !listener.offer(change)) {
+          askForAnyNewer();
+        }
+      }
+    }
+
+    /**
+     * A listener that resumed from elsewhere is ahead. The actor may since have come back to the
+     * value held here, which would be no news to this watch, but is to that listener.
+     */
+    private void askForAnyNewer() {
+      seen = seen.withoutDigest();
+    }
+
+    void await() {
+      if (!audience.isEmpty()) {
+        host = courier.send(shard(), new Await(id, question, seen));
+        awaitAfterMs(host == null ? RETRY_MS : Await.RENEW_MS);
+      }
+    }
+
+    void awaitAfterMs(long delayMs) {
+      cancelRenewal();
+      renewal = loop.scheduleMs(delayMs, this::await);
+    }
+
+    void end(Answer failure) {
+      for (Listener listener : List.copyOf(audience)) {
+        remove(listener);
+        loop.execute(() -> listener.tell.accept(Change.ending(id, failure)));
+      }
+    }
+
+    /** The host is not told. It sends at most one more change, and then forgets the watch. */
+    void remove(Listener listener) {
+      if (audience.remove(listener)) {
+        listeners--;
+        if (audience.isEmpty()) {
+          cancelRenewal();
+          byQuestion.remove(question);
+          byId.remove(id);
+        }
+      }
+    }
+
+    private void cancelRenewal() {
+      if (renewal != null) {
+        renewal.cancel();
+      }
+    }
+  }
+}

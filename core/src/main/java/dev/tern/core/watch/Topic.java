@@ -1,0 +1,272 @@
+package dev.tern.core.watch;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.call.Answers;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.CallMessage.Await;
+import dev.tern.core.call.CallMessage.Change;
+import dev.tern.core.call.Mark;
+import dev.tern.core.call.Question;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One question, its latest value, and those who wait for the next.
+ *
+ * <p>It is evaluated when the actor has changed and somebody is waiting, one evaluation at a time
+ * and with a rest after each. If the actor is in another region, the topic is itself a watcher of
+ * the topic there, so a change crosses to each region once and is evaluated once in the world.
+ */
+final class Topic {
+  private static final long LEAST_REST_MS = 50;
+  private static final long LONGEST_REST_MS = 2000;
+  private static final long RETRY_MS = 200;
+
+  /** Evaluating all of an actor's topics takes about one part in this many of the loop's time. */
+  private static final int REST_FACTOR = 20;
+
+  private static final int RESULT_BYTES_A_MS = 4 << 10;
+  private static final long FORGET_AFTER_MS = 3 * Await.RENEW_MS;
+  private static final int TOPIC_BYTES = 600;
+  private static final int WATCHER_BYTES = 150;
+
+  /** {@code waiting} is null from a change being sent until the watcher asks for the next. */
+  private static final class Watcher {
+    Mark seen = Mark.START;
+    @Nullable Consumer<Change> waiting;
+    long heardAtMs;
+  }
+
+  private final Topics topics;
+  private final Shard shard;
+  private final Loop loop;
+  private final Question question;
+
+  /** Whether the actor's home answers, which may be abroad, and not this region's copy. */
+  private final boolean ofHome;
+
+  private final Long2ObjectLinkedOpenHashMap<Watcher> watchers =
+      new Long2ObjectLinkedOpenHashMap<>(2);
+
+  private @Nullable Value value;
+  private Mark mark = Mark.START;
+  private int waiting;
+  private long chargedBytes;
+  private boolean outdated = true;
+
+  /** From the start of an evaluation to the end of the rest after it. */
+  private boolean busy;
+
+  private boolean ended;
+
+  /** This topic's name as a watcher of the region that has the actor; that region, or 0 if here. */
+  private final long relayId;
+
+  private int relayRegion;
+  private @Nullable Peer relayHost;
+
+  Topic(Topics topics, Question question, boolean ofHome) {
+    this.topics = topics;
+    this.shard = topics.shard;
+    this.loop = shard.site().loop();
+    this.question = question;
+    this.ofHome = ofHome;
+    this.relayId = loop.random().nextLong();
+    shard.schedule(Await.RENEW_MS, this::refresh);
+  }
+
+  boolean knows(long watch) {
+    return watchers.containsKey(watch);
+  }
+
+  void await(Await await, Consumer<Change> tell) {
+    Watcher watcher = watchers.computeIfAbsent(await.watch(), _ -> new Watcher());
+    waiting += watcher.waiting == null ? 1 : 0;
+    watcher.waiting = tell;
+    watcher.seen = await.seen();
+    watcher.heardAtMs = loop.millis();
+    charge();
+    offer(await.watch(), watcher);
+    evaluateIfDue();
+  }
+
+  /** Says that the actor may have changed. This is all that its turns pay for being watched. */
+  void outdate() {
+    outdated = true;
+    evaluateIfDue();
+  }
+
+  /** Takes a change from the region that has the actor, if it is meant for this topic. */
+  void relayed(Change change) {
+    if (change.watch() != relayId) {
+      return;
+    }
+    if (Value.of(change.answer()) instanceof Value relayed) {
+      publish(relayed);
+      awaitRelay();
+    } else {
+      // Whatever went wrong there, a query of our own finds the actor or meets the same failure.
+      shard.schedule(RETRY_MS, this::outdate);
+    }
+  }
+
+  void followOwner() {
+    if (relayRegion != 0 && hostAbroad() instanceof Peer host && !host.equals(relayHost)) {
+      relayHost = host;
+      outdate();
+    }
+  }
+
+  void end(Answer failure) {
+    ended = true;
+    topics.remove(question);
+    watchers.forEach(
+        (watch, watcher) -> {
+          if (watcher.waiting != null) {
+            watcher.waiting.accept(Change.ending(watch, failure));
+          }
+        });
+    watchers.clear();
+    waiting = 0;
+    charge();
+  }
+
+  /** Never evaluates within the caller's turn, which may be an update of the actor. */
+  private void evaluateIfDue() {
+    if (outdated && waiting > 0 && !busy) {
+      busy = true;
+      inNextTurn(this::evaluate);
+    }
+  }
+
+  private void evaluate() {
+    outdated = false;
+    shard.site().stats().add(Stats.Event.WATCH_EVALUATED);
+    Evaluation evaluation = new Evaluation();
+    long beganNanos = loop.nanos();
+    topics.desk.door().accept(evaluation, question.call());
+    evaluation.spentNanos = loop.nanos() - beganNanos;
+  }
+
+  private void evaluated(Answer answer, long spentNanos) {
+    long restMs = RETRY_MS;
+    if (Value.of(answer) instanceof Value fresh) {
+      publish(fresh);
+      long costMs =
+          REST_FACTOR * spentNanos * topics.count(question.actor()) / 1_000_000
+              + Answers.payloadBytes(answer) / RESULT_BYTES_A_MS;
+      restMs = Math.clamp(costMs, LEAST_REST_MS, LONGEST_REST_MS);
+      if (ofHome) {
+        topics.ownership.locate(question.actor(), this::located);
+      }
+    } else if (answer instanceof Answer.Refused || answer instanceof Answer.InDoubt) {
+      outdated = true;
+    } else {
+      end(answer);
+    }
+    shard.schedule(
+        restMs,
+        () -> {
+          busy = false;
+          evaluateIfDue();
+        });
+  }
+
+  private void publish(Value fresh) {
+    // A query sent abroad may return after a later value was relayed.
+    if (fresh.version() >= mark.version()) {
+      value = fresh;
+      mark = topics.mark(fresh.version(), fresh.digest());
+      charge();
+      watchers.forEach(this::offer);
+    }
+  }
+
+  private void offer(long watch, Watcher watcher) {
+    Consumer<Change> tell = watcher.waiting;
+    if (tell != null && value != null && mark.follows(watcher.seen)) {
+      watcher.waiting = null;
+      waiting--;
+      shard.site().stats().add(Stats.Event.WATCH_PUSHED);
+      tell.accept(new Change(watch, value.answer(), mark));
+    }
+  }
+
+  private void located(int region) {
+    relayRegion = region == shard.site().cluster().region() ? 0 : region;
+    awaitRelay();
+  }
+
+  private void awaitRelay() {
+    if (relayRegion != 0 && !ended) {
+      relayHost = hostAbroad();
+      Await await = new Await(relayId, question, mark);
+      shard.send(relayRegion, new ShardMessage.Watching(question.actor(), await));
+    }
+  }
+
+  private @Nullable Peer hostAbroad() {
+    return shard.site().cluster().owner(relayRegion, shard.number());
+  }
+
+  /**
+   * Evaluating now and then, changed or not, keeps a copy following its sequencer, makes up for a
+   * message lost between regions, and moves on a query that reads the clock.
+   */
+  private void refresh() {
+    if (ended) {
+      return;
+    }
+    long nowMs = loop.millis();
+    watchers.values().removeIf(watcher -> nowMs - watcher.heardAtMs > FORGET_AFTER_MS);
+    waiting = (int) watchers.values().stream().filter(it -> it.waiting != null).count();
+    if (watchers.isEmpty()) {
+      end(Topics.NOT_HERE);
+    } else {
+      charge();
+      outdate();
+      shard.schedule(Await.RENEW_MS, this::refresh);
+    }
+  }
+
+  private void charge() {
+    long bytes =
+        ended
+            ? 0
+            : TOPIC_BYTES
+                + question.weightBytes()
+                + (long) WATCHER_BYTES * watchers.size()
+                + (value == null ? 0 : Answers.payloadBytes(value.answer()));
+    topics.desk.budget().take(bytes - chargedBytes);
+    chargedBytes = bytes;
+  }
+
+  private void inNextTurn(Runnable turn) {
+    loop.execute(
+        () -> {
+          if (!ended) {
+            shard.run(turn);
+          }
+        });
+  }
+
+  /** Stands in for the caller of one query. */
+  private final class Evaluation implements Peer {
+    long spentNanos;
+
+    @Override
+    public boolean send(Message message) {
+      if (message instanceof CallMessage.Reply reply) {
+        inNextTurn(() -> evaluated(reply.answer(), spentNanos));
+      }
+      return true;
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.tern.core.watch;
+
+import dev.tern.api.Instances;
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.CallMessage.Await;
+import dev.tern.core.call.CallMessage.Change;
+import dev.tern.core.call.Mark;
+import dev.tern.core.call.Question;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.ownership.Ownership;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Budget;
+import dev.tern.core.shard.Shard;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** What is being watched in one shard, under one epoch. */
+public final class Topics {
+  /** What a watcher is told when it must look for the shard elsewhere. */
+  public static final Answer NOT_HERE =
+      new Answer.Refused(Answer.Cause.NOT_OWNER, "this host does not own the actor's shard");
+
+  /** Each costs an evaluation at every change, so their number bounds what an actor pays. */
+  static final int MOST_FOR_AN_ACTOR = 256;
+
+  private static final Answer NO_ROOM =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "too many different queries are being watched; close some watches, or watch fewer"
+              + " different arguments");
+  private static final Answer NOT_A_QUERY =
+      new Answer.Invalid(
+          Answer.Flaw.NOT_FOUND,
+          "this cluster hosts no such query; only a method marked @Query can be watched");
+
+  /**
+   * What all the topics of one host share.
+   *
+   * @param door takes a call as if it had come from the peer, and answers that peer exactly once
+   * @param budget bounds the topics, their values and their waiters
+   */
+  public record Desk(Catalog catalog, BiConsumer<Peer, CallMessage.Call> door, Budget budget) {}
+
+  final Shard shard;
+  final Desk desk;
+  final Ownership ownership;
+  private final Map<ActorId, Map<Question, Topic>> byActor = new LinkedHashMap<>();
+  private long lastSerial;
+
+  public Topics(Shard shard, Desk desk, Ownership ownership) {
+    this.shard = shard;
+    this.desk = desk;
+    this.ownership = ownership;
+    shard.onChange(this::changed);
+  }
+
+  /** Sends at most one change to the watcher, now or when there is one. */
+  public void await(Await await, Consumer<Change> watcher) {
+    Question question = await.question();
+    Map<Question, Topic> ofActor = byActor.getOrDefault(question.actor(), Map.of());
+    Topic topic = ofActor.get(question);
+    boolean known = topic != null && topic.knows(await.watch());
+    boolean crowded = topic == null && ofActor.size() >= MOST_FOR_AN_ACTOR;
+    if (crowded || (!known && desk.budget().exceeded())) {
+      watcher.accept(Change.ending(await.watch(), NO_ROOM));
+      return;
+    }
+    if (topic == null) {
+      ActorType<?> type = desk.catalog().type(question.actor().type());
+      ActorMethod method = type == null ? null : type.method(question.method());
+      if (method == null || method.kind() != ActorMethod.Kind.QUERY) {
+        watcher.accept(Change.ending(await.watch(), NOT_A_QUERY));
+        return;
+      }
+      boolean ofHome =
+          method.type().instances() == Instances.SINGLE || question.view() == View.LATEST;
+      topic = new Topic(this, question, ofHome);
+      byActor.computeIfAbsent(question.actor(), _ -> new LinkedHashMap<>(2)).put(question, topic);
+    }
+    topic.await(await, watcher);
+  }
+
+  /** Takes a message from this shard's topics in another region. */
+  public void receive(int from, ShardMessage.Watching watching) {
+    switch (watching.message()) {
+      case Await it ->
+          await(
+              it, change -> shard.send(from, new ShardMessage.Watching(watching.actor(), change)));
+      case Change it -> {
+        for (Topic topic : List.copyOf(byActor.getOrDefault(watching.actor(), Map.of()).values())) {
+          topic.relayed(it);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** Has each topic that is fed from abroad check that the host there is still the same. */
+  public void followOwners() {
+    all().forEach(Topic::followOwner);
+  }
+
+  /** Sends every watcher away, because the shard is closed. */
+  public void discard() {
+    all().forEach(topic -> topic.end(NOT_HERE));
+  }
+
+  /** The mark of a value that is later than all before it in this epoch. */
+  Mark mark(long version, long digest) {
+    return new Mark(version, shard.site().cluster().region(), shard.epoch(), ++lastSerial, digest);
+  }
+
+  void remove(Question question) {
+    byActor.computeIfPresent(
+        question.actor(),
+        (_, ofActor) -> ofActor.remove(question) != null && ofActor.isEmpty() ? null : ofActor);
+  }
+
+  /** How many topics an actor has. */
+  int count(ActorId actor) {
+    return byActor.getOrDefault(actor, Map.of()).size();
+  }
+
+  private void changed(ActorId actor) {
+    Map<Question, Topic> ofActor = byActor.get(actor);
+    if (ofActor != null) {
+      ofActor.values().forEach(Topic::outdate);
+    }
+  }
+
+  private List<Topic> all() {
+    List<Topic> all = new ArrayList<>();
+    byActor.values().forEach(ofActor -> all.addAll(ofActor.values()));
+    return all;
+  }
+}
