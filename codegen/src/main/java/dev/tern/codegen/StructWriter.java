@@ -17,6 +17,7 @@ import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Sizes;
 import dev.tern.api.spi.codec.Structs;
+import dev.tern.api.spi.codec.UnknownFields;
 import dev.tern.codegen.StructModel.Member;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -121,6 +122,7 @@ final class StructWriter {
       method.addStatement("$T value = new $T()", name, name);
     }
     method
+        .addStatement("$T unknown = null", UnknownFields.Remainder.class)
         .beginControlFlow("for (; left > 0; left--)")
         .addStatement("int tag = in.readInt()")
         .beginControlFlow("switch ($T.idIn(tag))", Field.class);
@@ -132,16 +134,19 @@ final class StructWriter {
           .endControlFlow();
     }
     method
-        .addStatement("default -> $T.skip(tag, in)", Field.class)
+        .addStatement("default -> unknown = $T.skip(tag, in, unknown)", UnknownFields.class)
         .endControlFlow()
         .endControlFlow();
     if (!struct.isRecord()) {
-      return method.addStatement("return value").build();
+      return method
+          .addStatement("return $T.attach(value, unknown, in)", UnknownFields.class)
+          .build();
     }
     return method
         .beginControlFlow("try")
         .addStatement(
-            "return new $T($L)",
+            "return $T.attach(new $T($L), unknown, in)",
+            UnknownFields.class,
             name,
             struct.members().stream().map(StructWriter::local).collect(CodeBlock.joining(",$W")))
         .nextControlFlow("catch ($T objection)", RuntimeException.class)

@@ -100,9 +100,13 @@ record Compilation(Path classes, List<String> complaints) {
 
     /** Runs a method, and returns the state after it. */
     byte[] update(byte[] state, String name, Output arguments) {
-      A actor = type.readState(new Input(state));
+      Input stored = new Input(state);
+      A actor = type.readState(stored);
       type.invoke(actor, Names.hash(name), new Input(arguments.toBytes()), null, new Output());
-      return encode(actor);
+      Output out = new Output();
+      out.setUnknownFields(stored.unknownFields());
+      type.writeState(actor, out);
+      return out.toBytes();
     }
 
     /** Runs a method that takes no arguments, and returns its result. */

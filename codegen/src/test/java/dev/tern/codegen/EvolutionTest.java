@@ -57,6 +57,41 @@ class EvolutionTest {
     assertThat(reader.query(stored, "wrongFields")).isEqualTo("");
   }
 
+  @Property(tries = 8)
+  void anOlderBuildCarriesTheFieldsThatItLacks(@ForAll("versions") List<Slot> known) {
+    var newer = version(SLOTS, SLOTS);
+    byte[] stored = newer.update(newer.initialState(), "play", new Output());
+
+    byte[] passedOn = version(known, known).update(stored, "play", new Output());
+
+    assertThat(newer.query(passedOn, "wrongFields")).isEqualTo("");
+  }
+
+  @Test
+  void unknownComponentsStayWithTheirRecordWhereverItIsMoved() {
+    var newer =
+        Compilation.ofHero(
+                """
+                record Pet(int age, String name) {}
+                List<Pet> pets = List.of(new Pet(1, "Ash"), new Pet(2, "Birch"));
+                Set<Pet> kennel = Set.of();
+                @Query String show() { return pets + " " + kennel; }
+                """)
+            .load();
+    var older =
+        Compilation.ofHero(
+                """
+                record Pet(int age) {}
+                List<Pet> pets;
+                Set<Pet> kennel;
+                @Update void swap() { kennel = Set.of(pets.removeFirst()); pets.add(new Pet(1)); }
+                """)
+            .load();
+
+    assertThat(newer.query(older.update(newer.initialState(), "swap", new Output()), "show"))
+        .isEqualTo("[Pet[age=2, name=Birch], Pet[age=1, name=null]] [Pet[age=1, name=Ash]]");
+  }
+
   @Test
   void reorderingFieldsChangesNoByte() {
     assertThat(version(SLOTS, SLOTS).initialState())

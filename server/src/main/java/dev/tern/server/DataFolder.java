@@ -3,6 +3,7 @@ package dev.tern.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tern.core.Formats;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import java.io.IOException;
@@ -19,6 +20,8 @@ import java.util.concurrent.locks.LockSupport;
 final class DataFolder implements AutoCloseable {
   /** The mark is a file's name and not its content, which a power cut could leave half written. */
   private static final String MARK = "belongs-to@";
+
+  private static final String FORMAT = "format@";
 
   /** A process that was just killed holds its lock for a moment longer. */
   private static final int LOCK_TRIES = 40;
@@ -42,6 +45,7 @@ final class DataFolder implements AutoCloseable {
       try {
         folder.lock();
         folder.mark(String.join("@", config.cluster(), config.region(), config.name()));
+        folder.markFormat();
         return folder;
       } catch (IOException | RuntimeException e) {
         folder.close();
@@ -91,6 +95,38 @@ final class DataFolder implements AutoCloseable {
     }
     if (Files.notExists(path.resolve(MARK + owner))) {
       Files.createFile(path.resolve(MARK + owner));
+    }
+  }
+
+  /**
+   * Refuses a folder in a format that this release does not know. The mark of the newest format is
+   * durable before anything is written in it, so that an older release never misreads the folder.
+   */
+  private void markFormat() throws IOException {
+    int found = 0;
+    try (DirectoryStream<Path> marks = Files.newDirectoryStream(path, FORMAT + "[0-9]*")) {
+      for (Path mark : marks) {
+        found =
+            Math.max(
+                found, Integer.parseInt(mark.getFileName().toString().substring(FORMAT.length())));
+      }
+    }
+    if (found != 0 && !Formats.DISK.includes(found)) {
+      throw new BadConfig(
+          "%s is in disk format %d, and this release of Tern reads format %s; %s"
+              .formatted(
+                  path,
+                  found,
+                  Formats.DISK,
+                  found > Formats.DISK.newest()
+                      ? "it cannot be downgraded, so run the release that wrote it"
+                      : "upgrade through the releases in between"));
+    }
+    if (found != Formats.DISK.newest()) {
+      Files.createFile(path.resolve(FORMAT + Formats.DISK.newest()));
+      try (FileChannel entries = FileChannel.open(path)) {
+        entries.force(true);
+      }
     }
   }
 

@@ -1,8 +1,12 @@
 package dev.tern.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.core.Formats;
 import dev.tern.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -32,5 +36,14 @@ class DataFolderTest {
     assertThatThrownBy(() -> open("c", "other")).hasMessageContaining("belongs to c@r@n");
     assertThatThrownBy(() -> open("other", "n")).hasMessageContaining("belongs to c@r@n");
     open("c", "n").close();
+  }
+
+  @Test
+  void aFolderThatANewerReleaseHasWrittenIsRefused() throws IOException {
+    open("c", "n").close();
+    assertThat(path.resolve("format@" + Formats.DISK.newest())).exists();
+    Files.createFile(path.resolve("format@" + (Formats.DISK.newest() + 1)));
+
+    assertThatThrownBy(() -> open("c", "n")).hasMessageContaining("cannot be downgraded");
   }
 }

@@ -3,6 +3,7 @@ package dev.tern.transport;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Formats;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * version, so that versions which cannot talk can at least say so.
  */
 final class Handshake {
-  static final int VERSION = 1;
 
   private static final int MAGIC = 0x5445524E;
   private static final int ENVELOPE_BYTES = 6;
@@ -25,16 +25,18 @@ final class Handshake {
    */
   record Hello(String cluster, String region, int endpoint) {
     ByteBuf encode() {
-      Output body = new Output().writeVarLong(VERSION);
+      Output body =
+          new Output().writeVarLong(Formats.WIRE.newest()).writeVarLong(Formats.WIRE.oldest());
       return wrap(body.writeString(cluster).writeString(region).writeVarLong(endpoint));
     }
 
     static Hello read(Input in) {
-      int version = in.readVarInt();
-      if (version != VERSION) {
+      int newest = in.readVarInt();
+      Formats.Span spoken = new Formats.Span(in.readVarInt(), newest);
+      if (!spoken.overlaps(Formats.WIRE)) {
         throw new Malformed(
-            "the caller speaks wire version %d and this node %d; upgrade the older one"
-                .formatted(version, VERSION));
+            "the caller speaks wire version %s and this node %s; upgrade the older one, a release at a time"
+                .formatted(spoken, Formats.WIRE));
       }
       return new Hello(in.readString(), in.readString(), in.readVarInt());
     }

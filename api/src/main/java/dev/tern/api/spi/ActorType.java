@@ -30,7 +30,8 @@ public interface ActorType<A> {
   void writeState(A actor, Output out);
 
   /**
-   * Reads to the end of the input. Unknown fields are skipped; missing ones keep their defaults.
+   * Reads to the end of the input. Unknown fields are left with the input; missing ones keep their
+   * defaults.
    */
   A readState(Input in);
 

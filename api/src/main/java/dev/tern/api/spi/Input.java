@@ -1,10 +1,12 @@
 package dev.tern.api.spi;
 
+import dev.tern.api.spi.codec.UnknownFields;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what {@link Output} wrote. It trusts no length: input that ends early or claims more than
@@ -14,6 +16,7 @@ public final class Input {
   private final byte[] bytes;
   private final int end;
   private int position;
+  private @Nullable UnknownFields unknownFields;
 
   public Input(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -136,5 +139,14 @@ public final class Input {
 
   public byte[] array() {
     return bytes;
+  }
+
+  /** What was passed over in the structs read so far, or null if this build knew every field. */
+  public @Nullable UnknownFields unknownFields() {
+    return unknownFields;
+  }
+
+  public void setUnknownFields(UnknownFields all) {
+    unknownFields = all;
   }
 }

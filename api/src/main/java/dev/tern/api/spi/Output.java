@@ -1,5 +1,6 @@
 package dev.tern.api.spi;
 
+import dev.tern.api.spi.codec.UnknownFields;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -7,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A growing buffer to encode into. Fixed-width numbers are big-endian, so they sort as keys. */
 public final class Output {
@@ -17,6 +19,7 @@ public final class Output {
 
   private byte[] bytes;
   private int size;
+  private @Nullable UnknownFields unknownFields;
 
   public Output() {
     this(64);
@@ -130,5 +133,14 @@ public final class Output {
     if (more > bytes.length - size) {
       bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
     }
+  }
+
+  /** What to write along with the structs that it was read for, if anything. */
+  public @Nullable UnknownFields unknownFields() {
+    return unknownFields;
+  }
+
+  public void setUnknownFields(@Nullable UnknownFields all) {
+    unknownFields = all;
   }
 }

@@ -9,6 +9,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.codec.UnknownFields;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
@@ -45,6 +46,10 @@ public final class LiveState {
   private byte[] checkpoint;
   private long version;
   private @Nullable Object actor;
+
+  /** What another build stored in the actor, and this one only carries. */
+  private @Nullable UnknownFields unknownFields;
+
   private long carefulBytes;
   private int failedCheckpointAt;
 
@@ -156,9 +161,13 @@ public final class LiveState {
       return checkpoint.length <= maxBytes;
     }
     try {
-      type.writeState(actor(), scratch.truncate(0));
+      Object whole = actor();
+      scratch.setUnknownFields(unknownFields);
+      type.writeState(whole, scratch.truncate(0));
     } catch (RuntimeException | StackOverflowError e) {
       return false;
+    } finally {
+      scratch.setUnknownFields(null);
     }
     if (scratch.size() > maxBytes) {
       return false;
@@ -222,7 +231,9 @@ public final class LiveState {
   private Object actor() {
     if (actor == null) {
       boolean fresh = version == sinceCheckpoint.size();
-      actor = fresh ? type.create() : type.readState(new Input(checkpoint));
+      Input stored = new Input(checkpoint);
+      actor = fresh ? type.create() : type.readState(stored);
+      unknownFields = stored.unknownFields();
     }
     return actor;
   }

@@ -15,6 +15,7 @@ final class Ordering {
   static <T> void writeSorted(Collection<T> items, BiConsumer<T, Output> writer, Output out) {
     byte[][] encoded = new byte[items.size()][];
     Output scratch = new Output();
+    scratch.setUnknownFields(out.unknownFields());
     int next = 0;
     for (T item : items) {
       writer.accept(item, scratch.truncate(0));

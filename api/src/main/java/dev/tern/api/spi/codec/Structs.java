@@ -21,7 +21,13 @@ public final class Structs {
     if (value.getClass() != declared || depth > Codec.MAX_DEPTH) {
       throw unwritable(value, declared);
     }
-    Sizes.write(fields, out);
+    if (out.unknownFields() instanceof UnknownFields all
+        && all.of(value) instanceof UnknownFields.Remainder remainder) {
+      Sizes.write(fields + remainder.count(), out);
+      remainder.write(out);
+    } else {
+      Sizes.write(fields, out);
+    }
     return true;
   }
 
