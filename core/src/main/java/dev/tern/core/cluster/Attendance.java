@@ -2,6 +2,7 @@ package dev.tern.core.cluster;
 
 import dev.tern.core.cluster.ClusterMessage.Heartbeat;
 import dev.tern.core.cluster.ClusterMessage.Load;
+import dev.tern.core.cluster.ClusterMessage.Relay;
 import dev.tern.core.cluster.ClusterMessage.Report;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
@@ -45,17 +46,13 @@ final class Attendance {
   private final Holdings holdings;
   private final WakingClock clock;
   private final Election election;
+  private final Uplink uplink;
+  private final Deputy deputy;
+  private final Touch touch;
   private @Nullable Coordinator coordinator;
   private Loop.@Nullable Timer timer;
   private boolean draining;
   private long coordinatorsTopology;
-  private long inTouchAtMs;
-
-  /** The same moment by the loop's clock, which a pause does not stop. */
-  private long inTouchAtLoopMs;
-
-  private long backInTouchAtMs = Long.MIN_VALUE;
-  private long waryUntilMs = Pace.NEVER;
   private long beatAtMs = Pace.NEVER;
   private long extraBeatAtMs = Pace.NEVER;
   private long sampledAtMs = Pace.NEVER;
@@ -70,8 +67,9 @@ final class Attendance {
     this.holdings = holdings;
     this.clock = new WakingClock(loop);
     this.election = new Election(clock, parts.network(), parts.settings(), chart);
-    this.inTouchAtMs = clock.nowMs();
-    this.inTouchAtLoopMs = loop.millis();
+    this.uplink = new Uplink(loop, parts.network(), parts.self());
+    this.deputy = new Deputy(loop, parts.network(), self, chart, election);
+    this.touch = new Touch(loop, clock);
   }
 
   /** The coordinator, if there is one that this host can vouch for. */
@@ -86,30 +84,11 @@ final class Attendance {
   }
 
   boolean isolated() {
-    return clock.since(inTouchAtMs) > Pace.ISOLATED_MS && chart.region() != 0;
+    return touch.silenceMs() > Pace.ISOLATED_MS && chart.region() != 0;
   }
 
-  boolean mayBeReplaced() {
-    return loop.millis() - inTouchAtLoopMs > Pace.UNSURE_MS || loop.millis() < waryUntilMs;
-  }
-
-  long backInTouchAtMs() {
-    return backInTouchAtMs;
-  }
-
-  private void wasInTouchAt(long atMs) {
-    if (atMs > inTouchAtMs) {
-      long silenceMs = loop.millis() - inTouchAtLoopMs;
-      if (silenceMs > Pace.UNSURE_MS) {
-        backInTouchAtMs = loop.millis();
-      }
-      if (silenceMs > Pace.UNSURE_MS && silenceMs > clock.since(inTouchAtMs)) {
-        // What arrives first after a pause was sent before it. Newer news gets time to follow.
-        waryUntilMs = loop.millis() + Pace.HEARTBEAT_MS;
-      }
-      inTouchAtMs = atMs;
-      inTouchAtLoopMs = loop.millis() - clock.since(atMs);
-    }
+  Touch touch() {
+    return touch;
   }
 
   boolean draining() {
@@ -170,7 +149,7 @@ final class Attendance {
 
   private void stand() {
     if (election.backed()) {
-      wasInTouchAt(clock.nowMs());
+      touch.wasInTouchAt(clock.nowMs());
     }
     Coordinator reign =
         new Coordinator(
@@ -194,7 +173,7 @@ final class Attendance {
       return;
     }
     reign.tick();
-    wasInTouchAt(reign.inTouchAtMs());
+    touch.wasInTouchAt(reign.inTouchAtMs());
     parts.abroad().scout();
     if (clock.since(summonedAtMs) >= SUMMON_MS) {
       summon(reign);
@@ -212,11 +191,11 @@ final class Attendance {
     election.steppedDown(reign.office(), reign.reignMs(), reign.deposed());
   }
 
-  /** As coordinator, passes a change of the chart on to every host. */
-  void announce(Report report) {
-    if (coordinator != null) {
-      tell(coordinator.audience(), report);
-    }
+  /** Passes a change of the chart on to the hosts whose heartbeats come here. */
+  void chartChanged(Report report) {
+    uplink.choose(chart.assignment().members());
+    tell(coordinator != null ? coordinator.audience() : List.of(), report);
+    tell(deputy.wards(), report);
   }
 
   private void tell(List<Address> hosts, Report report) {
@@ -230,9 +209,15 @@ final class Attendance {
   }
 
   private Report report(Known known, List<Assignment> abroad) {
-    int outOfTouchMs = Math.clamp(clock.since(inTouchAtMs), 0, Integer.MAX_VALUE);
+    int officeAgeMs = coordinator != null ? 0 : election.silenceMs();
     return new Report(
-        self, office(), outOfTouchMs, chart.topology().version(), chart.newsFor(known), abroad);
+        self,
+        office(),
+        officeAgeMs,
+        touch.silenceMs(),
+        chart.topology().version(),
+        chart.newsFor(known),
+        abroad);
   }
 
   /** Asks the coordinator for news ahead of the next heartbeat. */
@@ -255,7 +240,7 @@ final class Attendance {
     if (coordinator != null) {
       coordinator.heard(heartbeat(loads));
     } else if (office != null && !office.holder().equals(self)) {
-      parts.network().peer(office.holder()).send(heartbeat(loads));
+      uplink.send(heartbeat(loads), office.holder());
     }
   }
 
@@ -278,6 +263,8 @@ final class Attendance {
     chart.learn(heartbeat.news());
     if (coordinator != null) {
       coordinator.heard(heartbeat);
+    } else {
+      deputy.pass(heartbeat);
     }
     // Answered by address, not down the sender's connection, so that its death breaks one of ours.
     parts
@@ -286,11 +273,21 @@ final class Attendance {
         .send(report(heartbeat.known(), parts.abroad().newerThan(heartbeat.wanted())));
   }
 
+  void heard(Relay relay) {
+    if (coordinator != null) {
+      relay.heartbeats().forEach(coordinator::heardByRelay);
+      relay.broken().forEach(this::disconnected);
+    }
+    tell(List.of(relay.from()), report(relay.known()));
+  }
+
   void heard(Report report) {
-    wasInTouchAt(clock.nowMs() - report.outOfTouchMs());
+    touch.wasInTouchAt(clock.nowMs() - report.outOfTouchMs());
     Office theirs = report.office();
     if (theirs != null && theirs.holder().equals(report.from())) {
       heardCoordinator(theirs, report);
+    } else if (coordinator == null && uplink.isDeputy(report.from())) {
+      heardDeputy(theirs, report);
     } else {
       heardHost(theirs, report);
     }
@@ -305,8 +302,24 @@ final class Attendance {
       }
       stepDown(coordinator);
     }
+    follow(theirs, report);
+  }
+
+  private void heardDeputy(@Nullable Office theirs, Report report) {
+    if (theirs == null || theirs.holder().equals(self)) {
+      uplink.trust(false);
+      refresh();
+      heardHost(theirs, report);
+    } else {
+      follow(theirs, report);
+      uplink.trust(theirs.equals(election.liveOffice()));
+    }
+  }
+
+  private void follow(Office theirs, Report report) {
     coordinatorsTopology = report.topologyVersion();
-    if (election.follow(theirs)) {
+    if (election.follow(theirs, report.officeAgeMs())) {
+      uplink.trust(false);
       beat(List.of());
     }
   }
@@ -316,7 +329,7 @@ final class Attendance {
       boolean hadOne = election.liveOffice() != null;
       election.hearsay(report);
       if (hadOne && election.liveOffice() == null) {
-        tickSoon();
+        lostCoordinator();
       }
     }
     Office own = office();
@@ -327,10 +340,16 @@ final class Attendance {
     }
   }
 
+  private void lostCoordinator() {
+    tell(deputy.wards(), report(chart.known()));
+    tickSoon();
+  }
+
   void disconnected(Address address) {
     if (coordinator == null) {
+      deputy.disconnected(address);
       if (election.disconnected(address)) {
-        tickSoon();
+        lostCoordinator();
       }
     } else if (coordinator.disconnected(address)) {
       tell(List.of(address), report(chart.known()));

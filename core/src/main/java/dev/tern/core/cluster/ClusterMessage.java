@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Protocol#CLUSTER} protocol. Any message may be lost, repeated or late. */
 sealed interface ClusterMessage extends Message {
   /**
-   * From a host to its coordinator, which answers with a {@link Report}.
+   * From a host to its coordinator or deputy, which answers with a {@link Report}.
    *
    * @param news a topology that the host heard of before the coordinator did
    * @param deaf whether the host has long heard from nobody
@@ -45,11 +45,46 @@ sealed interface ClusterMessage extends Message {
 
     @Override
     public void write(Output out) {
-      from.write(out.writeByte(0));
+      writeFields(out.writeByte(0));
+    }
+
+    private void writeFields(Output out) {
+      from.write(out);
       known.write(out);
       news.write(out);
       out.writeBoolean(draining).writeBoolean(stalled).writeBoolean(deaf);
       out.writeList(loads, Load::write).writeList(wanted, Known::write);
+    }
+  }
+
+  /**
+   * From a {@link Deputy} to its coordinator, which answers with a {@link Report}.
+   *
+   * @param broken wards whose connections have just broken
+   */
+  record Relay(Address from, Known known, List<Heartbeat> heartbeats, List<Address> broken)
+      implements ClusterMessage {
+    static Relay read(Input in) {
+      return new Relay(
+          Address.read(in),
+          Known.read(in),
+          in.readList(Relay::readHeartbeat),
+          in.readList(Address::read));
+    }
+
+    private static Heartbeat readHeartbeat(Input in) {
+      Heartbeat heartbeat = Heartbeat.read(in);
+      if (heartbeat.news().assignment() != null) {
+        throw new Malformed("a heartbeat carries no assignment");
+      }
+      return heartbeat;
+    }
+
+    @Override
+    public void write(Output out) {
+      from.write(out.writeByte(5));
+      known.write(out);
+      out.writeList(heartbeats, Heartbeat::writeFields).writeList(broken, Address::write);
     }
   }
 
@@ -80,12 +115,14 @@ sealed interface ClusterMessage extends Message {
    * What a host knows. Sent unasked by a coordinator, it also summons the receiver's heartbeats.
    *
    * @param office the coordinator that the sender is or has just heard from
+   * @param officeAgeMs how long ago the coordinator was heard
    * @param outOfTouchMs since the sender last had evidence of being with the bulk of its region
    * @param abroad assignments of other regions that a heartbeat wanted
    */
   record Report(
       Address from,
       @Nullable Office office,
+      int officeAgeMs,
       int outOfTouchMs,
       long topologyVersion,
       News news,
@@ -97,6 +134,7 @@ sealed interface ClusterMessage extends Message {
       return new Report(
           Address.read(in),
           in.readBoolean() ? Office.read(in) : null,
+          in.readVarInt(),
           in.readVarInt(),
           in.readVarLong(),
           News.read(in),
@@ -119,7 +157,8 @@ sealed interface ClusterMessage extends Message {
       if (office != null) {
         office.write(out);
       }
-      news.write(out.writeVarLong(outOfTouchMs).writeVarLong(topologyVersion));
+      news.write(
+          out.writeVarLong(officeAgeMs).writeVarLong(outOfTouchMs).writeVarLong(topologyVersion));
       out.writeList(abroad, Assignment::write);
     }
   }
@@ -194,6 +233,7 @@ sealed interface ClusterMessage extends Message {
       case 2 -> Report.read(in);
       case 3 -> new Released(in.readVarLong(), in.readList(ClusterMessage::readShard));
       case 4 -> Ping.read(in);
+      case 5 -> Relay.read(in);
       default -> throw new Malformed("unknown kind of cluster message");
     };
   }

@@ -150,9 +150,12 @@ final class Coordinator {
     return Math.max(inTouchAtMs, systemShard.confirmedAtMs());
   }
 
-  /** The hosts to tell of a change. */
+  /** The hosts to tell of a change. The rest hear of it from their deputies. */
   List<Address> audience() {
-    return roll.entries().stream().map(Roll.Entry::address).toList();
+    return roll.entries().stream()
+        .filter(entry -> !entry.relayed)
+        .map(Roll.Entry::address)
+        .toList();
   }
 
   /** The hosts that may be alive and yet not know of this coordinator. */
@@ -164,7 +167,20 @@ final class Coordinator {
   }
 
   void heard(Heartbeat heartbeat) {
-    roll.heard(heartbeat);
+    note(heartbeat, false);
+  }
+
+  /** A deputy that was paused passes on old heartbeats, which must not bring back the dead. */
+  void heardByRelay(Heartbeat heartbeat) {
+    Member from = heartbeat.from();
+    if (roll.find(from) != null
+        || (!roll.answered(from.address()) && chart.assignment().members().contains(from))) {
+      note(heartbeat, true);
+    }
+  }
+
+  private void note(Heartbeat heartbeat, boolean relayed) {
+    roll.heard(heartbeat, relayed);
     for (Load load : heartbeat.loads()) {
       balancer.observe(load.shard(), load.workPerS());
       if (load.emptied()) {

@@ -74,8 +74,16 @@ final class Election {
         : office.holder();
   }
 
-  /** Takes a coordinator's own word. Returns whether this host now follows a different one. */
-  boolean follow(Office heard) {
+  /** How long ago the coordinator was heard, up to the time at which it is given up. */
+  int silenceMs() {
+    return (int) Math.min(clock.since(heardAtMs), Pace.DEAD_MS);
+  }
+
+  /**
+   * Takes a coordinator's own word, which a deputy may have held for a while. Returns whether this
+   * host now follows a different one.
+   */
+  boolean follow(Office heard, long ageMs) {
     Office live = liveOffice();
     boolean same = live != null && live.holder().equals(heard.holder());
     if (live != null && !same && !heard.outranks(live)) {
@@ -84,7 +92,7 @@ final class Election {
     office = heard;
     officeGivenUp = false;
     highestEpoch = Math.max(highestEpoch, heard.epoch());
-    heardAtMs = clock.nowMs();
+    heardAtMs = Math.max(same ? heardAtMs : Pace.NEVER, clock.nowMs() - ageMs);
     answered.clear();
     if (clock.since(reignEndedAtMs) > SHORT_REIGN_MS
         && !Member.sameProcess(heard.holder(), settings.self())) {

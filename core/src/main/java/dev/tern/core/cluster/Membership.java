@@ -5,6 +5,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.cluster.ClusterMessage.Ask;
 import dev.tern.core.cluster.ClusterMessage.Heartbeat;
 import dev.tern.core.cluster.ClusterMessage.Ping;
+import dev.tern.core.cluster.ClusterMessage.Relay;
 import dev.tern.core.cluster.ClusterMessage.Released;
 import dev.tern.core.cluster.ClusterMessage.Report;
 import dev.tern.core.directory.Directory;
@@ -174,12 +175,12 @@ public final class Membership extends ChartedRoutes implements Cluster {
 
   @Override
   public boolean mayBeReplaced() {
-    return running != null && running.attendance().mayBeReplaced();
+    return running != null && running.attendance().touch().mayBeReplaced();
   }
 
   @Override
   public long backInTouchAtMs() {
-    return running == null ? Long.MIN_VALUE : running.attendance().backInTouchAtMs();
+    return running == null ? Long.MIN_VALUE : running.attendance().touch().backInTouchAtMs();
   }
 
   /** Whether this host has lost touch with its region for longer than any failover takes. */
@@ -206,6 +207,11 @@ public final class Membership extends ChartedRoutes implements Cluster {
           started.attendance().heard(report);
         }
       }
+      case Relay relay -> {
+        if (isNeighbour(relay.from())) {
+          started.attendance().heard(relay);
+        }
+      }
       case Ask ask -> {
         if (ask.watcher() != 0) {
           watchers.renew(ask.watcher(), from);
@@ -228,7 +234,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
   void chartChanged(Known before) {
     if (running instanceof Running(Holdings holdings, Attendance attendance)) {
       Report report = attendance.report(before);
-      attendance.announce(report);
+      attendance.chartChanged(report);
       watchers.tell(report);
       abroad.chartChanged();
       if (report.news().assignment() != null) {

@@ -18,6 +18,14 @@ final class Roll {
   /** After a broken connection, a live host has time for one more heartbeat. */
   private static final long DISCONNECTED_MS = Pace.HEARTBEAT_MS + 100;
 
+  /**
+   * A process that is heard again this soon after being struck off was only stalled, and its
+   * machine will most likely stall again. For a while it is then allowed this long a silence.
+   */
+  static final long STALL_MS = 2000;
+
+  static final long INDULGED_FOR_MS = 120_000;
+
   /** One host. */
   static final class Entry {
     final Member member;
@@ -26,6 +34,7 @@ final class Roll {
     /** False for a host known only from the last assignment. */
     boolean answered;
 
+    boolean relayed;
     boolean disconnected;
     boolean draining;
     boolean stalled;
@@ -49,6 +58,11 @@ final class Roll {
 
   private final WakingClock clock;
   private final Map<Address, Entry> entries = new TreeMap<>(Member.ADDRESS_ORDER);
+
+  /** For each run of a host that was just struck off, when it was last heard. */
+  private final Map<Member, Long> struckHeardAtMs = new HashMap<>();
+
+  private final Map<Address, Long> processIndulgedAtMs = new HashMap<>();
   private long changedAtMs;
 
   Roll(WakingClock clock) {
@@ -86,7 +100,7 @@ final class Roll {
         member.address(), new Entry(member, clock.nowMs() - Pace.DEAD_MS + graceMs));
   }
 
-  void heard(Heartbeat heartbeat) {
+  void heard(Heartbeat heartbeat, boolean relayed) {
     if (heartbeat.deaf()) {
       return; // It can speak but not hear, so it is no use as an owner.
     }
@@ -94,6 +108,9 @@ final class Roll {
     if (entry == null) {
       entry = new Entry(heartbeat.from(), clock.nowMs());
       entries.put(entry.address(), entry);
+      if (struckHeardAtMs.remove(entry.member) != null) {
+        processIndulgedAtMs.put(entry.process(), clock.nowMs());
+      }
     }
     if (!entry.answered || (heartbeat.draining() && !entry.draining)) {
       changedAtMs = clock.nowMs();
@@ -103,6 +120,7 @@ final class Roll {
     }
     entry.heardAtMs = clock.nowMs();
     entry.answered = true;
+    entry.relayed = relayed;
     entry.disconnected = false;
     entry.draining |= heartbeat.draining();
     entry.stalled = heartbeat.stalled();
@@ -121,6 +139,9 @@ final class Roll {
     }
     boolean first = !broken.disconnected;
     broken.disconnected = true;
+    if (!first) {
+      processIndulgedAtMs.remove(broken.process());
+    }
     long writtenOffAtMs = clock.nowMs() - Pace.DEAD_MS + (first ? DISCONNECTED_MS : 0);
     for (Entry entry : entries.values()) {
       if (Member.sameProcess(entry.address(), address)) {
@@ -150,16 +171,18 @@ final class Roll {
         .values()
         .forEach(entry -> processHeardAtMs.merge(entry.process(), entry.heardAtMs, Math::max));
     long extraMs = inMinority ? Pace.MINORITY_WAIT_MS : 0;
-    boolean struck =
-        entries
-            .values()
-            .removeIf(
-                entry ->
-                    clock.since(entry.heardAtMs) >= BUSY_LOOP_MS + extraMs
-                        || clock.since(processHeardAtMs.getOrDefault(entry.process(), Pace.NEVER))
-                            >= Pace.DEAD_MS + extraMs);
-    if (struck) {
-      changedAtMs = clock.nowMs();
+    struckHeardAtMs.values().removeIf(atMs -> clock.since(atMs) > STALL_MS);
+    processIndulgedAtMs.values().removeIf(atMs -> clock.since(atMs) > INDULGED_FOR_MS);
+    for (Entry entry : List.copyOf(entries.values())) {
+      long allowedMs = processIndulgedAtMs.containsKey(entry.process()) ? STALL_MS : Pace.DEAD_MS;
+      long processSilenceMs =
+          clock.since(processHeardAtMs.getOrDefault(entry.process(), Pace.NEVER));
+      if (clock.since(entry.heardAtMs) >= BUSY_LOOP_MS + extraMs
+          || processSilenceMs >= allowedMs + extraMs) {
+        entries.remove(entry.address());
+        struckHeardAtMs.put(entry.member, entry.heardAtMs);
+        changedAtMs = clock.nowMs();
+      }
     }
   }
 

@@ -4,10 +4,10 @@
  *
  * <p>Start at {@link dev.tern.core.cluster.Membership}. Every host has an {@code Attendance}
  * (heartbeats and the {@code Election}), {@code Holdings} (what its tenant must do) and {@code
- * Abroad} (pings to other regions). One host is also the {@code Coordinator}, with a {@code Roll}
- * of live hosts, a {@code Balancer} and a {@code Registrar} for the topology. The only thing
- * written is its {@code Charter}, in the system shard, and no assignment is announced before it is
- * there.
+ * Abroad} (pings to other regions). In a large region heartbeats pass through a {@code Deputy}. One
+ * host is also the {@code Coordinator}, with a {@code Roll} of live hosts, a {@code Balancer} and a
+ * {@code Registrar} for the topology. The only thing written is its {@code Charter}, in the system
+ * shard, and no assignment is announced before it is there.
  */
 @NullMarked
 package dev.tern.core.cluster;

@@ -21,10 +21,13 @@ final class ConvergenceTest {
   private final FakeStore store;
   private final List<Node> nodes;
 
-  /** A fixed share of the seeds, and those that once failed. Set the property to run more. */
+  /**
+   * A fixed share of the seeds, and those that once failed. Set the property to run more. Regions
+   * of seeds below 1 are large enough for deputies.
+   */
   static IntStream seeds() {
     int count = Integer.getInteger("tern.membership.seeds", 120);
-    return IntStream.concat(IntStream.rangeClosed(1, count), IntStream.of(118, 196, 1430))
+    return IntStream.concat(IntStream.rangeClosed(-count / 10, count), IntStream.of(118, 196, 1430))
         .distinct();
   }
 
@@ -32,7 +35,8 @@ final class ConvergenceTest {
     world = new World(seed);
     world.run(world.random.nextInt(1000));
     store = world.store("a");
-    nodes = world.start("a", 1 + world.random.nextInt(7), 1 + world.random.nextInt(3));
+    int count = 1 + world.random.nextInt(7) + (seed > 0 ? 0 : Uplink.MOST_DIRECT);
+    nodes = world.start("a", count, 1 + world.random.nextInt(3));
   }
 
   @Test

@@ -96,6 +96,34 @@ final class FailoverTest {
   }
 
   @RepeatedTest(SEEDS)
+  void aMachineThatKeepsStallingIsDroppedOnlyOnce() {
+    follower.pause(1300);
+    world.run(15_000);
+    long fences = store.fences();
+    assertThat(fences).isGreaterThan(Limits.SHARDS);
+
+    for (int i = 0; i < 5; i++) {
+      follower.pause(1300);
+      world.run(10_000);
+    }
+    assertThat(store.fences()).isEqualTo(fences);
+
+    follower.kill();
+    world.within(50, () -> serveAll(without(nodes, follower)));
+  }
+
+  @RepeatedTest(SEEDS)
+  void aLongPauseEarnsNoPatienceAndAShortOneNotForEver() {
+    for (long pauseMs : new long[] {5000, 1300}) {
+      follower.pause(pauseMs);
+      world.within(1000, () -> serveAll(without(nodes, follower)));
+      world.run(pauseMs == 5000 ? 15_000 : Roll.INDULGED_FOR_MS + 1000);
+    }
+    follower.pause(5000);
+    world.within(1000, () -> serveAll(without(nodes, follower)));
+  }
+
+  @RepeatedTest(SEEDS)
   void collectorPausesMoveNothing() {
     long elections = store.elections();
     for (int i = 0; i < 200; i++) {

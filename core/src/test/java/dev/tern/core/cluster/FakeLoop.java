@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class FakeLoop implements Loop, Network {
   final Address address;
   final Set<Address> dialled = new LinkedHashSet<>();
+  final Set<Address> sentTo = new LinkedHashSet<>();
   long messagesSent;
   long bytesSent;
   boolean dead;
@@ -83,6 +84,7 @@ final class FakeLoop implements Loop, Network {
   private void send(Address to, Message message) {
     Output out = new Output();
     message.write(out);
+    sentTo.add(to);
     messagesSent++;
     bytesSent += out.size();
     FakeLoop target = world.loops.get(to);

@@ -4,7 +4,7 @@ import static dev.tern.core.cluster.World.coordinator;
 import static dev.tern.core.cluster.World.serveAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.core.port.Address;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,27 +20,26 @@ final class GrowthTest {
             .toList();
     world.run(8000);
     assertThat(regions).allMatch(World::serveAll);
-    List<Address> coordinators =
-        regions.stream()
-            .map(nodes -> nodes.getFirst().first().membership.status().coordinator())
-            .toList();
-    List<FakeLoop> loops =
-        world.loops.values().stream().filter(loop -> !coordinators.contains(loop.address)).toList();
-    world.loops.values().forEach(loop -> loop.messagesSent = loop.bytesSent = 0);
+    Collection<FakeLoop> loops = world.loops.values();
+    loops.forEach(loop -> loop.messagesSent = loop.bytesSent = 0);
+    loops.forEach(loop -> loop.sentTo.clear());
     world.run(10_000);
 
     // A heartbeat, and a ping to at most three hosts in each other region, five times a second.
+    // Only a region's coordinator and its fifteen deputies do more.
+    assertThat(loops)
+        .filteredOn(
+            loop ->
+                loop.messagesSent / 10 > 65
+                    || loop.bytesSent / 10 >= 4000
+                    || loop.dialled.size() >= 25)
+        .hasSizeLessThanOrEqualTo(5 * 16);
     assertThat(loops)
         .allSatisfy(
             loop -> {
-              assertThat(loop.messagesSent / 10).isBetween(25L, 65L);
-              assertThat(loop.bytesSent / 10).isLessThan(4000);
-              assertThat(loop.dialled).hasSizeLessThan(25);
+              assertThat(loop.messagesSent / 10).isBetween(25L, 300L);
+              assertThat(loop.sentTo).hasSizeLessThan(45);
             });
-    assertThat(coordinators)
-        .allSatisfy(
-            address ->
-                assertThat(world.loops.get(address).messagesSent / 10).isLessThan(202 * 5 + 65));
   }
 
   @Test
