@@ -17,7 +17,7 @@ final class RestingTable {
 
   // A slot is three integers, side by side so that one cache line serves a look-up.
   private static final int HASH = 0;
-  private static final int CHAIN = 1;
+  private static final int ITEM = 1;
   private static final int USED_AT_S = 2;
   private static final int STRIDE = 3;
 
@@ -38,27 +38,27 @@ final class RestingTable {
   }
 
   boolean contains(ActorId actor) {
-    return chain(find(actor, false)) != Shelf.NONE;
+    return item(find(actor)) != Shelf.NONE;
   }
 
   @Nullable Image get(ActorId actor, long nowS) {
-    int slot = find(actor, true);
-    if (chain(slot) == Shelf.NONE) {
+    int slot = find(actor);
+    if (item(slot) == Shelf.NONE) {
       return null;
     }
     table[slot * STRIDE + USED_AT_S] = (int) nowS;
-    Input entry = new Input(scratch.array(), 0, scratch.size());
+    Input entry = shelf.read(item(slot));
     entry.skip(entry.readCount());
     return Image.read(entry);
   }
 
   void put(ActorId actor, Image image, long nowS) {
-    int slot = find(actor, false);
-    size += chain(slot) == Shelf.NONE ? 1 : 0;
+    int slot = find(actor);
+    size += item(slot) == Shelf.NONE ? 1 : 0;
     actor.write(scratch.truncate(0));
     image.write(scratch);
     table[slot * STRIDE + HASH] = actor.hashCode();
-    table[slot * STRIDE + CHAIN] = shelf.write(chain(slot), scratch);
+    table[slot * STRIDE + ITEM] = shelf.write(item(slot), scratch);
     table[slot * STRIDE + USED_AT_S] = (int) nowS;
     if (4 * size > 3 * (mask + 1)) {
       grow();
@@ -70,7 +70,7 @@ final class RestingTable {
     int victim = -1;
     for (int seen = 0; seen < Math.min(size, EVICTION_SAMPLE); hand++) {
       int slot = hand & mask;
-      if (chain(slot) != Shelf.NONE) {
+      if (item(slot) != Shelf.NONE) {
         seen++;
         victim = victim < 0 || usedAtS(slot) < usedAtS(victim) ? slot : victim;
       }
@@ -82,7 +82,7 @@ final class RestingTable {
   int evictUnusedSince(long sinceS) {
     int before = size;
     for (int slot = 0; slot <= mask && sinceS > 0; slot++) {
-      while (chain(slot) != Shelf.NONE && usedAtS(slot) < sinceS) {
+      while (item(slot) != Shelf.NONE && usedAtS(slot) < sinceS) {
         remove(slot);
       }
     }
@@ -91,8 +91,8 @@ final class RestingTable {
 
   void clear() {
     for (int slot = 0; slot <= mask; slot++) {
-      if (chain(slot) != Shelf.NONE) {
-        shelf.remove(chain(slot));
+      if (item(slot) != Shelf.NONE) {
+        shelf.remove(item(slot));
       }
     }
     table = new int[2 * STRIDE];
@@ -100,48 +100,35 @@ final class RestingTable {
     size = 0;
   }
 
-  /**
-   * The actor's slot, or the empty one where it would go. If asked, its entry is left in the
-   * scratch buffer.
-   */
-  private int find(ActorId actor, boolean whole) {
-    byte[] name = actor.bytes();
-    for (int slot = start(actor.hashCode()); ; slot = (slot + 1) & mask) {
-      if (chain(slot) == Shelf.NONE) {
-        return slot;
-      }
-      if (table[slot * STRIDE + HASH] == actor.hashCode()) {
-        shelf.read(
-            chain(slot),
-            whole ? Integer.MAX_VALUE : name.length + Short.BYTES,
-            scratch.truncate(0));
-        Input entry = new Input(scratch.array(), 0, scratch.size());
-        if (entry.readVarInt() == name.length
-            && Arrays.equals(
-                scratch.array(),
-                entry.position(),
-                entry.position() + name.length,
-                name,
-                0,
-                name.length)) {
-          return slot;
-        }
-      }
+  /** The actor's slot, or the empty one where it would go. */
+  private int find(ActorId actor) {
+    int slot = start(actor.hashCode());
+    while (item(slot) != Shelf.NONE
+        && !(table[slot * STRIDE + HASH] == actor.hashCode() && holds(slot, actor.bytes()))) {
+      slot = (slot + 1) & mask;
     }
+    return slot;
+  }
+
+  private boolean holds(int slot, byte[] name) {
+    Input entry = shelf.read(item(slot));
+    int length = entry.readCount();
+    int at = entry.position();
+    return Arrays.equals(entry.array(), at, at + length, name, 0, name.length);
   }
 
   /** Closes the gap by moving back each later entry that may stand earlier. */
   private void remove(int slot) {
-    shelf.remove(chain(slot));
+    shelf.remove(item(slot));
     size--;
     int gap = slot;
-    for (int next = (gap + 1) & mask; chain(next) != Shelf.NONE; next = (next + 1) & mask) {
+    for (int next = (gap + 1) & mask; item(next) != Shelf.NONE; next = (next + 1) & mask) {
       if (((next - start(table[next * STRIDE + HASH])) & mask) >= ((next - gap) & mask)) {
         System.arraycopy(table, next * STRIDE, table, gap * STRIDE, STRIDE);
         gap = next;
       }
     }
-    table[gap * STRIDE + CHAIN] = Shelf.NONE;
+    table[gap * STRIDE + ITEM] = Shelf.NONE;
   }
 
   private void grow() {
@@ -149,9 +136,9 @@ final class RestingTable {
     table = new int[2 * old.length];
     mask = 2 * mask + 1;
     for (int from = 0; from < old.length; from += STRIDE) {
-      if (old[from + CHAIN] != Shelf.NONE) {
+      if (old[from + ITEM] != Shelf.NONE) {
         int slot = start(old[from + HASH]);
-        while (chain(slot) != Shelf.NONE) {
+        while (item(slot) != Shelf.NONE) {
           slot = (slot + 1) & mask;
         }
         System.arraycopy(old, from, table, slot * STRIDE, STRIDE);
@@ -164,8 +151,8 @@ final class RestingTable {
     return (int) ((hash * 0x9E3779B97F4A7C15L) >>> 32) & mask;
   }
 
-  private int chain(int slot) {
-    return table[slot * STRIDE + CHAIN];
+  private int item(int slot) {
+    return table[slot * STRIDE + ITEM];
   }
 
   private int usedAtS(int slot) {

@@ -44,15 +44,12 @@ final class Resident implements Sequencer.Seat {
   private final Shard shard;
   private final ActorType<?> type;
   private final ActorId id;
+  private final Clientele clientele;
 
   /** A build in which the actor is single-instance keeps the sequencer that it finds stored. */
   private @Nullable Sequencer sequencer;
 
   private long version;
-  private @Nullable Outcomes outcomes;
-
-  /** The outcomes as the header has them. A query never needs them read. */
-  private @Nullable Input unreadOutcomes;
 
   /** Until when the store may hold named outcomes, which a handover must then take along. */
   private long memoriesUntilS;
@@ -69,6 +66,7 @@ final class Resident implements Sequencer.Seat {
     this.shard = shard;
     this.type = type;
     this.id = id;
+    this.clientele = new Clientele(home, shard, id);
     this.sequencer =
         type.instances() == Instances.MULTI ? new Sequencer(shard, id, home, this) : null;
   }
@@ -82,10 +80,7 @@ final class Resident implements Sequencer.Seat {
       sequencer = sequencer != null ? sequencer : new Sequencer(shard, id, home, this);
       sequencer.feed().readHeader(in);
     }
-    unreadOutcomes = in;
-    if (shiftS != 0) {
-      outcomes().shiftClock(shiftS);
-    }
+    clientele.readHeader(in, shiftS);
   }
 
   void writeHeader(Output out) {
@@ -93,9 +88,7 @@ final class Resident implements Sequencer.Seat {
     if (sequencer != null) {
       sequencer.feed().writeHeader(out);
     }
-    outcomes().forgetExpired(shard.clockS(), _ -> false);
-    outcomes().shedResults();
-    outcomes().write(out);
+    clientele.writeHeader(out);
   }
 
   @Nullable Sequencer sequencer() {
@@ -103,7 +96,7 @@ final class Resident implements Sequencer.Seat {
   }
 
   boolean hasMemories() {
-    return memoriesUntilS >= shard.clockS();
+    return memoriesUntilS >= shard.clockS() || clientele.hasAnnex();
   }
 
   /** Runs a call of a single-instance actor, or a linearizable query of a multi-instance one. */
@@ -119,14 +112,19 @@ final class Resident implements Sequencer.Seat {
               + " is stored as multi-instance, and may have copies; deploy it as that again");
       return;
     }
-    if (attempt.isQuery() || !attempt.call().id().named()) {
+    CallId call = attempt.call().id();
+    if (attempt.isQuery() || (!call.named() && clientele.atHand(call.client()))) {
       enqueue(attempt);
+      return;
+    }
+    if (!call.named()) {
+      clientele.fetch(call.client(), () -> home.call(attempt));
       return;
     }
     shard
         .memories()
         .recall(
-            Keys.memory(id, 0, attempt.call().id()),
+            Keys.memory(id, 0, call),
             home.<@Nullable Memory>pinned(
                 memory -> {
                   if (!home.houses(this)) {
@@ -217,13 +215,6 @@ final class Resident implements Sequencer.Seat {
     }
   }
 
-  private Outcomes outcomes() {
-    if (outcomes == null) {
-      outcomes = unreadOutcomes == null ? new Outcomes() : Outcomes.read(unreadOutcomes);
-    }
-    return outcomes;
-  }
-
   private void runQueued() {
     if (queued.isEmpty()) {
       return;
@@ -288,7 +279,7 @@ final class Resident implements Sequencer.Seat {
     }
 
     private Answer update(int index, Update update, boolean checkingSize) {
-      Answer earlier = update.id().named() ? null : outcomes().recall(update.id());
+      Answer earlier = update.id().named() ? null : clientele.recall(update.id());
       Integer twin = earlier == null ? ran.putIfAbsent(update.id(), index) : null;
       if (earlier == null && twin == null) {
         return checkingSize ? live().applyAndEncode(update) : live().apply(update);
@@ -316,10 +307,10 @@ final class Resident implements Sequencer.Seat {
           shard.memories().keep(Keys.memory(id, 0, call.id()), call.method(), answers[index]);
           memoriesUntilS = nowS + Outcomes.KEPT_S;
         } else {
-          outcomes().raiseFloor(call.id().client(), call.floor(), nowS);
-          outcomes().add(call.id(), answers[index], nowS);
+          clientele.add(call, answers[index], nowS);
         }
       }
+      clientele.save();
       return any;
     }
   }

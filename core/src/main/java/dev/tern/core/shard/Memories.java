@@ -116,8 +116,11 @@ public final class Memories {
   }
 
   private static int bit(byte[] key, int which) {
-    return (int) ((Arrays.hashCode(key) * 0x9E3779B97F4A7C15L) >>> (46 - 18 * which))
-        & (FILTER_BITS - 1);
+    long hash = 0;
+    for (byte b : key) {
+      hash = (hash ^ hash >>> 32 ^ b) * 0x9E3779B97F4A7C15L;
+    }
+    return (int) (hash >>> (46 - 18 * which)) & (FILTER_BITS - 1);
   }
 
   /** A key that compares by content. */

@@ -1,40 +1,50 @@
 package dev.tern.core.shard;
 
+import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where a host's idle actors lie: chains of small blocks in large arrays. The garbage collector
- * sees only the arrays, so an actor can be added, grow or go without anything being left for it to
- * copy. Any free block fits anywhere, so there is nothing to compact either.
+ * Where a host's idle actors lie: each in one cell of a large array. The garbage collector sees
+ * only the arrays, so an actor can be added, change or go without anything being left for it to
+ * copy.
+ *
+ * <p>Cells come in sizes at most a sixteenth apart, and each size has its own rack. A rack has no
+ * gaps, because its last item takes the place of any that leaves. So an item is known by a number
+ * that stays, and memory that one size gives up is free for any other.
  */
 public final class Shelf {
-  /** Names no chain. */
+  /** Names no item. */
   public static final int NONE = 0;
 
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
-  private static final int BLOCK_BITS = 7;
-  private static final int SLAB_BLOCK_BITS = 9;
-  private static final int BLOCK_BYTES = 1 << BLOCK_BITS;
 
-  /**
-   * A block starts with the number of the next one, or in a chain's last block with minus its fill.
-   */
-  private static final int LINK_BYTES = Integer.BYTES;
+  /** A cell starts with the number of its item. */
+  private static final int NUMBER_BYTES = Integer.BYTES;
 
-  private static final int PAYLOAD_BYTES = BLOCK_BYTES - LINK_BYTES;
+  private static final int LEAST_STEP_BITS = 4;
+  private static final int SIZES_A_DOUBLING_BITS = 4;
+  private static final int PAGE_BYTES = 32 << 10;
 
-  /** What the table that names a chain spends on it, at its usual fullness. */
-  private static final int INDEX_BYTES = 24;
+  /** What the tables that find an item spend on it, at their usual fullness. */
+  private static final int INDEX_BYTES = 32;
 
   private final long limitBytes;
-  private byte[][] slabs = new byte[1][];
+  private @Nullable Rack[] racks = {};
+
+  /** By item: its rack in the high half and its cell in the low. Or the next unused number. */
+  private long[] places = new long[16];
+
   private int neverUsed = NONE + 1;
-  private int free = NONE;
+  private int unused = NONE;
   private long usedBytes;
 
   public Shelf(long limitBytes) {
@@ -45,101 +55,129 @@ public final class Shelf {
     return usedBytes > limitBytes;
   }
 
+  public long limitBytes() {
+    return limitBytes;
+  }
+
   public long usedBytes() {
     return usedBytes;
   }
 
-  /** Overwrites a chain, or starts one in place of {@link #NONE}, and returns its name. */
-  public int write(int chain, Output bytes) {
-    int head = chain;
-    if (chain == NONE) {
-      head = take();
-      usedBytes += INDEX_BYTES;
+  /** Overwrites an item, or adds one in place of {@link #NONE}, and returns its number. */
+  public int write(int item, Output bytes) {
+    Rack rack = rackFor(NUMBER_BYTES + bytes.size());
+    if (item == NONE) {
+      item = takeNumber();
+      rack.add(item);
+    } else if (rack != rackOf(item)) {
+      rackOf(item).remove(cellOf(item));
+      rack.add(item);
     }
-    int block = head;
-    for (int at = 0; ; at += PAYLOAD_BYTES) {
-      int left = bytes.size() - at;
-      int next = link(block);
-      System.arraycopy(
-          bytes.array(),
-          at,
-          slab(block),
-          offset(block) + LINK_BYTES,
-          Math.min(left, PAYLOAD_BYTES));
-      if (left <= PAYLOAD_BYTES) {
-        setLink(block, -left);
-        giveBack(next);
-        return head;
-      }
-      if (next <= NONE) {
-        next = take();
-        setLink(block, next);
-      }
-      block = next;
-    }
+    int cell = cellOf(item);
+    System.arraycopy(
+        bytes.array(), 0, rack.page(cell), rack.offset(cell) + NUMBER_BYTES, bytes.size());
+    return item;
   }
 
-  /**
-   * Adds a chain's bytes to the output: all of them, or whole blocks until it holds {@code enough}.
-   */
-  public void read(int chain, int enough, Output out) {
-    for (int block = chain; block > NONE && out.size() < enough; ) {
-      int next = link(block);
-      out.writeRaw(slab(block), offset(block) + LINK_BYTES, next > NONE ? PAYLOAD_BYTES : -next);
-      block = next;
-    }
+  /** An item's bytes, and perhaps some more. They are valid until the shelf is next changed. */
+  public Input read(int item) {
+    Rack rack = rackOf(item);
+    int cell = cellOf(item);
+    return new Input(
+        rack.page(cell), rack.offset(cell) + NUMBER_BYTES, rack.cellBytes - NUMBER_BYTES);
   }
 
-  public void remove(int chain) {
-    giveBack(chain);
+  public void remove(int item) {
+    rackOf(item).remove(cellOf(item));
+    places[item] = unused;
+    unused = item;
     usedBytes -= INDEX_BYTES;
   }
 
-  private int take() {
-    int block = free;
-    if (block != NONE) {
-      free = link(block);
-    } else {
-      block = neverUsed++;
-      int slab = block >>> SLAB_BLOCK_BITS;
-      if (slab == slabs.length) {
-        slabs = Arrays.copyOf(slabs, 2 * slab);
+  private int takeNumber() {
+    usedBytes += INDEX_BYTES;
+    if (unused != NONE) {
+      int item = unused;
+      unused = (int) places[item];
+      return item;
+    }
+    if (neverUsed == places.length) {
+      places = Arrays.copyOf(places, neverUsed + neverUsed / 2);
+    }
+    return neverUsed++;
+  }
+
+  private Rack rackFor(int bytes) {
+    int doubling = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(bytes - 1);
+    int stepBits = Math.max(LEAST_STEP_BITS, doubling - SIZES_A_DOUBLING_BITS);
+    int steps = ((bytes - 1) >> stepBits) + 1;
+    int number = ((stepBits - LEAST_STEP_BITS) << SIZES_A_DOUBLING_BITS) + steps;
+    if (number >= racks.length) {
+      racks = Arrays.copyOf(racks, number + 1);
+    }
+    Rack rack = racks[number];
+    if (rack == null) {
+      rack = new Rack(number, steps << stepBits);
+      racks[number] = rack;
+    }
+    return rack;
+  }
+
+  private Rack rackOf(int item) {
+    return Objects.requireNonNull(racks[(int) (places[item] >>> Integer.SIZE)]);
+  }
+
+  private int cellOf(int item) {
+    return (int) places[item];
+  }
+
+  /** The cells of one size. The first {@code count} are in use. */
+  private final class Rack {
+    final int cellBytes;
+    private final int number;
+    private final int pageBits;
+    private final List<byte[]> pages = new ArrayList<>(1);
+    private int count;
+
+    Rack(int number, int cellBytes) {
+      this.number = number;
+      this.cellBytes = cellBytes;
+      long pageBytes = Math.min(PAGE_BYTES, limitBytes / 256);
+      this.pageBits = Long.numberOfTrailingZeros(Long.highestOneBit(pageBytes / cellBytes | 1));
+    }
+
+    void add(int item) {
+      if (count >> pageBits == pages.size()) {
+        pages.add(new byte[cellBytes << pageBits]);
       }
-      if (slabs[slab] == null) {
-        slabs[slab] = new byte[BLOCK_BYTES << SLAB_BLOCK_BITS];
+      INT.set(page(count), offset(count), item);
+      place(item, count++);
+      usedBytes += cellBytes;
+    }
+
+    void remove(int cell) {
+      int last = --count;
+      if (cell != last) {
+        System.arraycopy(page(last), offset(last), page(cell), offset(cell), cellBytes);
+        place((int) INT.get(page(cell), offset(cell)), cell);
+      }
+      usedBytes -= cellBytes;
+      // A page is kept until the one before it is half empty, so that none comes and goes.
+      if (count + (1 << pageBits) / 2 <= (pages.size() - 1) << pageBits) {
+        pages.removeLast();
       }
     }
-    setLink(block, NONE);
-    usedBytes += BLOCK_BYTES;
-    return block;
-  }
 
-  /** Frees blocks in their order, so that neighbours are taken together again. */
-  private void giveBack(int first) {
-    if (first <= NONE) {
-      return;
+    byte[] page(int cell) {
+      return pages.get(cell >> pageBits);
     }
-    int last = first;
-    for (usedBytes -= BLOCK_BYTES; link(last) > NONE; usedBytes -= BLOCK_BYTES) {
-      last = link(last);
+
+    int offset(int cell) {
+      return (cell & ((1 << pageBits) - 1)) * cellBytes;
     }
-    setLink(last, free);
-    free = first;
-  }
 
-  private int link(int block) {
-    return (int) INT.get(slab(block), offset(block));
-  }
-
-  private void setLink(int block, int link) {
-    INT.set(slab(block), offset(block), link);
-  }
-
-  private byte[] slab(int block) {
-    return slabs[block >>> SLAB_BLOCK_BITS];
-  }
-
-  private static int offset(int block) {
-    return (block & ((1 << SLAB_BLOCK_BITS) - 1)) << BLOCK_BITS;
+    private void place(int item, int cell) {
+      places[item] = (long) number << Integer.SIZE | cell;
+    }
   }
 }

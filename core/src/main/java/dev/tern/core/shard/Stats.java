@@ -32,6 +32,7 @@ public final class Stats {
     DELTA_WRITTEN,
     STATE_TOO_LARGE,
     OUTCOME_READ,
+    CLIENT_ANNEXED,
     CLAIM,
     HANDOVER_STARTED,
     HANDOVER_TAKEN,

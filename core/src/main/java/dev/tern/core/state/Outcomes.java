@@ -63,6 +63,14 @@ public final class Outcomes {
     return clients.stream().mapToLong(client -> client.lostCount).sum();
   }
 
+  public boolean knows(long clientId) {
+    return client(clientId) != null;
+  }
+
+  public int clientCount() {
+    return clients.size();
+  }
+
   public boolean isEmpty() {
     return clients.isEmpty();
   }

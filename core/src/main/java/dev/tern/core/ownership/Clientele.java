@@ -1,0 +1,126 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.state.Outcomes;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a resident remembers of the clients that number their calls. The first of them are in its
+ * header, which every update writes. Any more go to an {@link Annex}, so that an update costs no
+ * more however many clients, or tasks, have called.
+ */
+final class Clientele {
+  /** Going through this many in a header costs about a tenth of one read of the store. */
+  private static final int MOST_IN_HEADER = 128;
+
+  /** A host with little room for idle actors keeps fewer, and at least one. */
+  private static final int SHELF_BYTES_A_CLIENT = 512 << 10;
+
+  private final Home home;
+  private final Shard shard;
+  private final ActorId id;
+
+  /** The header's part, until it is needed. A query never needs it. */
+  private @Nullable Input unread;
+
+  private @Nullable Outcomes inHeader;
+  private @Nullable Annex annex;
+
+  Clientele(Home home, Shard shard, ActorId id) {
+    this.id = id;
+    this.home = home;
+    this.shard = shard;
+  }
+
+  /** Takes the rest of a header. {@code shiftS} restates its times on this shard's clock. */
+  void readHeader(Input in, long shiftS) {
+    if (in.readBoolean()) {
+      annex().readHeader(in, shiftS);
+    }
+    unread = in;
+    if (shiftS != 0) {
+      inHeader().shiftClock(shiftS);
+    }
+  }
+
+  void writeHeader(Output out) {
+    long nowS = shard.clockS();
+    if (annex != null && annex.expire(nowS)) {
+      annex = null;
+    }
+    out.writeBoolean(annex != null);
+    if (annex != null) {
+      annex.writeHeader(out);
+    }
+    inHeader().forgetExpired(nowS, _ -> false);
+    inHeader().shedResults();
+    inHeader().write(out);
+  }
+
+  /** Whether the store may hold some of this under keys that a handover must take along. */
+  boolean hasAnnex() {
+    return annex != null;
+  }
+
+  /** Whether all that is known of a client is in memory. If not, {@link #fetch} it. */
+  boolean atHand(long client) {
+    return annex == null || annex.holds(client) || inHeader().knows(client);
+  }
+
+  /** Reads a client. It stays at hand until the next {@link #save}. */
+  void fetch(long client, Runnable then) {
+    annex().fetch(client, then);
+  }
+
+  /** What a call that has been seen before is told, or null if it should run. */
+  @Nullable Answer recall(CallId call) {
+    return Objects.requireNonNullElse(annexed(call.client()), inHeader()).recall(call);
+  }
+
+  void add(CallMessage.Call call, Answer outcome, long nowS) {
+    long client = call.id().client();
+    boolean annexed =
+        annexed(client) != null
+            || (inHeader().clientCount() >= mostInHeader() && !inHeader().knows(client));
+    Outcomes outcomes = annexed ? annex().toChange(client, nowS) : inHeader();
+    outcomes.raiseFloor(client, call.floor(), nowS);
+    outcomes.add(call.id(), outcome, nowS);
+  }
+
+  /** Ends a run of calls, none of which may still be queued. The header must be saved with it. */
+  void save() {
+    if (annex != null) {
+      annex.save();
+    }
+  }
+
+  private @Nullable Outcomes annexed(long client) {
+    return annex == null ? null : annex.of(client);
+  }
+
+  private long mostInHeader() {
+    return Math.clamp(
+        shard.site().resting().limitBytes() / SHELF_BYTES_A_CLIENT, 1, MOST_IN_HEADER);
+  }
+
+  private Outcomes inHeader() {
+    if (inHeader == null) {
+      inHeader = unread == null ? new Outcomes() : Outcomes.read(unread);
+    }
+    return inHeader;
+  }
+
+  private Annex annex() {
+    if (annex == null) {
+      annex = new Annex(home, shard, id);
+    }
+    return annex;
+  }
+}
