@@ -13,5 +13,9 @@
       <groupId>dev.tern</groupId>
       <artifactId>tern-transport</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.nimbusds</groupId>
+      <artifactId>nimbus-jose-jwt</artifactId>
+    </dependency>
   </dependencies>
 </project>

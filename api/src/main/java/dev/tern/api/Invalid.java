@@ -13,6 +13,10 @@ public final class Invalid extends RuntimeException {
     this.flaw = flaw;
   }
 
+  public Answer.Invalid answer() {
+    return new Answer.Invalid(flaw, String.valueOf(getMessage()));
+  }
+
   public Answer.Flaw flaw() {
     return flaw;
   }

@@ -1,10 +1,12 @@
 package dev.tern.client;
 
+import dev.tern.api.Invalid;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
+import dev.tern.core.access.Scope;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
@@ -14,13 +16,17 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Protocol;
 import dev.tern.transport.Endpoint;
+import dev.tern.transport.Tls;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +34,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to one region of a cluster. Any number of threads may share it. Listeners run on its
@@ -51,6 +58,7 @@ public final class TernClient implements Tern, AutoCloseable {
   private final Transport transport;
   private final Endpoint endpoint;
   private final Routes routes;
+  private final Scope scope;
   private final Caller caller;
   private final CompletableFuture<Boolean> routed = new CompletableFuture<>();
   private final AtomicInteger handedOver = new AtomicInteger();
@@ -58,7 +66,12 @@ public final class TernClient implements Tern, AutoCloseable {
   private volatile int birthRegion;
 
   private TernClient(
-      Transport transport, Endpoint endpoint, List<Address> seeds, CallerSettings settings) {
+      Transport transport,
+      Endpoint endpoint,
+      List<Address> seeds,
+      CallerSettings settings,
+      Scope scope) {
+    this.scope = scope;
     this.transport = transport;
     this.endpoint = endpoint;
     this.routes = new RemoteRoutes(endpoint, endpoint, seeds);
@@ -77,7 +90,8 @@ public final class TernClient implements Tern, AutoCloseable {
   }
 
   @Override
-  public void call(Request request, Consumer<Answer> listener) {
+  public void call(Request request, Consumer<Answer> given) {
+    Consumer<Answer> listener = labelling(given);
     if (endpoint.inLoop() && !closed.get()) {
       caller.call(request, listener);
     } else {
@@ -87,7 +101,24 @@ public final class TernClient implements Tern, AutoCloseable {
 
   @Override
   public void inquire(String receipt, Consumer<Answer> listener) {
-    handOver(() -> caller.inquire(receipt, listener), listener);
+    handOver(
+        () -> {
+          try {
+            caller.inquire(scope.own(receipt).token(), labelling(listener));
+          } catch (Invalid e) {
+            listener.accept(e.answer());
+          }
+        },
+        listener);
+  }
+
+  private Consumer<Answer> labelling(Consumer<Answer> listener) {
+    return scope.isShared() ? listener : answer -> listener.accept(scope.labelled(answer));
+  }
+
+  /** Goes on under a newer token of the same subject. Call it before the last one expires. */
+  public void renewToken(String token) {
+    transport.present(token);
   }
 
   /** As {@link #inquire}, except that a tentative answer is followed by the verdict. */
@@ -179,6 +210,8 @@ public final class TernClient implements Tern, AutoCloseable {
     private String cluster = "tern";
     private CallerSettings settings = CallerSettings.defaults();
     private Duration linger = Duration.ZERO;
+    private @Nullable Tls tls;
+    private String token = "";
     private Duration connectTimeout = Duration.ofSeconds(30);
 
     private Builder() {}
@@ -210,6 +243,17 @@ public final class TernClient implements Tern, AutoCloseable {
       return this;
     }
 
+    /**
+     * Connects by TLS, as whoever the token names.
+     *
+     * @param authority the PEM file of the authority that signed the nodes' certificates
+     */
+    public Builder credentials(Path authority, String signedToken) {
+      tls = Tls.ofClient(authority);
+      token = signedToken;
+      return this;
+    }
+
     public Builder settings(CallerSettings other) {
       settings = other;
       return this;
@@ -232,25 +276,36 @@ public final class TernClient implements Tern, AutoCloseable {
     /**
      * Waits until a node has said who owns the region's shards.
      *
-     * @throws UncheckedIOException if none does in time
+     * @throws UncheckedIOException if none does in time, or if every seed refuses this client
      */
     public TernClient connect() {
       if (seeds.isEmpty()) {
         throw new IllegalStateException("give at least one seed, as host:port");
       }
+      Tls trust = tls;
       Transport transport =
-          Transport.client(TransportSettings.of(cluster, seeds.getFirst().region()));
+          Transport.client(
+              TransportSettings.of(cluster, seeds.getFirst().region())
+                  .asClient()
+                  .withTls(trust == null ? null : () -> trust));
+      transport.present(token);
+      CompletableFuture<String> refused = refusalByAll(transport);
       try {
+        Scope scope = new Scope(Subjects.of(token));
         Endpoint endpoint = transport.endpoint(0, linger.toNanos());
         TernClient client =
             endpoint
-                .submit(() -> new TernClient(transport, endpoint, List.copyOf(seeds), settings))
+                .submit(
+                    () -> new TernClient(transport, endpoint, List.copyOf(seeds), settings, scope))
                 .join();
-        if (client
-            .routed
-            .completeOnTimeout(false, connectTimeout.toMillis(), TimeUnit.MILLISECONDS)
-            .join()) {
+        client.routed.completeOnTimeout(false, connectTimeout.toMillis(), TimeUnit.MILLISECONDS);
+        CompletableFuture.anyOf(client.routed, refused).join();
+        if (client.routed.getNow(false)) {
           return client;
+        }
+        if (refused.isDone()) {
+          throw new UncheckedIOException(
+              new IOException("the cluster refused this client: " + refused.join()));
         }
         throw new UncheckedIOException(
             new IOException(
@@ -263,6 +318,19 @@ public final class TernClient implements Tern, AutoCloseable {
         transport.close();
         throw e;
       }
+    }
+
+    /** Completes, with the last reason, once no seed is left that might yet take this client. */
+    private CompletableFuture<String> refusalByAll(Transport transport) {
+      CompletableFuture<String> refused = new CompletableFuture<>();
+      Set<Address> untried = new HashSet<>(seeds);
+      transport.onRefusal(
+          (address, reason) -> {
+            if (untried.remove(address) && untried.isEmpty()) {
+              refused.complete(reason);
+            }
+          });
+      return refused;
     }
   }
 }

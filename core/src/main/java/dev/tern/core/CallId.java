@@ -5,6 +5,8 @@ import dev.tern.api.spi.Output;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What makes a retry the same call. Ids are compared within one actor only.
@@ -29,6 +31,17 @@ public record CallId(boolean named, long client, long sequence) {
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }
+  }
+
+  /** A named id: that of the key, or one that nobody else will use. */
+  public static CallId namedOrRandom(@Nullable String idempotencyKey, RandomGenerator random) {
+    return idempotencyKey != null
+        ? named(idempotencyKey)
+        : new CallId(true, random.nextLong(), random.nextLong());
+  }
+
+  public CallId withClient(long other) {
+    return new CallId(named, other, sequence);
   }
 
   /**

@@ -1,19 +1,32 @@
 package dev.tern.core;
 
+import dev.tern.api.Interceptor;
+import dev.tern.api.Intercepts;
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The actor types that a node hosts. */
+/** The actor types that a node hosts, and the interceptors that stand before them. */
 public final class Catalog {
   private final Int2ObjectOpenHashMap<ActorType<?>> byId = new Int2ObjectOpenHashMap<>();
   private final Map<String, ActorType<?>> byName = new TreeMap<>();
 
+  private final List<Interceptor> interceptors;
+
   public Catalog(Iterable<? extends ActorType<?>> types) {
+    this(types, List.of());
+  }
+
+  public Catalog(Iterable<? extends ActorType<?>> types, List<Interceptor> interceptors) {
+    this.interceptors =
+        interceptors.stream().sorted(Comparator.comparingInt(Catalog::orderOf)).toList();
     for (ActorType<?> type : types) {
       ActorType<?> clash = byId.put(type.id(), type);
       if (clash != null) {
@@ -30,6 +43,21 @@ public final class Catalog {
 
   public @Nullable ActorType<?> type(String name) {
     return byName.get(name);
+  }
+
+  public @Nullable ActorMethod method(ActorId actor, int methodId) {
+    ActorType<?> type = type(actor.type());
+    return type == null ? null : type.method(methodId);
+  }
+
+  /** In the order in which they run. */
+  public List<Interceptor> interceptors() {
+    return interceptors;
+  }
+
+  private static int orderOf(Interceptor interceptor) {
+    Intercepts marked = interceptor.getClass().getAnnotation(Intercepts.class);
+    return marked == null ? 0 : marked.order();
   }
 
   public Collection<ActorType<?>> types() {

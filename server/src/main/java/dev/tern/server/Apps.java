@@ -1,5 +1,6 @@
 package dev.tern.server;
 
+import dev.tern.api.Interceptor;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.Catalog;
 import dev.tern.server.config.BadConfig;
@@ -9,11 +10,12 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 
-/** Finds the actor types on the class path and in the configured jars. */
+/** Finds the actor types and interceptors on the class path and in the configured jars. */
 final class Apps {
   private Apps() {}
 
@@ -31,7 +33,12 @@ final class Apps {
         throw new BadConfig(
             "there are no actors in " + apps + "; compile them with the tern-codegen processor");
       }
-      return new Catalog(types);
+      List<Interceptor> interceptors =
+          ServiceLoader.load(Interceptor.class, loader).stream()
+              .sorted(Comparator.comparing(it -> it.type().getName()))
+              .map(ServiceLoader.Provider::get)
+              .toList();
+      return new Catalog(types, interceptors);
     } catch (ServiceConfigurationError | LinkageError | IllegalArgumentException e) {
       throw new BadConfig("cannot load the actors (" + e + "); check host.apps", e);
     }

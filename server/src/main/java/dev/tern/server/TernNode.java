@@ -6,6 +6,7 @@ import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NetworkConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.HttpServer;
+import dev.tern.server.security.Access;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
 import java.io.UncheckedIOException;
@@ -50,7 +51,9 @@ public final class TernNode implements AutoCloseable {
     try {
       DataFolder folder = DataFolder.open(config);
       stops.push(folder::close);
-      Transport transport = listen(config);
+      Access access = new Access(config, catalog);
+      stops.push(access::close);
+      Transport transport = listen(config, access);
       stops.push(transport::close);
       Parts parts = Parts.start(config, transport, catalog, folder.store());
       if (parts.store() != null) {
@@ -59,7 +62,7 @@ public final class TernNode implements AutoCloseable {
       Reporter reporter = new Reporter(parts, transport.traffic());
       stops.push(reporter::close);
       operations = new NodeOperations(config, parts, catalog, reporter);
-      HttpServer http = new HttpServer(config, transport, parts.gateways(), catalog, operations);
+      HttpServer http = new HttpServer(config, transport, parts.gateways(), access, operations);
       stops.push(() -> await("finish the HTTP requests", http.finish(), 3));
       stops.push(() -> await("hand over the shards", operations.drainHosts(), 10));
     } catch (RuntimeException e) {
@@ -77,12 +80,15 @@ public final class TernNode implements AutoCloseable {
         catalog.types().stream().map(ActorType::name).toList());
   }
 
-  private static Transport listen(NodeConfig config) {
+  private static Transport listen(NodeConfig config, Access access) {
     NetworkConfig network = config.network();
     return Transport.listening(
-        TransportSettings.of(config.cluster(), config.region()).withProxy(network.regionProxy()),
+        TransportSettings.of(config.cluster(), config.region())
+            .withProxy(network.regionProxy())
+            .withTls(access.nodeTls()),
         new InetSocketAddress(network.bind(), network.port()),
-        network.host());
+        network.host(),
+        access);
   }
 
   public NodeConfig config() {

@@ -1,12 +1,13 @@
 package dev.tern.transport;
 
+import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -25,6 +26,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   interface Owner extends Peer {
     /** Called every {@link #SWEEP_MS} while the connection is open. */
     void swept(Connection connection);
+
+    default int largestFrameBytes() {
+      return FrameWriter.LARGEST_FRAME_BYTES;
+    }
+
+    default void receive(Endpoint endpoint, Protocol protocol, Input message) {
+      endpoint.deliver(this, protocol, message);
+    }
+
+    /** Called after each read, which may have left part of a frame in the buffer. */
+    default void readEnded() {}
   }
 
   private final Channel channel;
@@ -40,7 +52,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private Connection(Endpoint endpoint, Channel channel, Owner owner, String region) {
     this.channel = channel;
     this.owner = owner;
-    this.reader = new FrameReader((protocol, in) -> endpoint.deliver(owner, protocol, in));
+    this.reader =
+        new FrameReader(
+            owner.largestFrameBytes(), (protocol, in) -> owner.receive(endpoint, protocol, in));
     this.totals = endpoint.transport().traffic().with(region);
   }
 
@@ -94,6 +108,19 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return Math.min(sweepsSinceRead, sweepsSinceWrite) * SWEEP_MS;
   }
 
+  /** The side that dialled closes first. A close from the other would look to it like a crash. */
+  boolean abandoned(TransportSettings settings) {
+    return idleMs() > 2 * settings.idleMs() + SWEEP_MS;
+  }
+
+  int bufferBytes() {
+    return reader.bufferBytes();
+  }
+
+  void trim() {
+    reader.trim();
+  }
+
   void sweep() {
     sweepsSinceRead++;
     sweepsSinceWrite++;
@@ -110,8 +137,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Closes with a reset, so that the kernel does not deliver stale bytes when a cut heals. */
   void abort() {
     if (channel.isOpen()) {
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
-      channel.close();
+      Sockets.reset(channel);
     }
   }
 
@@ -124,12 +150,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     sweepsSinceRead = 0;
     if (channel.isOpen()) {
       reader.feed(bytes);
+      owner.readEnded();
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    switch (cause) {
+    switch (Tls.failureIn(cause) instanceof IOException failure ? failure : cause) {
       case Malformed _ ->
           LOG.warn("Dropping the connection with {}: {}", owner, cause.getMessage());
       case IOException _ -> LOG.debug("The connection with {} broke", owner, cause);

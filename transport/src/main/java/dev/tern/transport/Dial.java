@@ -16,12 +16,17 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt to reach an address: the TCP connection, a proxy's tunnel, and the handshake. */
+/**
+ * One attempt to reach an address: the TCP connection, a proxy's tunnel, TLS, and the handshake.
+ */
 final class Dial extends ByteToMessageDecoder {
   static final long TIMEOUT_MS = 3000;
 
@@ -46,6 +51,7 @@ final class Dial extends ByteToMessageDecoder {
   private final Address address;
   private final Listener listener;
   private final Loop.Timer deadline;
+  private final String token;
   private @Nullable Channel channel;
   private boolean awaitingTunnel;
   private boolean over;
@@ -55,6 +61,7 @@ final class Dial extends ByteToMessageDecoder {
     this.settings = endpoint.transport().settings();
     this.address = address;
     this.listener = listener;
+    this.token = endpoint.transport().token();
     this.deadline = endpoint.scheduleMs(TIMEOUT_MS, this::timeOut);
   }
 
@@ -62,6 +69,11 @@ final class Dial extends ByteToMessageDecoder {
     Dial dial = new Dial(endpoint, address, listener);
     endpoint.execute(dial::connect);
     return dial;
+  }
+
+  /** The token in this dial's hello. */
+  String token() {
+    return token;
   }
 
   void cancel() {
@@ -119,8 +131,29 @@ final class Dial extends ByteToMessageDecoder {
 
   private void sayHello(ChannelHandlerContext context) {
     endpoint.transport().sockets().prepare(context.channel());
-    Hello hello = new Hello(settings.cluster(), settings.region(), address.endpoint());
-    context.writeAndFlush(hello.encode());
+    if (settings.tls() == null) {
+      context.writeAndFlush(hello());
+      return;
+    }
+    SslHandler tls = settings.tls().get().dial(context.alloc(), address.host(), address.port());
+    context.pipeline().addFirst(tls);
+    tls.handshakeFuture()
+        .addListener(
+            shaken -> {
+              if (!shaken.isSuccess()) {
+                exceptionCaught(context, shaken.cause());
+              } else if (Tls.reachesNodeOf(settings.cluster(), context.channel())) {
+                context.writeAndFlush(hello());
+              } else {
+                decline("its certificate is not one of cluster \"" + settings.cluster() + "\"");
+              }
+            });
+  }
+
+  private ByteBuf hello() {
+    return new Hello(
+            settings.cluster(), settings.region(), address.endpoint(), settings.node(), token)
+        .encode();
   }
 
   @Override
@@ -183,7 +216,15 @@ final class Dial extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    decline(null);
+    decline(
+        switch (Tls.failureIn(cause)) {
+          case NotSslRecordException _ -> "it does not speak TLS; secure both ends or neither";
+          case SSLHandshakeException e ->
+              "TLS failed ("
+                  + Tls.reasonFor(e)
+                  + "); check that both ends have the same authority, and that the certificate names the host";
+          case null, default -> null;
+        });
   }
 
   private void decline(@Nullable String refusal) {

@@ -2,6 +2,7 @@ package dev.tern.transport;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.core.access.Allowances;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
@@ -48,6 +49,10 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
    */
   private static final long FAR_LINGER_NANOS = 10_000_000;
 
+  /** Above what a few healthy clients can have queued, which is 32 MiB each. */
+  private static final long HOARD_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 96 << 20, 512 << 20);
+
   private final Transport transport;
   private final int id;
   private final long lingerNanos;
@@ -61,6 +66,8 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   private final Queue<PackingPeer> unsent = new ArrayDeque<>();
   private final Queue<PackingPeer> unsentFar = new ArrayDeque<>();
   private final Set<Connection> connections = new HashSet<>();
+  private final Hoard hoard = new Hoard(HOARD_BYTES);
+  private final Allowances allowances = new Allowances();
   private long nextSendNanos = System.nanoTime();
   private long nextFarSendNanos = nextSendNanos;
   private boolean lingering;
@@ -199,6 +206,19 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
       execute(finish);
       loop.terminationFuture().awaitUninterruptibly(10, TimeUnit.SECONDS);
     }
+  }
+
+  /** Bounds what slow clients make this loop hold, on any port. */
+  public Hoard hoard() {
+    return hoard;
+  }
+
+  Allowances allowances() {
+    return allowances;
+  }
+
+  void renewToken() {
+    execute(() -> remotePeers.values().forEach(RemotePeer::renewToken));
   }
 
   Transport transport() {

@@ -19,11 +19,17 @@ final class FrameReader {
   private static final Protocol[] PROTOCOLS = Protocol.values();
 
   private final BiConsumer<Protocol, Input> messages;
+  private final int largestFrameBytes;
   private final CRC32C checksum = new CRC32C();
   private byte[] buffer = new byte[0];
   private int size;
 
   FrameReader(BiConsumer<Protocol, Input> messages) {
+    this(FrameWriter.LARGEST_FRAME_BYTES, messages);
+  }
+
+  FrameReader(int largestFrameBytes, BiConsumer<Protocol, Input> messages) {
+    this.largestFrameBytes = largestFrameBytes;
     this.messages = messages;
   }
 
@@ -31,7 +37,7 @@ final class FrameReader {
   void feed(ByteBuf bytes) {
     int more = bytes.readableBytes();
     if (more > buffer.length - size) {
-      int doubled = Math.min(2 * buffer.length, FrameWriter.LARGEST_FRAME_BYTES + HEADER_BYTES);
+      int doubled = Math.min(2 * buffer.length, largestFrameBytes + HEADER_BYTES);
       buffer = Arrays.copyOf(buffer, Math.max(size + more, doubled));
     }
     bytes.readBytes(buffer, size, more);
@@ -48,6 +54,17 @@ final class FrameReader {
     }
   }
 
+  int bufferBytes() {
+    return buffer.length;
+  }
+
+  /** Lets go of the room that is not in use. */
+  void trim() {
+    if (size < buffer.length) {
+      buffer = Arrays.copyOf(buffer, size);
+    }
+  }
+
   /** Delivers the whole frames among the first {@code length} bytes, and says where they end. */
   int deliver(byte[] bytes, int length) {
     Input stream = new Input(bytes, 0, length);
@@ -55,7 +72,7 @@ final class FrameReader {
       int frameStart = stream.position();
       int frameBytes = stream.readInt();
       int expected = stream.readInt();
-      if (frameBytes < 0 || frameBytes > FrameWriter.LARGEST_FRAME_BYTES) {
+      if (frameBytes < 0 || frameBytes > largestFrameBytes) {
         throw new Malformed("a frame claims " + Integer.toUnsignedString(frameBytes) + " bytes");
       }
       if (frameBytes > stream.remaining()) {

@@ -18,7 +18,7 @@ final class FrameWriter {
   static final int LENGTH_BITS = 28;
 
   /** A frame is checked whole before any of it is delivered, so a long turn is cut into several. */
-  private static final int FULL_FRAME_BYTES = 256 << 10;
+  static final int FULL_FRAME_BYTES = 256 << 10;
 
   static final int LARGEST_FRAME_BYTES = FULL_FRAME_BYTES + Integer.BYTES + Limits.MESSAGE_BYTES;
 
@@ -72,6 +72,17 @@ final class FrameWriter {
 
   int size() {
     return out.size();
+  }
+
+  int bufferBytes() {
+    return out.array().length;
+  }
+
+  /** Lets go of the buffer, if it is empty. */
+  void trim() {
+    if (out.size() == 0 && bufferBytes() > 0) {
+      out = new Output(0);
+    }
   }
 
   void clear() {

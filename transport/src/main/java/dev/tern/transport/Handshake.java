@@ -17,17 +17,26 @@ final class Handshake {
 
   private static final int MAGIC = 0x5445524E;
   private static final int ENVELOPE_BYTES = 6;
+  private static final int LONGEST_BODY_BYTES = 8192;
 
   /**
    * Says whom the dialler expects to reach.
    *
    * @param region the dialler's own
+   * @param node whether the dialler claims to be a node; under TLS its certificate must agree
+   * @param token a client's, or empty
    */
-  record Hello(String cluster, String region, int endpoint) {
+  record Hello(String cluster, String region, int endpoint, boolean node, String token) {
     ByteBuf encode() {
       Output body =
           new Output().writeVarLong(Formats.WIRE.newest()).writeVarLong(Formats.WIRE.oldest());
-      return wrap(body.writeString(cluster).writeString(region).writeVarLong(endpoint));
+      body.writeString(cluster).writeString(region).writeVarLong(endpoint);
+      return wrap(body.writeBoolean(node).writeString(token));
+    }
+
+    @Override
+    public String toString() {
+      return "a hello from " + cluster + "/" + region;
     }
 
     static Hello read(Input in) {
@@ -38,7 +47,8 @@ final class Handshake {
             "the caller speaks wire version %s and this node %s; upgrade the older one, a release at a time"
                 .formatted(spoken, Formats.WIRE));
       }
-      return new Hello(in.readString(), in.readString(), in.readVarInt());
+      return new Hello(
+          in.readString(), in.readString(), in.readVarInt(), in.readBoolean(), in.readString());
     }
   }
 
@@ -76,6 +86,9 @@ final class Handshake {
       throw new Malformed("the other side does not speak Tern's wire protocol; check the port");
     }
     int length = stream.getUnsignedShort(stream.readerIndex() + Integer.BYTES);
+    if (length > LONGEST_BODY_BYTES) {
+      throw new Malformed("the greeting has " + length + " bytes; is the token too long?");
+    }
     if (stream.readableBytes() < ENVELOPE_BYTES + length) {
       return null;
     }

@@ -2,7 +2,7 @@ package dev.tern.transport;
 
 import io.netty.channel.Channel;
 
-/** Whoever connected to this endpoint. It is gone for good when that connection closes. */
+/** A node that connected to this endpoint. It is gone for good when that connection closes. */
 final class InboundPeer extends PackingPeer implements Connection.Owner {
   private final String name;
   private final Connection connection;
@@ -25,8 +25,7 @@ final class InboundPeer extends PackingPeer implements Connection.Owner {
 
   @Override
   public void swept(Connection swept) {
-    // The side that dialled closes first. A close from this side would look to it like a crash.
-    if (swept.idleMs() > 2 * endpoint.transport().settings().idleMs() + Connection.SWEEP_MS) {
+    if (swept.abandoned(endpoint.transport().settings())) {
       swept.close();
     } else {
       swept.acknowledge();

@@ -4,7 +4,8 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
 
 /** A peer that gathers the messages of a turn, to pass them on together. */
-abstract sealed class PackingPeer implements Peer permits LocalPeer, RemotePeer, InboundPeer {
+abstract sealed class PackingPeer implements Peer
+    permits LocalPeer, RemotePeer, InboundPeer, ClientPeer {
   final Endpoint endpoint;
   final FrameWriter frames = new FrameWriter();
   private final boolean far;

@@ -13,6 +13,8 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,10 +24,12 @@ final class Reception extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(Reception.class);
 
   private final Transport transport;
+  private final Admission admission;
   private @Nullable Future<?> deadline;
   private boolean turnedAway;
 
-  Reception(Transport transport) {
+  Reception(Transport transport, Admission admission) {
+    this.admission = admission;
     this.transport = transport;
   }
 
@@ -50,7 +54,7 @@ final class Reception extends ByteToMessageDecoder {
         admit(context.channel(), Hello.read(body), stream);
       }
     } catch (Malformed e) {
-      LOG.warn("Turning away {}: {}", context.channel().remoteAddress(), e.getMessage());
+      admission.report(context.channel(), String.valueOf(e.getMessage()));
       turnAway(context.channel(), new Reply(Verdict.REFUSED, String.valueOf(e.getMessage())));
     }
     if (turnedAway) {
@@ -67,6 +71,7 @@ final class Reception extends ByteToMessageDecoder {
     if (rest.isReadable()) {
       throw new Malformed("the caller did not wait to be welcomed");
     }
+    Consumer<Endpoint> welcome = admission.admit(channel, hello);
     Endpoint endpoint = transport.find(hello.endpoint());
     if (endpoint == null) {
       turnAway(channel, new Reply(Verdict.ABSENT, "no endpoint " + hello.endpoint()));
@@ -77,7 +82,8 @@ final class Reception extends ByteToMessageDecoder {
     endpoint.adopt(
         channel,
         () -> {
-          InboundPeer _ = new InboundPeer(endpoint, channel, hello.region());
+          transport.sockets().prepare(channel);
+          welcome.accept(endpoint);
           channel.writeAndFlush(new Reply(Verdict.WELCOME, "").encode(), channel.voidPromise());
         });
   }
@@ -89,6 +95,9 @@ final class Reception extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (Tls.failureIn(cause) instanceof SSLHandshakeException failure) {
+      admission.report(context.channel(), "TLS failed: " + Tls.reasonFor(failure));
+    }
     LOG.debug("A handshake with {} broke off", context.channel().remoteAddress(), cause);
     context.close();
   }

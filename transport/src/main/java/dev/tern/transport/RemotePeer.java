@@ -42,6 +42,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, Dial.Lis
   private long backoffMs = LEAST_BACKOFF_MS;
   private long lastWantedMs;
   private String lastRefusal = "";
+  private String tokenShown = "";
 
   RemotePeer(Endpoint endpoint, Address address) {
     super(endpoint, endpoint.transport().settings().isFar(address.region()));
@@ -122,7 +123,20 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, Dial.Lis
     backoffMs = LEAST_BACKOFF_MS;
     lastRefusal = "";
     channel.closeFuture().addListener(_ -> endpoint.execute(() -> closed(fresh)));
+    tokenShown = dial.token();
+    renewToken();
     flush();
+  }
+
+  /** It goes ahead of what is queued, and past a full queue, or the old token would run out. */
+  void renewToken() {
+    String token = endpoint.transport().token();
+    if (connection != null && !token.equals(tokenShown)) {
+      tokenShown = token;
+      FrameWriter renewal = new FrameWriter();
+      renewal.add(new Renewal(token));
+      connection.write(renewal);
+    }
   }
 
   @Override
@@ -130,6 +144,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, Dial.Lis
     if (refusal != null && !refusal.equals(lastRefusal)) {
       lastRefusal = refusal;
       LOG.warn("{} declined the connection: {}", address, refusal);
+      endpoint.transport().refused(address, refusal);
     }
     cancelDials();
     if (connection != null && !isSuspect(connection)) {

@@ -41,10 +41,15 @@ final class Sockets {
     return epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
-  /**
-   * Readies a channel that reaches its peer, just before the handshake. Anything that wraps the
-   * whole stream, such as TLS, belongs here: a proxy's tunnel is open by now, on both sides.
-   */
+  /** Drops what is unsent. It goes beneath TLS, whose goodbye would wait behind all that. */
+  static void reset(Channel channel) {
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      channel.pipeline().firstContext().close();
+    }
+  }
+
+  /** Readies a channel for its traffic. A stranger's is not, and so reads into small buffers. */
   void prepare(Channel channel) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setWriteBufferWaterMark(queueBound);

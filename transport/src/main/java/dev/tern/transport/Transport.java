@@ -2,6 +2,8 @@ package dev.tern.transport;
 
 import dev.tern.core.port.Address;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
@@ -15,19 +17,21 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A process's endpoints, and the one TCP port, if any, behind which they all listen. */
 public final class Transport implements AutoCloseable {
-  private static final int MOST_CONNECTIONS = 16_384;
+  private static final String PLAIN_TEXT =
+      "this cluster speaks only TLS; give the caller the cluster's authority (ca.pem)";
 
   private final TransportSettings settings;
   private final Sockets sockets;
   private final Traffic traffic = new Traffic();
   private final Map<Integer, Endpoint> endpoints = new ConcurrentHashMap<>();
-  private final AtomicInteger accepted = new AtomicInteger();
+  private volatile String token = "";
+  private volatile BiConsumer<Address, String> refusals = (_, _) -> {};
   private volatile @Nullable Address self;
   private @Nullable TurnLoop acceptor;
 
@@ -43,15 +47,23 @@ public final class Transport implements AutoCloseable {
 
   /** A transport that others reach at the address it binds. Port 0 picks a free one. */
   public static Transport listening(TransportSettings settings, String host, int port) {
-    return listening(settings, new InetSocketAddress(host, port), host);
+    return listening(settings, new InetSocketAddress(host, port), host, null);
   }
 
-  /** A transport that others reach at {@code advertisedHost}, on the port that it binds. */
+  /**
+   * A transport that others reach at {@code advertisedHost}, on the port that it binds.
+   *
+   * @param doorman null takes everyone for a node
+   */
   public static Transport listening(
-      TransportSettings settings, InetSocketAddress bind, String advertisedHost) {
+      TransportSettings settings,
+      InetSocketAddress bind,
+      String advertisedHost,
+      @Nullable Doorman doorman) {
+    Admission admission = new Admission(settings, doorman);
     Transport transport = new Transport(settings);
     try {
-      Channel port = transport.accept(bind, transport::receive);
+      Channel port = transport.accept(bind, channel -> transport.receive(channel, admission));
       int number = ((InetSocketAddress) port.localAddress()).getPort();
       transport.self = new Address(settings.region(), advertisedHost, number, 0);
       return transport;
@@ -88,6 +100,17 @@ public final class Transport implements AutoCloseable {
       throw new IllegalStateException("a client-only transport has no address");
     }
     return own.withEndpoint(endpoint);
+  }
+
+  /** Sets the token that a client shows, on the connections that are open too. */
+  public void present(String newer) {
+    token = newer;
+    endpoints.values().forEach(Endpoint::renewToken);
+  }
+
+  /** Sets who hears, on an endpoint's thread, why an address would not take a connection. */
+  public void onRefusal(BiConsumer<Address, String> listener) {
+    refusals = listener;
   }
 
   public Traffic traffic() {
@@ -143,15 +166,23 @@ public final class Transport implements AutoCloseable {
     endpoints.values().forEach(Endpoint::close);
   }
 
-  private void receive(Channel channel) {
+  private void receive(Channel channel, Admission admission) {
     channel.parent().eventLoop().register(channel);
-    channel.closeFuture().addListener(_ -> accepted.decrementAndGet());
-    if (accepted.incrementAndGet() > MOST_CONNECTIONS) {
-      channel.close();
-      return;
+    admission.arrived(channel);
+    if (settings.tls() != null) {
+      ByteBuf refusal = new Handshake.Reply(Handshake.Verdict.REFUSED, PLAIN_TEXT).encode();
+      channel.pipeline().addLast(settings.tls().get().gate(ByteBufUtil.getBytes(refusal)));
+      refusal.release();
     }
-    sockets.prepare(channel);
-    channel.pipeline().addLast(new Reception(this));
+    channel.pipeline().addLast(new Reception(this, admission));
+  }
+
+  String token() {
+    return token;
+  }
+
+  void refused(Address by, String reason) {
+    refusals.accept(by, reason);
   }
 
   TransportSettings settings() {

@@ -1,6 +1,7 @@
 package dev.tern.transport;
 
 import java.net.InetSocketAddress;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param queueBytes a peer with this much unsent takes no more messages
  * @param idleMs a connection that carried nothing for this long is closed
  * @param preferEpoll false forces NIO, whose timers are only good to a millisecond
+ * @param tls asked for each new connection, so that certificates can change; null for plain text
+ * @param node false for a client, which may only call actors
  */
 public record TransportSettings(
     String cluster,
@@ -18,10 +21,12 @@ public record TransportSettings(
     @Nullable InetSocketAddress proxy,
     int queueBytes,
     long idleMs,
-    boolean preferEpoll) {
+    boolean preferEpoll,
+    @Nullable Supplier<Tls> tls,
+    boolean node) {
 
   public static TransportSettings of(String cluster, String region) {
-    return new TransportSettings(cluster, region, null, 32 << 20, 60_000, true);
+    return new TransportSettings(cluster, region, null, 32 << 20, 60_000, true, null, true);
   }
 
   /** Whether a peer is in another region. A client, or its seed, may name none. */
@@ -30,18 +35,29 @@ public record TransportSettings(
   }
 
   public TransportSettings withProxy(@Nullable InetSocketAddress other) {
-    return new TransportSettings(cluster, region, other, queueBytes, idleMs, preferEpoll);
+    return new TransportSettings(
+        cluster, region, other, queueBytes, idleMs, preferEpoll, tls, node);
   }
 
   public TransportSettings withQueueBytes(int other) {
-    return new TransportSettings(cluster, region, proxy, other, idleMs, preferEpoll);
+    return new TransportSettings(cluster, region, proxy, other, idleMs, preferEpoll, tls, node);
   }
 
   public TransportSettings withIdleMs(long other) {
-    return new TransportSettings(cluster, region, proxy, queueBytes, other, preferEpoll);
+    return new TransportSettings(cluster, region, proxy, queueBytes, other, preferEpoll, tls, node);
   }
 
   public TransportSettings withoutEpoll() {
-    return new TransportSettings(cluster, region, proxy, queueBytes, idleMs, false);
+    return new TransportSettings(cluster, region, proxy, queueBytes, idleMs, false, tls, node);
+  }
+
+  public TransportSettings withTls(@Nullable Supplier<Tls> other) {
+    return new TransportSettings(
+        cluster, region, proxy, queueBytes, idleMs, preferEpoll, other, node);
+  }
+
+  public TransportSettings asClient() {
+    return new TransportSettings(
+        cluster, region, proxy, queueBytes, idleMs, preferEpoll, tls, false);
   }
 }

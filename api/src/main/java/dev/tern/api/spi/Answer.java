@@ -71,6 +71,10 @@ public sealed interface Answer {
   enum Flaw {
     MALFORMED,
     NOT_FOUND,
-    TOO_LARGE
+    TOO_LARGE,
+    /** There is no token, or it is not valid. */
+    UNAUTHENTICATED,
+    /** A rule or an interceptor does not let this caller do this. */
+    FORBIDDEN
   }
 }

@@ -44,6 +44,10 @@ public sealed interface CallMessage extends Message {
       return new Call(other, actor, method, id, floor, view, ifVersion, moveHere, arguments);
     }
 
+    public Call withId(CallId other) {
+      return new Call(ticket, actor, method, other, floor, view, ifVersion, moveHere, arguments);
+    }
+
     public static Call readFields(Input in) {
       long ticket = in.readVarLong();
       ActorId actor = ActorId.read(in);

@@ -41,6 +41,10 @@ public record UpdateReceipt(int region, ActorId actor, int method, CallId id, lo
     return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
   }
 
+  public UpdateReceipt withId(CallId other) {
+    return new UpdateReceipt(region, actor, method, other, issuedAtS);
+  }
+
   static UpdateReceipt read(Input in) {
     return new UpdateReceipt(
         in.readVarInt(), ActorId.read(in), in.readInt(), CallId.read(in), in.readVarLong());

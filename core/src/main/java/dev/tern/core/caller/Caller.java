@@ -91,11 +91,13 @@ public final class Caller implements Tern {
       call(request, listener);
       return;
     }
-    String key = request.idempotencyKey();
-    CallId id =
-        key != null
-            ? CallId.named(key)
-            : new CallId(true, loop.random().nextLong(), loop.random().nextLong());
+    CallId id = CallId.namedOrRandom(request.idempotencyKey(), loop.random());
+    callOnce(request, id, awaitVerdict, listener);
+  }
+
+  /** As {@link #callOnce(Request, boolean, Consumer)}, under a named id given from outside. */
+  public void callOnce(
+      Request request, CallId id, boolean awaitVerdict, Consumer<Answer> listener) {
     callAs(request, id, 0, awaitVerdict ? Interest.VERDICT_BY_DEADLINE : Interest.FIRST, listener);
   }
 

@@ -151,7 +151,10 @@ final class Courier {
       // Its host may have died with it, and the attempt sent since be accepted in another place.
       return;
     }
-    if (!(answer instanceof Refused || answer instanceof Answer.InDoubt)) {
+    if (exchange.doubtful && exchange.writes() && isDenial(answer)) {
+      // This attempt was turned away at the door, which says nothing of the one before it.
+      finish(exchange, IN_DOUBT, 0);
+    } else if (!(answer instanceof Refused || answer instanceof Answer.InDoubt)) {
       // What an earlier attempt learned is as good: it was learned after the call began.
       finish(exchange, answer, reply.issuedAtS());
     } else if (current) {
@@ -163,6 +166,11 @@ final class Courier {
         retry(exchange);
       }
     }
+  }
+
+  private static boolean isDenial(Answer answer) {
+    return answer instanceof Answer.Invalid it
+        && (it.flaw() == Answer.Flaw.UNAUTHENTICATED || it.flaw() == Answer.Flaw.FORBIDDEN);
   }
 
   /** Sends at once whatever has a new owner, even if the old one may yet answer. */

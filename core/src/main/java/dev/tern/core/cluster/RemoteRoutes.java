@@ -60,6 +60,11 @@ public final class RemoteRoutes extends ChartedRoutes {
     suspect(owner(shard));
   }
 
+  /** Whether a message of the cluster protocol is the one that routes send, and so harmless. */
+  public static boolean isQuestion(Input message) {
+    return ClusterMessage.read(message) instanceof Ask;
+  }
+
   /** Asks the next node but the suspect, going round them all for as long as doubts keep coming. */
   private void suspect(@Nullable Address suspect) {
     if (loop.millis() - doubtedAtMs < DOUBT_GAP_MS) {

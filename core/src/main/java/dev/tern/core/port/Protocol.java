@@ -11,5 +11,7 @@ public enum Protocol {
   /** Between a host and a replica of a store group. */
   STORE,
   /** Between replicas. */
-  RAFT
+  RAFT,
+  /** From a client, with a token that takes over from its last. */
+  TOKEN
 }

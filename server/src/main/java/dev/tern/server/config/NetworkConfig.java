@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param host where others reach this node
  * @param bind the interface on which both ports listen
  * @param regionProxy takes, by HTTP CONNECT, every connection to another region
+ * @param allowedOrigins of the web pages that may call; the port may be {@code *}
+ * @param allowedHosts further names by which browsers and tools may reach a node without TLS
  */
 public record NetworkConfig(
     String host,
@@ -20,18 +23,20 @@ public record NetworkConfig(
     int port,
     int httpPort,
     List<Address> seeds,
-    @Nullable InetSocketAddress regionProxy) {
+    @Nullable InetSocketAddress regionProxy,
+    List<String> allowedOrigins,
+    List<String> allowedHosts) {
 
-  static NetworkConfig read(Settings settings, String region) {
+  static NetworkConfig read(Settings settings, String region, boolean secured) {
     String host = settings.get("network.host", "127.0.0.1", Values::text);
     InetAddress bind = resolve(settings.get("network.bind", host, Values::text));
     int port = settings.number("network.port", 7100, 1, 65_535);
     int httpPort = settings.number("network.http_port", 7101, 1, 65_535);
-    if (!settings.flag("network.trust_everyone") && !bind.isLoopbackAddress()) {
+    if (!settings.flag("network.trust_everyone") && !secured && !bind.isLoopbackAddress()) {
       throw new BadConfig(
           "this node would listen on "
               + bind.getHostAddress()
-              + ", beyond loopback, and it neither encrypts nor asks for credentials; if only"
+              + ", beyond loopback, and it neither encrypts nor asks for credentials; add a [security] table (docs/security.md), or, if only"
               + " trusted machines can reach it, set network.trust_everyone = true");
     }
     if (host.equals("0.0.0.0") || host.equals("::")) {
@@ -50,7 +55,19 @@ public record NetworkConfig(
         port,
         httpPort,
         settings.list("network.seeds", List.of(), seed -> Values.addressIn(region, seed)),
-        proxy == null ? null : InetSocketAddress.createUnresolved(proxy.host(), proxy.port()));
+        proxy == null ? null : InetSocketAddress.createUnresolved(proxy.host(), proxy.port()),
+        settings.list("network.allowed_origins", List.of(), NetworkConfig::origin),
+        settings.list(
+            "network.allowed_hosts", List.of(), it -> Values.text(it).toLowerCase(Locale.ROOT)));
+  }
+
+  private static String origin(Object value) {
+    if (value instanceof String text
+        && text.matches("[a-z-]+://([a-z0-9._-]+|\\[[0-9a-f:]+])(:([0-9]+|\\*))?")) {
+      return text;
+    }
+    throw new IllegalArgumentException(
+        "expected origins such as \"https://game.example\" or \"http://localhost:*\", with no path");
   }
 
   private static InetAddress resolve(String host) {

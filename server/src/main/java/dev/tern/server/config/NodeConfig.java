@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** All that a node is told, checked. {@code docs/configuration.md} explains each setting. */
 public record NodeConfig(
@@ -16,7 +17,8 @@ public record NodeConfig(
     Path dataDir,
     NetworkConfig network,
     HostConfig host,
-    StoreConfig store) {
+    StoreConfig store,
+    @Nullable SecurityConfig security) {
 
   /** What a node does. Every node also answers HTTP. */
   public enum Role {
@@ -39,11 +41,13 @@ public record NodeConfig(
     String zone = settings.get("zone", name, Values::name);
     List<Role> roles =
         settings.list("roles", List.of(Role.values()), role -> Values.choice(role, Role.values()));
-    NetworkConfig network = NetworkConfig.read(settings, region);
+    String cluster = settings.get("cluster", "tern", Values::name);
+    SecurityConfig security = SecurityConfig.read(settings, cluster, base);
+    NetworkConfig network = NetworkConfig.read(settings, region, security != null);
     Address self = new Address(region, network.host(), network.port(), 0);
     NodeConfig config =
         new NodeConfig(
-            settings.get("cluster", "tern", Values::name),
+            cluster,
             name,
             region,
             zone,
@@ -51,7 +55,8 @@ public record NodeConfig(
             settings.required("data_dir", path -> base.resolve(Values.text(path))),
             network,
             HostConfig.read(settings, base),
-            StoreConfig.read(settings, self));
+            StoreConfig.read(settings, self),
+            security);
     settings.rejectUnknown();
     config.checkRoles();
     return config;

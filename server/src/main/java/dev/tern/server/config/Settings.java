@@ -1,5 +1,6 @@
 package dev.tern.server.config;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,23 @@ final class Settings {
           }
           return List.copyOf(parsed);
         });
+  }
+
+  boolean hasTable(String name) {
+    return values.keySet().stream().anyMatch(key -> key.startsWith(name + "."));
+  }
+
+  /** A path, whose error does not show the value, in case the secret itself was pasted there. */
+  Path secretPath(String key, Path base, @Nullable Path fallback) {
+    Object value =
+        fallback == null ? required(key, it -> it) : get(key, fallback.toString(), it -> it);
+    if (value instanceof String path
+        && path.length() < 1000
+        && path.matches("[^{\\n\\x00]+")
+        && !path.contains("-----")) {
+      return base.resolve(path);
+    }
+    throw new BadConfig(key + " must be the path of a file, and not what the file holds");
   }
 
   /** Fails on any key that nothing has asked for. */

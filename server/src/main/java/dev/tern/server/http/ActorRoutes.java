@@ -3,16 +3,19 @@ package dev.tern.server.http;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
-import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
+import dev.tern.core.access.GuardedCaller;
+import dev.tern.core.access.Pass;
+import dev.tern.core.access.Policy;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.server.json.JsonCalls;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +26,23 @@ final class ActorRoutes {
   private static final List<String> VIEWS = List.of("tentative", "confirmed", "latest");
   private static final List<String> MOVES = List.of("no", "here");
 
+  private final Policy policy;
   private final Catalog catalog;
   private final Gateway gateway;
 
-  ActorRoutes(Catalog catalog, Gateway gateway) {
-    this.catalog = catalog;
+  ActorRoutes(Policy policy, Gateway gateway) {
+    this.policy = policy;
+    this.catalog = policy.catalog();
     this.gateway = gateway;
   }
 
   /** {@code /v1/actors/{type}/{key}/{method}} */
-  void call(Target target, List<String> idempotencyKeys, byte[] body, Consumer<Response> respond) {
+  void call(
+      Pass pass,
+      Target target,
+      List<String> idempotencyKeys,
+      byte[] body,
+      Consumer<Response> respond) {
     target.allowOnly(PARAMETERS);
     ActorMethod method = method(target.path().get(2), target.path().get(4));
     boolean awaitVerdict = target.choice("wait", WAITS).equals("confirmed");
@@ -45,33 +55,20 @@ final class ActorRoutes {
             idempotencyKey(idempotencyKeys),
             ifVersion(method, target.parameters().get("ifVersion")),
             target.choice("move", MOVES).equals("here"));
-    gateway
-        .caller()
+    callerFor(pass)
         .callOnce(request, awaitVerdict, answer -> respond.accept(AnswerJson.of(method, answer)));
   }
 
   /** {@code /v1/receipts/{receipt}} */
-  void inquire(String token, Consumer<Response> respond) {
-    UpdateReceipt receipt;
-    try {
-      receipt = UpdateReceipt.parse(token);
-    } catch (Malformed e) {
-      throw BadRequest.malformed("this is not a receipt; pass it exactly as it was issued");
-    }
-    ActorType<?> type = catalog.type(receipt.actor().type());
-    ActorMethod method = type == null ? null : type.method(receipt.method());
-    if (method == null) {
-      throw BadRequest.notFound("this node does not have the receipt's method; ask one that does");
-    }
-    gateway
-        .caller()
-        .inquire(
-            token,
-            answer -> {
-              Answer told =
-                  answer instanceof Answer.Tentative it ? it.withReceipt(receipt) : answer;
-              respond.accept(AnswerJson.of(method, told));
-            });
+  void inquire(Pass pass, String token, Consumer<Response> respond) {
+    GuardedCaller caller = callerFor(pass);
+    UpdateReceipt receipt = caller.own(token);
+    ActorMethod method = Objects.requireNonNull(catalog.method(receipt.actor(), receipt.method()));
+    caller.inquire(token, answer -> respond.accept(AnswerJson.of(method, answer)));
+  }
+
+  private GuardedCaller callerFor(Pass pass) {
+    return new GuardedCaller(gateway.caller(), gateway.endpoint(), policy, pass);
   }
 
   /** {@code /v1/keys} */

@@ -45,12 +45,7 @@ final class AnswerJson {
               ? Response.overloaded(it.reason())
               : Response.unavailable(it.reason());
       case Answer.InDoubt it -> Response.failure(504, "in_doubt", it.reason());
-      case Answer.Invalid it ->
-          switch (it.flaw()) {
-            case MALFORMED -> BadRequest.malformed(it.reason()).response();
-            case NOT_FOUND -> BadRequest.notFound(it.reason()).response();
-            case TOO_LARGE -> BadRequest.tooLarge(it.reason()).response();
-          };
+      case Answer.Invalid it -> BadRequest.of(it).response();
     };
   }
 

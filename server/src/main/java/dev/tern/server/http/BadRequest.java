@@ -1,5 +1,7 @@
 package dev.tern.server.http;
 
+import dev.tern.api.spi.Answer;
+
 /** A request that is wrong. The message says how to mend it. */
 final class BadRequest extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -9,6 +11,18 @@ final class BadRequest extends RuntimeException {
   private BadRequest(int code, String reason) {
     super(reason, null, false, false);
     this.code = code;
+  }
+
+  static BadRequest of(Answer.Invalid answer) {
+    int code =
+        switch (answer.flaw()) {
+          case MALFORMED -> 400;
+          case UNAUTHENTICATED -> 401;
+          case FORBIDDEN -> 403;
+          case NOT_FOUND -> 404;
+          case TOO_LARGE -> 413;
+        };
+    return new BadRequest(code, answer.reason());
   }
 
   static BadRequest malformed(String reason) {

@@ -57,8 +57,7 @@ final class Exchange {
   /** Adds to the body. Once there is a response, the rest of the body is read and dropped. */
   void append(ByteBuf more) {
     continueOwed = false;
-    if (response == null
-        && charge(body.size() + (long) more.readableBytes(), more.readableBytes())) {
+    if (response == null && charge(body.size() + (long) more.readableBytes(), 0)) {
       body.writeRaw(ByteBufUtil.getBytes(more));
     }
   }
@@ -73,6 +72,19 @@ final class Exchange {
       respond(Response.overloaded("this node has too many requests open; retry shortly"));
     }
     return response == null;
+  }
+
+  /**
+   * What has come of a body. The node's budget is charged only once it is whole, so that a slow
+   * sender holds none of it.
+   */
+  int partialBytes() {
+    return body.array().length;
+  }
+
+  /** Charges for the whole body, and returns whether the request is to be served. */
+  boolean complete() {
+    return response == null && charge(body.size(), body.size());
   }
 
   byte[] takeBody() {
@@ -92,6 +104,7 @@ final class Exchange {
   void respond(Response given) {
     if (response == null) {
       release();
+      body = new Output(0);
       int bytes = given.body().length;
       boolean charged = bytes >= LARGE_RESPONSE_BYTES && isCall();
       boolean fits = !charged || budget.largeResponses().tryAcquire(bytes);
@@ -126,6 +139,7 @@ final class Exchange {
         .setInt(HttpHeaderNames.CONTENT_LENGTH, given.body().length)
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
+    given.headers().forEach(encoded.headers()::set);
     return encoded;
   }
 }

@@ -1,6 +1,11 @@
 package dev.tern.server.http;
 
+import dev.tern.core.access.Pass;
 import dev.tern.core.port.Loop;
+import dev.tern.transport.Crowd;
+import dev.tern.transport.Endpoint;
+import dev.tern.transport.Hoard;
+import dev.tern.transport.Tls;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -38,20 +43,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** A connection is closed if a whole such period passes without a request being completed. */
   private static final long IDLE_MS = 120_000;
 
+  /** One read can bring many more than that. Those beyond this many are refused. */
+  private static final int MOST_OPEN = 1024;
+
   private final Channel channel;
-  private final Loop loop;
+  private final Endpoint loop;
+  private final Crowd crowd;
   private final Router router;
   private final Budget budget;
   private final Queue<Exchange> open = new ArrayDeque<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private @Nullable Exchange reading;
   private Loop.@Nullable Timer idleCheck;
+  private Hoard.@Nullable Share share;
+  private @Nullable String subject;
   private boolean active;
   private boolean finishing;
   private boolean hangingUp;
   private boolean flushDue;
 
-  HttpConnection(Channel channel, Loop loop, Router router, Budget budget) {
+  HttpConnection(Channel channel, Endpoint loop, Router router, Budget budget, Crowd crowd) {
+    this.crowd = crowd;
     this.channel = channel;
     this.loop = loop;
     this.router = router;
@@ -72,6 +84,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    share = loop.hoard().join(channel, () -> reading == null ? 0 : reading.partialBytes());
     active = true;
     checkIdle();
   }
@@ -105,9 +118,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (part instanceof LastHttpContent) {
       reading = null;
       active = true;
-      if (!exchange.answered()) {
-        router.route(exchange.request(), exchange.takeBody(), given -> respond(exchange, given));
+      if (exchange.complete()) {
+        router.route(
+            exchange.request(),
+            exchange.takeBody(),
+            this::identify,
+            given -> respond(exchange, given));
       }
+    }
+  }
+
+  /** A proxy's connection carries many subjects, and counts as its first one's. */
+  private void identify(Pass pass) {
+    if (subject == null && share != null) {
+      subject = pass.identity().subject();
+      Crowd.Client client = Crowd.Client.servedAs(subject, channel);
+      crowd.identify(channel, client);
+      share.identify(client);
     }
   }
 
@@ -117,6 +144,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     reading = new Exchange(request, budget);
     open.add(reading);
+    if (open.size() > MOST_OPEN) {
+      reading.respond(Response.overloaded("this connection has too many requests open"));
+    }
     finishing = !HttpUtil.isKeepAlive(request);
   }
 
@@ -148,10 +178,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       // A client that was refused before it sent its body may or may not send it now.
       finishing |= exchange.takeContinue();
       boolean keepAlive = !finishing || !open.isEmpty();
-      channel
-          .write(exchange.encode(keepAlive))
-          .addListener(_ -> exchange.release())
-          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      channel.write(exchange.encode(keepAlive)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      // From here the loop's hoard answers for it, so a slow reader holds none of the budget.
+      exchange.release();
     }
     if (!open.isEmpty() && open.element().takeContinue()) {
       channel.write(
@@ -163,6 +192,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else {
       channel.flush();
       pace();
+    }
+    if (share != null) {
+      share.grew();
     }
   }
 
@@ -215,7 +247,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    if (!(cause instanceof IOException) && Tls.failureIn(cause) == null) {
       LOG.error("Dropping the HTTP connection with {}", channel.remoteAddress(), cause);
     }
     channel.close();

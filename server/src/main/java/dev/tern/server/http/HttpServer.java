@@ -1,17 +1,22 @@
 package dev.tern.server.http;
 
-import dev.tern.core.Catalog;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.security.Access;
+import dev.tern.transport.Crowd;
+import dev.tern.transport.Tls;
 import dev.tern.transport.Transport;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP port. It deals connections to the node's loops in turn. */
 public final class HttpServer {
@@ -20,7 +25,19 @@ public final class HttpServer {
   private static final HttpDecoderConfig DECODING =
       new HttpDecoderConfig().setMaxInitialLineLength(8192).setMaxHeaderSize(16 << 10);
 
+  private static final byte[] PLAIN_TEXT =
+"""
+HTTP/1.1 400 Bad Request\r
+Content-Type: application/json\r
+Connection: close\r
+\r
+{"status":"invalid","reason":"this port speaks only TLS; use https://"}
+"""
+          .getBytes(StandardCharsets.US_ASCII);
+
   private final List<Gateway> gateways;
+  private final @Nullable Supplier<Tls> tls;
+  private final Crowd crowd = Crowd.ofAtMost(MOST_CONNECTIONS);
   private final List<Router> routers;
   private final Budget budget = new Budget();
   private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
@@ -32,14 +49,22 @@ public final class HttpServer {
       NodeConfig config,
       Transport transport,
       List<Gateway> gateways,
-      Catalog catalog,
+      Access access,
       Operations operations) {
     OperatorRoutes operator = new OperatorRoutes(operations, config.region());
-    String host = config.network().host();
+    this.tls = access.webTls();
+    Origins origins = new Origins(config.network(), tls != null);
     this.gateways = gateways;
     this.routers =
         gateways.stream()
-            .map(gateway -> new Router(gateway, new ActorRoutes(catalog, gateway), operator, host))
+            .map(
+                gateway ->
+                    new Router(
+                        gateway,
+                        new ActorRoutes(access.policy(), gateway),
+                        operator,
+                        origins,
+                        new Clearance(access)))
             .toList();
     var bind = new InetSocketAddress(config.network().bind(), config.network().httpPort());
     this.port = transport.accept(bind, this::deal);
@@ -53,25 +78,24 @@ public final class HttpServer {
   }
 
   private void deal(Channel channel) {
-    if (connections.size() >= MOST_CONNECTIONS) {
-      channel.unsafe().closeForcibly();
-      return;
-    }
+
     nextLoop = (nextLoop + 1) % gateways.size();
     Gateway gateway = gateways.get(nextLoop);
     HttpConnection connection =
-        new HttpConnection(channel, gateway.endpoint(), routers.get(nextLoop), budget);
+        new HttpConnection(channel, gateway.endpoint(), routers.get(nextLoop), budget, crowd);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
     // Netty reads a half-closed socket even when told not to, so no other loop may see it first.
-    gateway
-        .endpoint()
-        .adopt(
-            channel,
-            () ->
-                channel
-                    .pipeline()
-                    .addLast(
-                        new HttpRequestDecoder(DECODING), new HttpResponseEncoder(), connection));
+    gateway.endpoint().adopt(channel, () -> serve(channel, connection));
+  }
+
+  private void serve(Channel channel, HttpConnection connection) {
+    crowd.enter(channel);
+    if (tls != null) {
+      channel.pipeline().addLast(tls.get().gate(PLAIN_TEXT));
+    }
+    channel
+        .pipeline()
+        .addLast(new HttpRequestDecoder(DECODING), new HttpResponseEncoder(), connection);
   }
 }

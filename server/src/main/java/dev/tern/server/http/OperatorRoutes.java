@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +19,9 @@ final class OperatorRoutes {
   private static final String TEXT = "text/plain; charset=utf-8";
 
   static final Response HEALTHY = Response.text(200, TEXT, "ok\n");
-  static final Response CONSOLE = new Response(200, "text/html; charset=utf-8", consolePage());
+  static final Response CONSOLE =
+      new Response(200, "text/html; charset=utf-8", consolePage())
+          .with(Map.of("X-Frame-Options", "DENY"));
 
   private final Operations operations;
   private final String region;

@@ -6,12 +6,24 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What goes back for one request. */
-record Response(int code, String contentType, byte[] body) {
+record Response(int code, String contentType, byte[] body, Map<String, String> headers) {
   static final String JSON = "application/json";
 
   private static final JsonFactory GENERATORS = new JsonFactory();
+
+  Response(int code, String contentType, byte[] body) {
+    this(code, contentType, body, Map.of());
+  }
+
+  Response with(Map<String, String> moreHeaders) {
+    Map<String, String> all = new HashMap<>(headers);
+    all.putAll(moreHeaders);
+    return new Response(code, contentType, body, all);
+  }
 
   /** Writes the fields of a JSON object. */
   interface Fields {

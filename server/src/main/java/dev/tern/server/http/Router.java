@@ -1,10 +1,11 @@
 package dev.tern.server.http;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
+import dev.tern.api.Invalid;
+import dev.tern.core.access.Pass;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.util.NetUtil;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -13,34 +14,57 @@ final class Router {
   private final Gateway gateway;
   private final ActorRoutes actors;
   private final OperatorRoutes operator;
-  private final String ownHost;
+  private final Origins origins;
+  private final Clearance clearance;
 
-  Router(Gateway gateway, ActorRoutes actors, OperatorRoutes operator, String ownHost) {
+  Router(
+      Gateway gateway,
+      ActorRoutes actors,
+      OperatorRoutes operator,
+      Origins origins,
+      Clearance clearance) {
     this.gateway = gateway;
     this.actors = actors;
     this.operator = operator;
-    this.ownHost = ownHost;
+    this.origins = origins;
+    this.clearance = clearance;
   }
 
-  /** Responds exactly once, on this loop, now or later. */
-  void route(HttpRequest request, byte[] body, Consumer<Response> respond) {
+  /**
+   * Responds exactly once, on this loop, now or later.
+   *
+   * @param admitted hears whose request it is, unless it is turned away
+   */
+  void route(HttpRequest request, byte[] body, Consumer<Pass> admitted, Consumer<Response> reply) {
+    Consumer<Response> respond = reply;
     try {
-      checkOrigin(request);
-      dispatch(request, Target.parse(request.uri()), body, respond);
+      if (origins.check(request.headers()) instanceof String origin) {
+        respond = given -> reply.accept(given.with(Map.of("Access-Control-Allow-Origin", origin)));
+        if (request.method().equals(HttpMethod.OPTIONS)) {
+          respond.accept(Origins.PREFLIGHT);
+          return;
+        }
+      }
+      Target target = Target.parse(request.uri());
+      Pass pass = clearance.check(request, target);
+      admitted.accept(pass);
+      dispatch(request, target, pass, body, respond);
+    } catch (Invalid e) {
+      respond.accept(Clearance.challenge(request, BadRequest.of(e.answer()).response()));
     } catch (BadRequest e) {
       respond.accept(e.response());
     }
   }
 
   private void dispatch(
-      HttpRequest request, Target target, byte[] body, Consumer<Response> respond) {
+      HttpRequest request, Target target, Pass pass, byte[] body, Consumer<Response> respond) {
     if (target.isUnder("actors", 3)) {
       require(HttpMethod.POST, request);
-      actors.call(target, request.headers().getAll("Idempotency-Key"), body, respond);
+      actors.call(pass, target, request.headers().getAll("Idempotency-Key"), body, respond);
     } else if (target.isUnder("receipts", 1)) {
       require(HttpMethod.GET, request);
       target.allowOnly(List.of());
-      actors.inquire(target.path().get(2), respond);
+      actors.inquire(pass, target.path().get(2), respond);
     } else {
       String path = "/" + String.join("/", target.path());
       var _ =
@@ -85,28 +109,6 @@ final class Router {
     HttpMethod used = request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
     if (!used.equals(method)) {
       throw BadRequest.malformed("this path does not take " + used + "; use " + method);
-    }
-  }
-
-  /**
-   * Keeps web pages from calling a node through the browser of someone who can reach it. Equality
-   * with Host is not enough, because a page can point its own domain name at this node.
-   */
-  private void checkOrigin(HttpRequest request) {
-    String origin = request.headers().get(HttpHeaderNames.ORIGIN);
-    if (origin == null) {
-      return;
-    }
-    String authority = request.headers().get(HttpHeaderNames.HOST, "");
-    String host = authority.replaceFirst(":[0-9]+$", "");
-    boolean ownName =
-        host.equals("localhost")
-            || host.equals(ownHost)
-            || NetUtil.isValidIpV4Address(host)
-            || NetUtil.isValidIpV6Address(host);
-    if (!ownName || !origin.equals("http://" + authority)) {
-      throw BadRequest.forbidden(
-          "pages from " + origin + " may not call this node; call it from your own server");
     }
   }
 }

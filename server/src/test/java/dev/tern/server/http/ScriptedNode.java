@@ -14,6 +14,7 @@ import dev.tern.lanternfall.probe.MultiLogType;
 import dev.tern.lanternfall.probe.SingleLogType;
 import dev.tern.server.Loopback;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.security.Access;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
@@ -42,13 +43,25 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
     Caller caller =
         loop.submit(() -> new Caller(loop, loop, this, CallerSettings.withinHost())).join();
     loop.listen(Protocol.CALL, (_, in) -> caller.receive(CallMessage.read(in)));
+    NodeConfig config =
+        NodeConfig.of(
+            Map.of(
+                "name",
+                "n",
+                "region",
+                "east",
+                "data_dir",
+                "-",
+                "network.http_port",
+                port,
+                "network.allowed_origins",
+                List.of("https://game.example", "http://dev.example:*")));
     server =
         new HttpServer(
-            NodeConfig.of(
-                Map.of("name", "n", "region", "east", "data_dir", "-", "network.http_port", port)),
+            config,
             transport,
             List.of(new Gateway(loop, caller, this)),
-            new Catalog(List.of(SingleLogType.INSTANCE, MultiLogType.INSTANCE)),
+            new Access(config, new Catalog(List.of(SingleLogType.INSTANCE, MultiLogType.INSTANCE))),
             this);
   }
 

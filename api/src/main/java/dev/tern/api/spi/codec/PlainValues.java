@@ -1,0 +1,99 @@
+package dev.tern.api.spi.codec;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.codec.Shape.Primitive;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes values by their shape alone, into boxes, strings, lists and maps. */
+public final class PlainValues {
+  private PlainValues() {}
+
+  /** Throws {@link Malformed} if the bytes hold no such value. */
+  public static @Nullable Object read(Shape shape, Input in, int depth) {
+    if (!(shape instanceof Primitive) && Sizes.skipNull(in)) {
+      return null;
+    }
+    return switch (shape) {
+      case Primitive primitive -> primitive(primitive, in);
+      case Shape.Scalar.INSTANT -> Codecs.INSTANT.read(in, 0);
+      case Shape.Scalar.DURATION -> Codecs.DURATION.read(in, 0);
+      case Shape.Scalar.UUID -> Codecs.UNIQUE_ID.read(in, 0);
+      case Shape.Scalar _, Shape.EnumOf _ -> Codecs.STRING.read(in, 0);
+      case Shape.Boxed(Primitive primitive) -> {
+        Sizes.read(in);
+        yield primitive(primitive, in);
+      }
+      case Shape.ArrayOf(Primitive element) -> array(element, in);
+      case Shape.ListOf(Shape element) -> list(element, Sizes.read(in), in, depth);
+      case Shape.SetOf(Shape element) -> list(element, Sizes.read(in), in, depth);
+      case Shape.MapOf map -> map(map, in, depth);
+      case Shape.Struct struct -> struct(struct.fields().get(), in, depth);
+      case Shape.OptionalOf(Shape content) -> Sizes.read(in) == 0 ? null : read(content, in, depth);
+      case Shape.OrNull(Shape content) -> read(content, in, depth);
+    };
+  }
+
+  private static @Nullable Object primitive(Primitive primitive, Input in) {
+    return switch (primitive) {
+      case VOID -> null;
+      case BOOLEAN -> in.readBoolean();
+      case BYTE -> Codecs.BYTE.read(in, 0);
+      case SHORT -> Codecs.SHORT.read(in, 0);
+      case CHAR -> Codecs.CHAR.read(in, 0);
+      case INT -> in.readInt();
+      case LONG -> in.readLong();
+      case FLOAT -> Codecs.FLOAT.read(in, 0);
+      case DOUBLE -> Codecs.DOUBLE.read(in, 0);
+    };
+  }
+
+  private static List<@Nullable Object> array(Primitive element, Input in) {
+    int count = Sizes.read(in);
+    byte[] packed = in.readRaw(ArrayCodecs.lengthBytes(count, element));
+    ArrayCodecs.swapByteOrder(packed, 0, packed.length, element);
+    return list(element, count, new Input(packed), 0);
+  }
+
+  private static List<@Nullable Object> list(Shape element, int count, Input in, int depth) {
+    List<@Nullable Object> elements = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      elements.add(read(element, in, depth));
+    }
+    return elements;
+  }
+
+  private static Map<?, ?> map(Shape.MapOf shape, Input in, int depth) {
+    Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+    for (int left = Sizes.read(in); left > 0; left--) {
+      entries.put(read(shape.key(), in, depth), read(shape.value(), in, depth));
+    }
+    return entries;
+  }
+
+  private static Map<?, ?> struct(List<Field> fields, Input in, int depth) {
+    if (depth > Codec.MAX_DEPTH) {
+      throw new Malformed("a value nests more than " + Codec.MAX_DEPTH + " deep");
+    }
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    for (int left = Sizes.read(in); left > 0; left--) {
+      int tag = in.readInt();
+      Field field =
+          fields.stream()
+              .filter(it -> Field.idIn(it.tag()) == Field.idIn(tag))
+              .findFirst()
+              .orElse(null);
+      if (field == null) {
+        Field.skip(tag, in);
+      } else {
+        field.readHeader(tag, in);
+        values.put(field.name(), read(field.shape(), in, depth + 1));
+      }
+    }
+    return values;
+  }
+}

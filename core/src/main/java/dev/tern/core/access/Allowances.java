@@ -1,0 +1,29 @@
+package dev.tern.core.access;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The bytes of calls that each player has in hand on one loop. A host refuses everyone once it
+ * holds too much, so one player must not be able to bring it there.
+ */
+public final class Allowances {
+  private static final long MOST_BYTES = 4 << 20;
+  private static final int CALL_OVERHEAD_BYTES = 2048;
+
+  private final Map<String, Long> bytesOf = new HashMap<>();
+
+  /** Returns the weight to give back once the call is answered, or 0 if there is no room. */
+  int take(String subject, int argumentBytes) {
+    int weight = CALL_OVERHEAD_BYTES + argumentBytes;
+    if (bytesOf.getOrDefault(subject, 0L) + weight > MOST_BYTES) {
+      return 0;
+    }
+    bytesOf.merge(subject, (long) weight, Long::sum);
+    return weight;
+  }
+
+  void giveBack(String subject, int weight) {
+    bytesOf.computeIfPresent(subject, (_, bytes) -> bytes == weight ? null : bytes - weight);
+  }
+}

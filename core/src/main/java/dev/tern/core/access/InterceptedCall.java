@@ -1,0 +1,39 @@
+package dev.tern.core.access;
+
+import dev.tern.api.Identity;
+import dev.tern.api.Invocation;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.codec.PlainValues;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Shows interceptors a call, and gives them no way to change it. */
+record InterceptedCall(Identity caller, ActorMethod target, String key, byte[] encoded)
+    implements Invocation {
+  @Override
+  public String actor() {
+    return target.type().name();
+  }
+
+  @Override
+  public String method() {
+    return target.name();
+  }
+
+  @Override
+  public boolean isQuery() {
+    return target.kind() == ActorMethod.Kind.QUERY;
+  }
+
+  @Override
+  public Map<String, @Nullable Object> arguments() {
+    Map<String, @Nullable Object> arguments = new LinkedHashMap<>();
+    Input in = new Input(encoded);
+    for (ActorMethod.Parameter parameter : target.parameters()) {
+      arguments.put(parameter.name(), PlainValues.read(parameter.shape(), in, 0));
+    }
+    return arguments;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.tern.core.access;
+
+import dev.tern.api.Forbidden;
+import dev.tern.api.Identity;
+import dev.tern.api.Interceptor;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Answer.Flaw;
+import dev.tern.api.spi.Malformed;
+import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Judges calls: by the caller's pass, then the rules, then the application's interceptors. */
+public record Policy(Catalog catalog, List<Rule> rules) {
+  public static final Answer.Invalid LAPSED =
+      new Answer.Invalid(
+          Flaw.UNAUTHENTICATED, "the token has expired, or its key was withdrawn; get a new one");
+
+  private static final Logger LOG = LoggerFactory.getLogger(Policy.class);
+
+  /** Why a call or a watch may not go on, or null if it may. */
+  public Answer.@Nullable Invalid objection(
+      Pass pass, ActorMethod method, String key, byte[] arguments, long wallMs) {
+    Answer.Invalid objection = objectionOfRules(pass, method, key, wallMs);
+    return objection != null || !intercepts()
+        ? objection
+        : intercept(new InterceptedCall(pass.identity(), method, key, arguments));
+  }
+
+  /** As {@link #objection}, for asking after a call that has been made already. */
+  public Answer.@Nullable Invalid objectionOfRules(
+      Pass pass, ActorMethod method, String key, long wallMs) {
+    if (!pass.validAt(wallMs)) {
+      return LAPSED;
+    }
+    return allows(pass.identity(), method, key)
+        ? null
+        : new Answer.Invalid(
+            Flaw.FORBIDDEN,
+            "no rule lets %s call %s.%s with this key; use another token, or add to security.rules"
+                .formatted(pass.identity(), method.type().name(), method.name()));
+  }
+
+  boolean allowsAnUpdate(Identity caller, ActorId actor) {
+    ActorType<?> type = catalog.type(actor.type());
+    return type != null
+        && type.methods().stream()
+            .anyMatch(
+                it -> it.kind() == ActorMethod.Kind.UPDATE && allows(caller, it, actor.key()));
+  }
+
+  public boolean intercepts() {
+    return !catalog.interceptors().isEmpty();
+  }
+
+  private boolean allows(Identity caller, ActorMethod method, String key) {
+    if (Role.SERVICE.isHeldBy(caller)) {
+      return true;
+    }
+    for (Rule rule : rules) {
+      if (rule.allows(caller, method, key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Answer.@Nullable Invalid intercept(InterceptedCall call) {
+    try {
+      for (Interceptor interceptor : catalog.interceptors()) {
+        interceptor.intercept(call);
+      }
+      return null;
+    } catch (Forbidden e) {
+      return new Answer.Invalid(Flaw.FORBIDDEN, String.valueOf(e.getMessage()));
+    } catch (Malformed e) {
+      return new Answer.Invalid(
+          Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
+    } catch (RuntimeException | Error e) {
+      LOG.error("An interceptor failed on {}.{}, which is stopped", call.actor(), call.method(), e);
+      return new Answer.Invalid(Flaw.FORBIDDEN, "an interceptor failed; see the node's log");
+    }
+  }
+}

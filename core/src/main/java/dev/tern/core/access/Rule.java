@@ -1,0 +1,30 @@
+package dev.tern.core.access;
+
+import dev.tern.api.Identity;
+import dev.tern.api.spi.ActorMethod;
+import java.util.Set;
+
+/**
+ * Lets some callers call some methods. Rules only ever allow.
+ *
+ * @param role that the caller must have, or {@link #ANY}
+ * @param actor the name of a type, or {@link #ANY}
+ * @param methods names, or {@link #ANY}, or {@link #QUERIES}
+ */
+public record Rule(String role, String actor, KeyPattern key, Set<String> methods) {
+  public static final String ANY = "*";
+  public static final String QUERIES = "@queries";
+
+  boolean allows(Identity caller, ActorMethod method, String actorKey) {
+    return (role.equals(ANY) || caller.hasRole(role))
+        && (actor.equals(ANY) || actor.equals(method.type().name()))
+        && covers(method)
+        && key.matches(actorKey, caller);
+  }
+
+  private boolean covers(ActorMethod method) {
+    return methods.contains(method.name())
+        || methods.contains(ANY)
+        || (method.kind() == ActorMethod.Kind.QUERY && methods.contains(QUERIES));
+  }
+}

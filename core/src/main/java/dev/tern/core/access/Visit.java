@@ -1,0 +1,214 @@
+package dev.tern.core.access;
+
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.cluster.RemoteRoutes;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's connection to one loop. It screens what the client sends, and stands for the client
+ * towards the loop's receivers, which therefore know nothing of clients.
+ */
+public final class Visit implements Peer {
+  /** A verdict for an id that was forgotten is dropped, and the client asks for it in a while. */
+  private static final int IDS_KEPT = 4096;
+
+  private static final Answer UNKNOWN_METHOD =
+      new Answer.Invalid(
+          Answer.Flaw.NOT_FOUND,
+          "this node hosts no such actor type or method; check the name, and that its jar is deployed");
+
+  private static final Answer TOO_MANY =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED, "this subject has too many calls open; let some end first");
+
+  private final Loop loop;
+  private final Policy policy;
+  private final Peer client;
+  private final Allowances allowances;
+  private final Scope scope;
+
+  /** From each id as hosts know it to the one that the client picked; least recently used first. */
+  private final Long2LongLinkedOpenHashMap picked = new Long2LongLinkedOpenHashMap(2);
+
+  /** What each open call has taken from the allowance, by ticket. Services have no such bound. */
+  private final Long2IntOpenHashMap weights = new Long2IntOpenHashMap(2);
+
+  private Pass pass;
+
+  /** Nearly every update of a connection has the same client number, so it is hashed once. */
+  private long numberedAs;
+
+  private long numberedInward;
+
+  public Visit(Loop loop, Policy policy, Allowances allowances, Pass pass, Peer client) {
+    this.allowances = allowances;
+    this.loop = loop;
+    this.policy = policy;
+    this.pass = pass;
+    this.client = client;
+    this.scope = new Scope(pass.identity().subject());
+    this.numberedInward = scope.inward(numberedAs);
+  }
+
+  public boolean lapsed() {
+    return !pass.validAt(loop.wallMs());
+  }
+
+  /** Goes on under a newer token. The calls in hand are in one scope, so the subject must stay. */
+  public void renew(Pass newer) {
+    if (!newer.identity().subject().equals(pass.identity().subject())) {
+      throw new Malformed("a renewed token names another subject; use a client for each subject");
+    }
+    pass = newer;
+  }
+
+  /**
+   * What the protocol's receiver is to get, from this peer, or null if the message ends here.
+   *
+   * @throws Malformed if it is not for a client to send
+   */
+  public @Nullable Input screen(Protocol protocol, Input message) {
+    Input copy = new Input(message.array(), message.position(), message.remaining());
+    if (protocol == Protocol.CLUSTER && RemoteRoutes.isQuestion(copy)) {
+      return message;
+    }
+    if (protocol != Protocol.CALL) {
+      throw new Malformed("only nodes may send this in the " + protocol + " protocol");
+    }
+    if (scope.isShared() && !policy.intercepts()) {
+      return message;
+    }
+    CallMessage sent = CallMessage.read(copy);
+    CallMessage screened = screen(sent);
+    if (screened == null) {
+      return null;
+    }
+    if (screened == sent) {
+      return message;
+    }
+    Output out = new Output(message.remaining());
+    screened.write(out);
+    return new Input(out.array(), 0, out.size());
+  }
+
+  private @Nullable CallMessage screen(CallMessage message) {
+    return switch (message) {
+      case CallMessage.Call call -> screen(call);
+      case CallMessage.Inquiry inquiry -> screen(inquiry);
+      case CallMessage.Track track -> screen(track);
+      default -> throw new Malformed("only nodes may send " + message.getClass().getSimpleName());
+    };
+  }
+
+  private @Nullable CallMessage screen(CallMessage.Call call) {
+    ActorMethod method = policy.catalog().method(call.actor(), call.method());
+    if (method == null) {
+      return decline(call.ticket(), UNKNOWN_METHOD);
+    }
+    Answer objection =
+        policy.objection(pass, method, call.actor().key(), call.arguments(), loop.wallMs());
+    if (objection != null || !charge(call.ticket(), call.arguments().length)) {
+      return decline(call.ticket(), objection != null ? objection : TOO_MANY);
+    }
+    return scope.isShared() || method.kind() == ActorMethod.Kind.QUERY
+        ? call
+        : call.withId(inward(call.id()));
+  }
+
+  private @Nullable CallMessage screen(CallMessage.Inquiry inquiry) {
+    UpdateReceipt receipt = inquiry.receipt();
+    ActorMethod method = policy.catalog().method(receipt.actor(), receipt.method());
+    Answer objection =
+        method == null
+            ? UNKNOWN_METHOD
+            : policy.objectionOfRules(pass, method, receipt.actor().key(), loop.wallMs());
+    if (objection != null || !charge(inquiry.ticket(), 0)) {
+      return decline(inquiry.ticket(), objection != null ? objection : TOO_MANY);
+    }
+    return new CallMessage.Inquiry(inquiry.ticket(), receipt.withId(inward(receipt.id())));
+  }
+
+  /** A track writes to the actor's copy, so it is only for those who may update that actor. */
+  private @Nullable CallMessage screen(CallMessage.Track track) {
+    if (lapsed() || !policy.allowsAnUpdate(pass.identity(), track.actor())) {
+      return null;
+    }
+    long inward = inward(CallId.numbered(track.client(), 0)).client();
+    return new CallMessage.Track(
+        track.actor(), inward, track.from(), track.to(), track.except(), track.issuedAtS());
+  }
+
+  private boolean charge(long ticket, int argumentBytes) {
+    if (Role.SERVICE.isHeldBy(pass.identity())) {
+      return true;
+    }
+    if (weights.containsKey(ticket)) {
+      throw new Malformed("a ticket is used twice");
+    }
+    int weight = allowances.take(pass.identity().subject(), argumentBytes);
+    if (weight > 0) {
+      weights.put(ticket, weight);
+    }
+    return weight > 0;
+  }
+
+  private @Nullable CallMessage decline(long ticket, Answer objection) {
+    client.send(new CallMessage.Reply(ticket, objection, 0));
+    return null;
+  }
+
+  private CallId inward(CallId id) {
+    if (!id.named() && id.client() != numberedAs) {
+      numberedAs = id.client();
+      numberedInward = scope.inward(numberedAs);
+    }
+    CallId inward = id.named() ? scope.inward(id) : id.withClient(numberedInward);
+    picked.putAndMoveToLast(inward.client(), id.client());
+    if (picked.size() > IDS_KEPT) {
+      picked.removeFirstLong();
+    }
+    return inward;
+  }
+
+  @Override
+  public boolean send(Message message) {
+    if (scope.isShared()) {
+      return client.send(message);
+    }
+    if (message instanceof CallMessage.Reply reply) {
+      if (!weights.isEmpty()) {
+        allowances.giveBack(pass.identity().subject(), weights.remove(reply.ticket()));
+      }
+      return client.send(reply);
+    }
+    // A call that was let in gets its answer, but nothing more is pushed once the token has lapsed.
+    return !lapsed()
+        && (message instanceof CallMessage.Verdict it ? push(it) : client.send(message));
+  }
+
+  private boolean push(CallMessage.Verdict verdict) {
+    CallId id = verdict.id();
+    return picked.containsKey(id.client())
+        && client.send(
+            new CallMessage.Verdict(
+                verdict.actor(), id.withClient(picked.get(id.client())), verdict.answer()));
+  }
+
+  @Override
+  public String toString() {
+    return client.toString();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tern.server.config;
+
+import dev.tern.core.access.KeyPattern;
+import dev.tern.core.access.Rule;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code [security]} table. It names files, and holds no secret itself.
+ *
+ * @param issuer that a token must name, or null for any
+ */
+public record SecurityConfig(
+    Path authority,
+    Path certificate,
+    Path key,
+    Path httpCertificate,
+    Path httpKey,
+    Path tokenKeys,
+    @Nullable String issuer,
+    String audience,
+    List<Rule> rules) {
+  private static final Set<String> RULE_FIELDS = Set.of("role", "actor", "key", "methods");
+
+  /**
+   * Null if there is no such table. Half of one is an error: tokens without certificates would let
+   * anyone pose as a node, and certificates without tokens would let anyone in as a client.
+   */
+  static @Nullable SecurityConfig read(Settings settings, String cluster, Path base) {
+    if (!settings.hasTable("security")) {
+      return null;
+    }
+    Path certificate = settings.secretPath("security.certificate", base, null);
+    Path key = settings.secretPath("security.key", base, null);
+    return new SecurityConfig(
+        settings.secretPath("security.authority", base, null),
+        certificate,
+        key,
+        settings.secretPath("security.http_certificate", base, certificate),
+        settings.secretPath("security.http_key", base, key),
+        settings.secretPath("security.token_keys", base, null),
+        settings.optional("security.issuer", Values::text),
+        settings.get("security.audience", cluster, Values::text),
+        settings.list("security.rules", List.of(), SecurityConfig::rule));
+  }
+
+  private static Rule rule(Object value) {
+    if (value instanceof Map<?, ?> fields
+        && RULE_FIELDS.containsAll(fields.keySet())
+        && fields.get("actor") instanceof String actor
+        && fields.get("key") instanceof String key
+        && fields.get("methods") instanceof List<?> methods) {
+      return new Rule(
+          fields.containsKey("role") ? Values.text(fields.get("role")) : Rule.ANY,
+          actor,
+          KeyPattern.parse(key),
+          methods.stream().map(Values::text).collect(Collectors.toUnmodifiableSet()));
+    }
+    throw new IllegalArgumentException(
+        "expected entries such as { actor = \"Player\", key = \"{sub}\", methods = [\"*\"] },"
+            + " each with a role or without");
+  }
+}

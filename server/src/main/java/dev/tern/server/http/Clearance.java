@@ -1,0 +1,76 @@
+package dev.tern.server.http;
+
+import dev.tern.core.access.Pass;
+import dev.tern.core.access.Role;
+import dev.tern.transport.Doorman;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What each path asks of a request's token. A path that is not named here needs an operator. */
+record Clearance(Doorman doorman) {
+  /** Probes have no credentials, and a socket brings its token in its first frame. */
+  private static final Set<List<String>> PUBLIC =
+      Set.of(List.of("healthz"), List.of("readyz"), List.of("v1", "socket"));
+
+  /** The rules judge each call under these. */
+  private static final Set<String> FOR_PLAYERS = Set.of("actors", "receipts", "keys");
+
+  /** What a request to a public path holds, whatever it sent. It opens nothing else. */
+  private static final Pass NONE = Pass.until(Long.MIN_VALUE, Pass.OPEN.identity());
+
+  /** Throws {@link dev.tern.api.Invalid} or {@link BadRequest} unless the request may go on. */
+  Pass check(HttpRequest request, Target target) {
+    if (PUBLIC.contains(target.path())) {
+      return NONE;
+    }
+    Pass pass = doorman.admit(tokenIn(request.headers().get(HttpHeaderNames.AUTHORIZATION)));
+    String resource =
+        target.path().size() > 1 && target.path().get(0).equals("v1") ? target.path().get(1) : "";
+    if (FOR_PLAYERS.contains(resource)) {
+      return pass;
+    }
+    boolean reads =
+        request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+    Role needed = reads && !resource.equals("admin") ? Role.OBSERVER : Role.ADMIN;
+    if (!needed.isHeldBy(pass.identity())) {
+      throw BadRequest.forbidden("this path needs a token with the role " + needed.claim());
+    }
+    return pass;
+  }
+
+  /** Makes a browser ask for the console's token, but never in the middle of a game. */
+  static Response challenge(HttpRequest request, Response refusal) {
+    String scheme = request.uri().startsWith("/v1/") ? "Bearer" : "Basic";
+    return refusal.code() == 401
+        ? refusal.with(
+            Map.of("WWW-Authenticate", scheme + " realm=\"Tern: the password is a token\""))
+        : refusal;
+  }
+
+  /** A browser that shows the console can only send a password, so the token may be that. */
+  private static @Nullable String tokenIn(@Nullable String authorization) {
+    if (authorization == null) {
+      return null;
+    }
+    String credentials = authorization.substring(authorization.indexOf(' ') + 1).strip();
+    if (authorization.regionMatches(true, 0, "Bearer ", 0, 7)) {
+      return credentials;
+    }
+    if (!authorization.regionMatches(true, 0, "Basic ", 0, 6)) {
+      return null;
+    }
+    try {
+      String pair = new String(Base64.getDecoder().decode(credentials), StandardCharsets.UTF_8);
+      return pair.substring(pair.indexOf(':') + 1);
+    } catch (IllegalArgumentException notBase64) {
+      return null;
+    }
+  }
+}

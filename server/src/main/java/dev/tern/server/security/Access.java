@@ -1,0 +1,112 @@
+package dev.tern.server.security;
+
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.Catalog;
+import dev.tern.core.access.Pass;
+import dev.tern.core.access.Policy;
+import dev.tern.core.access.Rule;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.server.config.SecurityConfig;
+import dev.tern.transport.Doorman;
+import dev.tern.transport.Tls;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** How one node knows who is calling. Any thread may use it. */
+public final class Access implements Doorman, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Access.class);
+  private static final long RELOAD_EVERY_MS = 1000;
+
+  private record Secured(
+      Reloaded<Tls> node, Reloaded<Tls> web, Tokens tokens, ScheduledExecutorService reloader) {}
+
+  private final Policy policy;
+  private final @Nullable Secured secured;
+
+  /** Throws {@link dev.tern.server.config.BadConfig} if a certificate or a key is not usable. */
+  public Access(NodeConfig config, Catalog catalog) {
+    SecurityConfig security = config.security();
+    policy = new Policy(catalog, security == null ? List.of() : security.rules());
+    secured = security == null ? null : secure(config.cluster(), security);
+    policy.rules().forEach(rule -> warnIfIdle(rule, catalog));
+  }
+
+  private static Secured secure(String cluster, SecurityConfig it) {
+    Reloaded<Tls> node =
+        new Reloaded<>(
+            List.of(it.authority(), it.certificate(), it.key()),
+            () -> {
+              Pem.checkPair(cluster, it.certificate(), it.key());
+              return Tls.ofNode(it.authority(), it.certificate(), it.key());
+            });
+    Reloaded<Tls> web =
+        new Reloaded<>(
+            List.of(it.httpCertificate(), it.httpKey()),
+            () -> {
+              Pem.checkPair(null, it.httpCertificate(), it.httpKey());
+              return Tls.ofWeb(it.httpCertificate(), it.httpKey());
+            });
+    Reloaded<TokenKeys> keys =
+        new Reloaded<>(List.of(it.tokenKeys()), () -> TokenKeys.read(it.tokenKeys()));
+    ScheduledExecutorService reloader =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("tern-reload").daemon().factory());
+    var _ =
+        reloader.scheduleWithFixedDelay(
+            () -> List.of(node, web, keys).forEach(Reloaded::refresh),
+            RELOAD_EVERY_MS,
+            RELOAD_EVERY_MS,
+            TimeUnit.MILLISECONDS);
+    return new Secured(node, web, new Tokens(keys, it.issuer(), it.audience()), reloader);
+  }
+
+  /** Not an error, because in a rolling upgrade the rules may be ahead of this node's jar. */
+  private static void warnIfIdle(Rule rule, Catalog catalog) {
+    if (rule.actor().equals(Rule.ANY)) {
+      return;
+    }
+    ActorType<?> type = catalog.type(rule.actor());
+    List<String> known =
+        type == null ? List.of() : type.methods().stream().map(ActorMethod::name).toList();
+    for (String method : rule.methods()) {
+      boolean general = method.equals(Rule.ANY) || method.equals(Rule.QUERIES);
+      if (type == null || !(general || known.contains(method))) {
+        LOG.warn("security.rules names {}.{}, which this node does not host", rule.actor(), method);
+      }
+    }
+  }
+
+  @Override
+  public Pass admit(@Nullable String token) {
+    return secured == null ? Pass.OPEN : secured.tokens().verify(token);
+  }
+
+  @Override
+  public Policy policy() {
+    return policy;
+  }
+
+  /** For the node's own port and its dials, or null if the cluster is open. */
+  public @Nullable Supplier<Tls> nodeTls() {
+    return secured == null ? null : secured.node();
+  }
+
+  /** For the HTTP port, or null if the cluster is open. */
+  public @Nullable Supplier<Tls> webTls() {
+    return secured == null ? null : secured.web();
+  }
+
+  @Override
+  public void close() {
+    if (secured != null) {
+      secured.reloader().shutdown();
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.tern.server.security;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import dev.tern.api.Identity;
+import dev.tern.api.Invalid;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.access.Pass;
+import dev.tern.core.access.Policy;
+import java.text.ParseException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies JWTs, and remembers the good ones, because over HTTP every call brings one. */
+final class Tokens {
+  static final String ROLES = "roles";
+
+  private static final int LONGEST_TOKEN_CHARS = 7000;
+  private static final long CACHED_CHARS = 16 << 20;
+
+  /** An issuer's clock may be ahead by this much. Expiry gets no such slack. */
+  private static final long EARLY_S = 60;
+
+  private final Supplier<TokenKeys> keys;
+  private final @Nullable String issuer;
+  private final String audience;
+  private final Cache<String, Pass> verified =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHED_CHARS)
+          .<String, Pass>weigher((token, _) -> token.length())
+          .executor(Runnable::run)
+          .build();
+
+  Tokens(Supplier<TokenKeys> keys, @Nullable String issuer, String audience) {
+    this.keys = keys;
+    this.issuer = issuer;
+    this.audience = audience;
+  }
+
+  /** Throws {@link Invalid}, with no cause, which might quote the token. */
+  Pass verify(@Nullable String token) {
+    if (token == null) {
+      throw refusal("this cluster asks for a token; over HTTP, send Authorization: Bearer TOKEN");
+    }
+    if (token.length() > LONGEST_TOKEN_CHARS) {
+      throw refusal("a token may have at most " + LONGEST_TOKEN_CHARS + " characters");
+    }
+    Pass pass = verified.getIfPresent(token);
+    if (pass == null) {
+      pass = read(token);
+      verified.put(token, pass);
+    }
+    if (!pass.validAt(System.currentTimeMillis())) {
+      throw refusal(Policy.LAPSED.reason());
+    }
+    return pass;
+  }
+
+  private Pass read(String token) {
+    String signer;
+    JWTClaimsSet claims;
+    List<String> roles;
+    try {
+      SignedJWT signed = SignedJWT.parse(token);
+      signer = keys.get().signerOf(signed);
+      claims = signed.getJWTClaimsSet();
+      roles = claims.getStringListClaim(ROLES);
+      roles = roles == null ? List.of() : List.copyOf(roles);
+    } catch (ParseException | JOSEException | RuntimeException e) {
+      throw refusal("the token is not a signed JWT whose roles, if any, are a list of names");
+    }
+    if (signer == null) {
+      throw refusal("the token is not signed by a key that this cluster trusts");
+    }
+    check(claims);
+    return new Pass(
+        new Identity(claims.getSubject(), Set.copyOf(roles), plainClaims(claims)),
+        claims.getExpirationTime().toInstant().toEpochMilli(),
+        () -> keys.get().has(signer));
+  }
+
+  private void check(JWTClaimsSet claims) {
+    String subject = claims.getSubject();
+    if (subject == null || subject.isEmpty() || claims.getExpirationTime() == null) {
+      throw refusal("the token needs a subject (sub) and an expiry (exp)");
+    }
+    if (!claims.getAudience().contains(audience)) {
+      throw refusal("the token's audience (aud) must include \"" + audience + "\"");
+    }
+    if (issuer != null && !issuer.equals(claims.getIssuer())) {
+      throw refusal("the token's issuer (iss) must be \"" + issuer + "\"");
+    }
+    if (claims.getNotBeforeTime() != null
+        && claims.getNotBeforeTime().toInstant().isAfter(Instant.now().plusSeconds(EARLY_S))) {
+      throw refusal("the token is not valid yet (nbf); check the clocks");
+    }
+  }
+
+  private static Map<String, String> plainClaims(JWTClaimsSet claims) {
+    Map<String, String> plain = new HashMap<>();
+    claims
+        .toJSONObject()
+        .forEach(
+            (name, value) -> {
+              if (value instanceof String || value instanceof Number || value instanceof Boolean) {
+                plain.put(name, value.toString());
+              }
+            });
+    return plain;
+  }
+
+  private static Invalid refusal(String reason) {
+    return new Invalid(Answer.Flaw.UNAUTHENTICATED, reason);
+  }
+}

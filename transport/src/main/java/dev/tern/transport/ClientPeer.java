@@ -1,0 +1,102 @@
+package dev.tern.transport;
+
+import dev.tern.api.Invalid;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.core.Limits;
+import dev.tern.core.access.Pass;
+import dev.tern.core.access.Visit;
+import dev.tern.core.port.Protocol;
+import io.netty.channel.Channel;
+
+/** A client that connected to this endpoint. Unlike a node, it is trusted with nothing. */
+final class ClientPeer extends PackingPeer implements Connection.Owner {
+  /** Room for a full frame that ends in a call with the largest arguments. */
+  private static final int LARGEST_FRAME_BYTES = 2 * Limits.ARGUMENT_BYTES;
+
+  /** For this long after its token lapses, a client is told so, and may renew it. */
+  private static final long GRACE_MS = 10_000;
+
+  private static final long TRIM_AFTER_MS = 1000;
+
+  private final String name;
+  private final Doorman doorman;
+  private final Visit visit;
+  private final Connection connection;
+  private final Hoard.Share share;
+  private long lapsedMs;
+
+  ClientPeer(Endpoint endpoint, Channel channel, String region, Doorman doorman, Pass pass) {
+    super(endpoint, endpoint.transport().settings().isFar(region));
+    this.name = "client " + channel.remoteAddress();
+    this.doorman = doorman;
+    this.visit = new Visit(endpoint, doorman.policy(), endpoint.allowances(), pass, this);
+    // Traffic is counted by region, and a client could make up names.
+    String counted = endpoint.transport().settings().region();
+    this.connection = Connection.open(endpoint, channel, this, counted);
+    this.share =
+        endpoint.hoard().join(channel, () -> connection.bufferBytes() + frames.bufferBytes());
+    share.identify(Crowd.Client.servedAs(pass.identity().subject(), channel));
+  }
+
+  @Override
+  public int largestFrameBytes() {
+    return LARGEST_FRAME_BYTES;
+  }
+
+  @Override
+  public void receive(Endpoint receiver, Protocol protocol, Input message) {
+    if (protocol == Protocol.TOKEN) {
+      renew(message.readString());
+    } else if (visit.screen(protocol, message) instanceof Input screened) {
+      receiver.deliver(visit, protocol, screened);
+    }
+  }
+
+  private void renew(String token) {
+    try {
+      visit.renew(doorman.admit(token));
+    } catch (Invalid e) {
+      throw new Malformed("its new token is refused: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void readEnded() {
+    share.grew();
+  }
+
+  @Override
+  long roomBytes() {
+    // Large answers do not wait for the turn to end, because only then are they counted.
+    if (frames.size() >= FrameWriter.FULL_FRAME_BYTES) {
+      passOn();
+    }
+    return connection.roomBytes();
+  }
+
+  @Override
+  void passOn() {
+    connection.write(frames);
+    share.grew();
+  }
+
+  @Override
+  public void swept(Connection swept) {
+    lapsedMs = visit.lapsed() ? lapsedMs + Connection.SWEEP_MS : 0;
+    if (lapsedMs > GRACE_MS || swept.abandoned(endpoint.transport().settings())) {
+      swept.close();
+      return;
+    }
+    if (swept.idleMs() >= TRIM_AFTER_MS) {
+      swept.trim();
+      frames.trim();
+    }
+    swept.acknowledge();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.tern.transport;
+
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of one port, by client. Nobody is limited while there is room. Once there is
+ * none, a newcomer still gets in, and the client that has most connections loses its oldest. Any
+ * thread may use it.
+ */
+public final class Crowd {
+  /** What a connection can be made to hold before its first request: half a record, and headers. */
+  private static final int CONNECTION_BYTES = 64 << 10;
+
+  /**
+   * Whose a connection is.
+   *
+   * @param name the subject of a token, or else an IP address
+   * @param served false until it has made a request, so that idlers go before their neighbours
+   */
+  public record Client(String name, boolean served) {
+    public static Client strangerAt(Channel channel) {
+      return new Client(addressOf(channel), false);
+    }
+
+    /** The subject is empty where no token is asked for. */
+    public static Client servedAs(String subject, Channel channel) {
+      return new Client(subject.isEmpty() ? addressOf(channel) : "subject " + subject, true);
+    }
+
+    private static String addressOf(Channel channel) {
+      return channel.remoteAddress() instanceof InetSocketAddress it ? it.getHostString() : "";
+    }
+  }
+
+  private final int most;
+  private final Map<Channel, Client> clients = new HashMap<>();
+  private final Map<Client, SequencedSet<Channel>> channels = new HashMap<>();
+
+  public Crowd(int most) {
+    this.most = most;
+  }
+
+  /** A crowd that cannot take more than about a quarter of the heap. */
+  public static Crowd ofAtMost(int connections) {
+    long affordable = Runtime.getRuntime().maxMemory() / 4 / CONNECTION_BYTES;
+    return new Crowd(Math.clamp(affordable, 2048, connections));
+  }
+
+  /** Counts a channel that belongs to a loop, until it closes. */
+  public void enter(Channel channel) {
+    Channel displaced = add(channel);
+    channel.closeFuture().addListener(_ -> exempt(channel));
+    if (displaced != null) {
+      displaced.close();
+    }
+  }
+
+  private synchronized @Nullable Channel add(Channel channel) {
+    Channel displaced = null;
+    if (clients.size() >= most) {
+      displaced =
+          Collections.max(channels.values(), Comparator.comparingInt(SequencedSet::size))
+              .getFirst();
+      exempt(displaced);
+    }
+    put(channel, Client.strangerAt(channel));
+    return displaced;
+  }
+
+  /** Says whose a channel turned out to be. */
+  public synchronized void identify(Channel channel, Client client) {
+    if (clients.containsKey(channel)) {
+      exempt(channel);
+      put(channel, client);
+    }
+  }
+
+  /** Stops counting a channel, which is then never displaced. */
+  public synchronized void exempt(Channel channel) {
+    Client client = clients.remove(channel);
+    if (client != null) {
+      channels.computeIfPresent(
+          client, (_, own) -> own.remove(channel) && own.isEmpty() ? null : own);
+    }
+  }
+
+  synchronized int connectionsOf(Client client) {
+    return channels.get(client) instanceof SequencedSet<Channel> own ? own.size() : 0;
+  }
+
+  private void put(Channel channel, Client client) {
+    clients.put(channel, client);
+    channels.computeIfAbsent(client, _ -> new LinkedHashSet<>()).add(channel);
+  }
+}

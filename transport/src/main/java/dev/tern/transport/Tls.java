@@ -1,0 +1,127 @@
+package dev.tern.transport;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Certificates, loaded. A node is whoever holds a certificate that the cluster's authority signed,
+ * and whose organisation (O) is the cluster's name. Files are PEM.
+ */
+public final class Tls {
+  /** A handshake's arithmetic takes as long as hundreds of calls, so it is kept off the loops. */
+  private static final Executor HANDSHAKES =
+      Executors.newFixedThreadPool(2, Thread.ofPlatform().name("tern-tls-", 0).daemon().factory());
+
+  private static final String VERSION = "TLSv1.3";
+
+  private final @Nullable SslContext dialling;
+  private final @Nullable SslContext accepting;
+
+  private Tls(@Nullable SslContext dialling, @Nullable SslContext accepting) {
+    this.dialling = dialling;
+    this.accepting = accepting;
+  }
+
+  /** For a client, which checks the nodes' certificates and has none of its own. */
+  public static Tls ofClient(Path authority) {
+    return new Tls(
+        build(SslContextBuilder.forClient().trustManager(authority.toFile()).protocols(VERSION)),
+        null);
+  }
+
+  /** For a node's own port, to which clients come too, so a certificate is only asked for. */
+  public static Tls ofNode(Path authority, Path certificate, Path key) {
+    return new Tls(
+        build(
+            SslContextBuilder.forClient()
+                .keyManager(certificate.toFile(), key.toFile())
+                .trustManager(authority.toFile())
+                .protocols(VERSION)),
+        build(
+            SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+                .trustManager(authority.toFile())
+                .clientAuth(ClientAuth.OPTIONAL)
+                .protocols(VERSION)));
+  }
+
+  /** For the HTTP port. It asks for no certificate, or browsers would ask their users for one. */
+  public static Tls ofWeb(Path certificate, Path key) {
+    return new Tls(
+        null,
+        build(
+            SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+                .protocols(VERSION, "TLSv1.2")));
+  }
+
+  private static SslContext build(SslContextBuilder builder) {
+    try {
+      return builder.build();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException("the certificate or its key is not usable", e);
+    }
+  }
+
+  /** The first handler of an accepted channel. Plain text gets the refusal, and nothing else. */
+  public ChannelHandler gate(byte[] refusal) {
+    return new TlsGate(this, refusal);
+  }
+
+  SslHandler accept(ByteBufAllocator memory) {
+    return Objects.requireNonNull(accepting).newHandler(memory, HANDSHAKES);
+  }
+
+  /** The handler checks that the certificate names the host. */
+  SslHandler dial(ByteBufAllocator memory, String host, int port) {
+    return Objects.requireNonNull(dialling).newHandler(memory, host, port, HANDSHAKES);
+  }
+
+  /** Whether the other end has proved to be a node of this cluster. */
+  static boolean reachesNodeOf(String cluster, Channel channel) {
+    try {
+      var chain = channel.pipeline().get(SslHandler.class).engine().getSession();
+      return chain.getPeerCertificates()[0] instanceof X509Certificate own && isOf(cluster, own);
+    } catch (SSLPeerUnverifiedException noCertificate) {
+      return false;
+    }
+  }
+
+  /** Whether a certificate names this cluster. */
+  public static boolean isOf(String cluster, X509Certificate certificate) {
+    try {
+      return new LdapName(certificate.getSubjectX500Principal().getName())
+          .getRdns().stream()
+              .anyMatch(part -> part.getType().equals("O") && part.getValue().equals(cluster));
+    } catch (InvalidNameException e) {
+      return false;
+    }
+  }
+
+  /** The innermost reason is the one that names the certificate's fault. */
+  static String reasonFor(Throwable failure) {
+    return failure.getCause() == null
+        ? String.valueOf(failure.getMessage())
+        : reasonFor(failure.getCause());
+  }
+
+  /** The failure of TLS behind an exception in a pipeline, if that is what it is. */
+  public static @Nullable SSLException failureIn(Throwable cause) {
+    return cause instanceof SSLException failure
+        ? failure
+        : cause.getCause() instanceof SSLException wrapped ? wrapped : null;
+  }
+}
