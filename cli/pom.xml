@@ -30,6 +30,11 @@
       <artifactId>tern-lanternfall</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.tern</groupId>
+      <artifactId>tern-codegen</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -42,6 +47,19 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <!-- The parent of the modules that a new project gets. -->
+        <directory>..</directory>
+        <includes>
+          <include>pom.xml</include>
+        </includes>
+        <targetPath>dev/tern/cli/project</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <!-- The launcher runs the command line with this classpath. -->

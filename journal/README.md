@@ -26,4 +26,5 @@ One page for each key decision: the problem, what was tried, and what failed.
 - [Encoding an actor's state](state-encoding.md)
 - [The store](store.md)
 - [The tail: why 5% of calls were late when the CPU was mostly idle](tail-latency.md)
+- [A test kit and a first project](test-kit.md)
 - [The transport](transport.md)

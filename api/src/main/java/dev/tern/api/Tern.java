@@ -2,6 +2,7 @@ package dev.tern.api;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A way into a cluster. Generated references call through it. */
@@ -30,4 +31,11 @@ public interface Tern {
 
   /** A new key that names this region as its birthplace, so using it needs no other region. */
   String mintKey();
+
+  /**
+   * Makes the futures that references return. A simulated cluster's run it when they are joined.
+   */
+  default <T> CompletableFuture<T> newFuture() {
+    return new CompletableFuture<>();
+  }
 }

@@ -2,6 +2,7 @@ package dev.tern.cli;
 
 import dev.tern.cli.bench.BenchCommand;
 import dev.tern.cli.demo.DemoCommand;
+import dev.tern.cli.project.NewCommand;
 import dev.tern.local.LocalClusterException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,7 +18,9 @@ import picocli.CommandLine.ScopeType;
     footer = "%n./tern test runs every test.",
     subcommands = {
       DemoCommand.class,
+      NewCommand.class,
       UpCommand.class,
+      CallCommand.class,
       StatusCommand.class,
       DownCommand.class,
       FaultCommand.class,

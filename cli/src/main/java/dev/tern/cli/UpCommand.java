@@ -1,5 +1,6 @@
 package dev.tern.cli;
 
+import dev.tern.cli.project.Project;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.LocalCluster;
@@ -42,7 +43,8 @@ final class UpCommand extends ClusterCommand implements Runnable {
   @Option(
       names = "--app",
       paramLabel = "JAR",
-      description = "Host this jar's actors instead of the Lanternfall sample. May be repeated.")
+      description =
+          "Host this jar's actors instead of the Lanternfall sample. A Maven project's folder is built first. May be repeated.")
   List<Path> apps = new ArrayList<>();
 
   @Option(
@@ -64,6 +66,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
 
   @Override
   public void run() {
+    apps = apps.stream().map(Project::jarOf).toList();
     LocalCluster cluster = LocalCluster.exists(dir) ? reopen() : LocalCluster.create(dir, spec());
     say("Starting the cluster in " + cluster.dir() + " ...");
     boolean wasDown = cluster.nodes().stream().noneMatch(node -> node.state().holdsProcess());

@@ -67,8 +67,8 @@ public record Target(
 
   /** Calls an update of a multi-instance actor for its first answer. */
   public <R> CompletableFuture<Tentative<R>> tentative(TypedMethod<R> method, byte[] arguments) {
-    CompletableFuture<Tentative<R>> first = new CompletableFuture<>();
-    CompletableFuture<Confirmed<R>> verdict = new CompletableFuture<>();
+    CompletableFuture<Tentative<R>> first = tern.newFuture();
+    CompletableFuture<Confirmed<R>> verdict = tern.newFuture();
     tern.call(
         request(method, arguments),
         answer -> {
@@ -90,7 +90,7 @@ public record Target(
 
   private <T> CompletableFuture<T> lastAnswer(
       ActorMethod method, byte[] arguments, Function<Answer, T> reader) {
-    CompletableFuture<T> future = new CompletableFuture<>();
+    CompletableFuture<T> future = tern.newFuture();
     tern.call(
         request(method, arguments),
         answer -> {

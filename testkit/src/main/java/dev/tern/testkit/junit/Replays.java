@@ -1,0 +1,192 @@
+package dev.tern.testkit.junit;
+
+import dev.tern.api.Context;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Catches updates that are not deterministic. Each is noted as it runs, and run again at the end
+ * from its saved state. By then the real clock has moved, and so has whatever is static.
+ */
+final class Replays {
+  private static final long MOST_BYTES = 64 << 20;
+  private static final int OVERHEAD_BYTES = 200;
+
+  /** What a run of an update came to. Of one that threw, only the fact counts. */
+  private record Outcome(byte @Nullable [] result, byte @Nullable [] state, List<String> asked) {
+    @Nullable String differenceFrom(Outcome other) {
+      if ((result == null) != (other.result == null)) {
+        return "threw only once";
+      }
+      if (!Arrays.equals(result, other.result)) {
+        return "returned another result";
+      }
+      if (!Arrays.equals(state, other.state)) {
+        return "left another state";
+      }
+      return asked.equals(other.asked) ? null : "asked its context for other things";
+    }
+  }
+
+  /** All that an update may depend on. */
+  private record Turn<A>(
+      ActorType<A> type,
+      ActorMethod method,
+      byte[] before,
+      byte[] arguments,
+      Class<?>[] contextTypes,
+      String key,
+      Instant now,
+      long seed) {
+
+    /** Runs it, notes the outcome, and passes what it asks for on to the real context, if any. */
+    void run(A actor, @Nullable Context real, Output result, List<Outcome> outcome) {
+      List<String> asked = new ArrayList<>();
+      RandomGenerator random = new SplittableRandom(seed);
+      InvocationHandler context =
+          (_, called, with) ->
+              switch (called.getName()) {
+                case "key" -> key;
+                case "now" -> now;
+                case "random" -> random;
+                default -> {
+                  asked.add(called.getName());
+                  yield real == null ? null : forward(real, called, with);
+                }
+              };
+      outcome.add(new Outcome(null, null, List.of()));
+      type.invoke(
+          actor, method.id(), new Input(arguments), (Context) proxy(context, contextTypes), result);
+      outcome.set(0, new Outcome(result.toBytes(), encode(type, actor), asked));
+    }
+
+    Outcome runAgain() {
+      List<Outcome> outcome = new ArrayList<>();
+      A actor = type.readState(new Input(before));
+      try {
+        run(actor, null, new Output(), outcome);
+      } catch (RuntimeException | StackOverflowError _) {
+        // The outcome says that it threw.
+      }
+      return outcome.getFirst();
+    }
+  }
+
+  private record Noted(Turn<?> turn, List<Outcome> outcome) {}
+
+  private final List<Noted> noted = new ArrayList<>();
+  private long bytes;
+
+  /** The same type, but that its updates are noted. */
+  ActorType<?> recording(ActorType<?> type) {
+    return (ActorType<?>) proxy(new Recording<>(type), ActorType.class);
+  }
+
+  /** Throws an {@link AssertionError} that names the first update to come out differently. */
+  void check() {
+    long lastRanAtMs = System.currentTimeMillis();
+    while (System.currentTimeMillis() == lastRanAtMs) {
+      LockSupport.parkNanos(200_000);
+    }
+    for (Noted it : noted) {
+      String difference = it.turn().runAgain().differenceFrom(it.outcome().getFirst());
+      if (difference != null) {
+        throw new AssertionError(
+            """
+            %s.%s is not deterministic: run again on '%s', with the same state and arguments, it %s. \
+            Take the time and random numbers from a Context parameter, keep nothing that matters in \
+            static or transient fields, and store LinkedHashMap and LinkedHashSet rather than \
+            HashMap and HashSet."""
+                .formatted(
+                    it.turn().type().name(),
+                    it.turn().method().name(),
+                    it.turn().key(),
+                    difference));
+      }
+    }
+  }
+
+  private final class Recording<A> implements InvocationHandler {
+    private final ActorType<A> type;
+
+    Recording(ActorType<A> type) {
+      this.type = type;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // A host passes a type only the actors that it made.
+    public @Nullable Object invoke(Object self, Method called, Object[] with) throws Throwable {
+      if (called.getName().equals("invoke") && isNoted((int) with[1])) {
+        note((A) with[0], (int) with[1], (Input) with[2], (Context) with[3], (Output) with[4]);
+        return null;
+      }
+      // A host reaches a type through its methods too.
+      return switch (forward(type, called, with)) {
+        case ActorMethod method ->
+            proxy(
+                (_, asked, more) ->
+                    asked.getName().equals("type") ? self : forward(method, asked, more),
+                ActorMethod.class);
+        case ActorType<?> another -> recording(another);
+        case null -> null;
+        case Object other -> other;
+      };
+    }
+
+    private boolean isNoted(int method) {
+      return bytes < MOST_BYTES
+          && type.method(method) instanceof ActorMethod it
+          && it.kind() == ActorMethod.Kind.UPDATE;
+    }
+
+    private void note(A actor, int method, Input arguments, Context context, Output result) {
+      Turn<A> turn =
+          new Turn<>(
+              type,
+              Objects.requireNonNull(type.method(method)),
+              encode(type, actor),
+              arguments.readRaw(arguments.remaining()),
+              context.getClass().getInterfaces(),
+              context.key(),
+              context.now(),
+              context.random().nextLong());
+      bytes += OVERHEAD_BYTES + 2L * turn.before().length + turn.arguments().length;
+      noted.add(new Noted(turn, new ArrayList<>(1)));
+      turn.run(actor, context, result, noted.getLast().outcome());
+    }
+  }
+
+  private static <A> byte[] encode(ActorType<A> type, A actor) {
+    Output state = new Output();
+    type.writeState(actor, state);
+    return state.toBytes();
+  }
+
+  private static Object proxy(InvocationHandler handler, Class<?>... types) {
+    return Proxy.newProxyInstance(ActorType.class.getClassLoader(), types, handler);
+  }
+
+  private static @Nullable Object forward(Object target, Method method, Object[] arguments)
+      throws Throwable {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
+  }
+}

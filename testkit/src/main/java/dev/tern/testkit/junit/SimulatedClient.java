@@ -1,0 +1,71 @@
+package dev.tern.testkit.junit;
+
+import dev.tern.api.Tern;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimRegion;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+
+/** A client whose futures, when they are waited for, run the simulation instead of blocking. */
+record SimulatedClient(SimulatedTern tern, SimClient client) implements Tern {
+  SimRegion region() {
+    return client.region();
+  }
+
+  @Override
+  public void call(Request request, Consumer<Answer> listener) {
+    client.caller().call(request, listener);
+  }
+
+  @Override
+  public void inquire(String receipt, Consumer<Answer> listener) {
+    client.caller().inquire(receipt, listener);
+  }
+
+  @Override
+  public Runnable watch(Request query, Consumer<Answer> listener) {
+    return client.caller().watch(query, listener);
+  }
+
+  @Override
+  public String mintKey() {
+    return client.caller().mintKey();
+  }
+
+  @Override
+  public <T> CompletableFuture<T> newFuture() {
+    return new Driving<>();
+  }
+
+  private final class Driving<T> extends CompletableFuture<T> {
+    @Override
+    public T join() {
+      tern.runUntilDone(this);
+      return super.join();
+    }
+
+    @Override
+    public T get() throws InterruptedException, ExecutionException {
+      tern.runUntilDone(this);
+      return super.get();
+    }
+
+    @Override
+    public T get(long timeout, TimeUnit unit)
+        throws InterruptedException, ExecutionException, TimeoutException {
+      tern.run(this::isDone, Duration.ofNanos(unit.toNanos(timeout)));
+      return super.get(0, unit);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+      return new Driving<>();
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package dev.tern.testkit.junit;
+
+import dev.tern.api.Tern;
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.Catalog;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * A whole cluster inside a test: the hosts that ship, on a simulated network and disks. Time stands
+ * still except while the test joins a future or calls {@link #advance}. Use it from one thread.
+ */
+public final class SimulatedTern implements AutoCloseable {
+  private static final long HOST_MEMORY_BYTES = 256 << 20;
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  /** Long enough for regions that are ready to have found each other. */
+  private static final Duration SETTLING = Duration.ofSeconds(2);
+
+  private final World world;
+  private final SimCluster cluster;
+  private final Replays replays = new Replays();
+  private final Map<String, SimulatedClient> clients = new LinkedHashMap<>();
+  private final List<Links.Cut> cuts = new ArrayList<>();
+  private boolean running;
+
+  /** Starts a cluster that hosts every actor on the class path. */
+  public SimulatedTern(List<String> regions, int nodes, long seed) {
+    this(
+        regions,
+        nodes,
+        seed,
+        ServiceLoader.load(ActorType.class).stream()
+            .<ActorType<?>>map(ServiceLoader.Provider::get)
+            .toList());
+  }
+
+  /** Starts a cluster that hosts exactly these actors. */
+  public SimulatedTern(List<String> regions, int nodes, long seed, List<ActorType<?>> actors) {
+    if (regions.isEmpty() || nodes < 1) {
+      throw new IllegalArgumentException("a cluster needs at least one region of one node");
+    }
+    world = new World(seed);
+    cluster =
+        new SimCluster(
+            world, new Catalog(actors.stream().map(replays::recording).toList()), Wiring.DIRECT);
+    for (String name : regions) {
+      SimRegion region = cluster.start(new RegionShape(name, nodes, 1, 1, HOST_MEMORY_BYTES));
+      clients.put(name, new SimulatedClient(this, region.connect(CallerSettings.defaults())));
+    }
+    settle();
+  }
+
+  /** A client in a region. Joining one of its futures runs the cluster until that is done. */
+  public Tern in(String region) {
+    return client(region);
+  }
+
+  /** Lets virtual time pass. */
+  public void advance(Duration time) {
+    run(() -> false, time);
+  }
+
+  /** Runs the cluster until any future is done, such as one from {@code allOf}, and joins it. */
+  public <T> T await(CompletableFuture<T> future) {
+    runUntilDone(future);
+    return future.join();
+  }
+
+  /** How much virtual time has passed. */
+  public Duration elapsed() {
+    return Duration.ofNanos(world.nanos());
+  }
+
+  /** Silently drops all traffic between a region and the others. */
+  public void cutOff(String region) {
+    cut(region, other -> !other.equals(region));
+  }
+
+  /** Silently drops all traffic between two regions. */
+  public void cut(String region, String other) {
+    cut(region, client(other).region().name()::equals);
+  }
+
+  /** Ends every cut, and waits until the regions hear each other again. */
+  public void heal() {
+    cuts.forEach(cluster.links()::remove);
+    cuts.clear();
+    advance(SETTLING);
+  }
+
+  /** Kills a node, such as {@code "virginia-1"}, or every node of a region. */
+  public void crash(String nodeOrRegion) {
+    nodes(nodeOrRegion).forEach(SimNode::crash);
+  }
+
+  /** Starts a crashed node, or those of a region, and waits until they serve. */
+  public void restart(String nodeOrRegion) {
+    List<SimNode> nodes = nodes(nodeOrRegion);
+    nodes.forEach(SimNode::start);
+    require(() -> nodes.stream().allMatch(SimNode::ready), nodeOrRegion + " is not ready");
+    advance(SETTLING);
+  }
+
+  /** Freezes a node, or those of a region, as a long collection would. It returns at once. */
+  public void pause(String nodeOrRegion, Duration time) {
+    nodes(nodeOrRegion).forEach(node -> node.process().pause(time.toMillis()));
+  }
+
+  /** Runs the updates again, and fails if one comes out differently. */
+  @Override
+  public void close() {
+    replays.check();
+  }
+
+  void runUntilDone(CompletableFuture<?> future) {
+    require(
+        future::isDone,
+        cuts.isEmpty()
+            ? "the future is not done"
+            : "the future is not done; a confirmation cannot cross a cut, so heal() first or call tentatively()");
+  }
+
+  boolean run(BooleanSupplier done, Duration limit) {
+    if (done.getAsBoolean()) {
+      return true;
+    }
+    if (running) {
+      throw new IllegalStateException(
+          "this would block an event loop; chain the future instead of joining it");
+    }
+    running = true;
+    try {
+      return world.runUntil(done, limit.toMillis());
+    } finally {
+      running = false;
+    }
+  }
+
+  private void settle() {
+    if (!cluster.awaitReady(PATIENCE.toMillis())) {
+      throw new AssertionError("the simulated cluster did not start");
+    }
+    advance(SETTLING);
+  }
+
+  private void require(BooleanSupplier condition, String otherwise) {
+    if (!run(condition, PATIENCE)) {
+      throw new AssertionError("after a minute of virtual time, " + otherwise);
+    }
+  }
+
+  private void cut(String region, Predicate<String> others) {
+    String name = client(region).region().name();
+    Links.Cut cut =
+        (from, to) ->
+            (from.region().equals(name) && others.test(to.region()))
+                || (to.region().equals(name) && others.test(from.region()));
+    cuts.add(cut);
+    cluster.links().add(cut);
+  }
+
+  private SimulatedClient client(String region) {
+    SimulatedClient client = clients.get(region);
+    if (client == null) {
+      throw new IllegalArgumentException(
+          "there is no region '" + region + "'; the regions are " + clients.keySet());
+    }
+    return client;
+  }
+
+  private List<SimNode> nodes(String nodeOrRegion) {
+    List<SimNode> nodes =
+        cluster.nodes().stream()
+            .filter(
+                node -> Stream.of(node.name(), node.region().name()).anyMatch(nodeOrRegion::equals))
+            .toList();
+    if (nodes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "there is no node or region '%s'; the nodes are %s"
+              .formatted(nodeOrRegion, cluster.nodes().stream().map(SimNode::name).toList()));
+    }
+    return nodes;
+  }
+}
