@@ -20,13 +20,15 @@ record ActorModel(
     Instances instances,
     List<Method> methods,
     Set<String> cleanRejecters,
-    List<StructModel> structs) {
+    List<StructModel> structs,
+    Lifecycle lifecycle) {
 
   /** An update, query or task. Its parameters leave out the context. */
   record Method(
       String name,
       ActorMethod.Kind kind,
       boolean takesContext,
+      boolean hasEffects,
       List<Parameter> parameters,
       ValueType result,
       String javadoc) {

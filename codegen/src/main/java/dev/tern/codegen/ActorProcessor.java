@@ -4,6 +4,9 @@ import com.palantir.javapoet.AnnotationSpec;
 import com.palantir.javapoet.JavaFile;
 import com.palantir.javapoet.TypeSpec;
 import dev.tern.api.Actor;
+import dev.tern.api.OnCreate;
+import dev.tern.api.OnDelete;
+import dev.tern.api.OnLoad;
 import dev.tern.api.Query;
 import dev.tern.api.Task;
 import dev.tern.api.Update;
@@ -66,7 +69,14 @@ public final class ActorProcessor extends AbstractProcessor {
 
   private void checkMethodsAreInActors(RoundEnvironment round) {
     for (Element method :
-        round.getElementsAnnotatedWithAny(Set.of(Update.class, Query.class, Task.class))) {
+        round.getElementsAnnotatedWithAny(
+            Set.of(
+                Update.class,
+                Query.class,
+                Task.class,
+                OnCreate.class,
+                OnLoad.class,
+                OnDelete.class))) {
       Element owner = method.getEnclosingElement();
       if (owner.getAnnotation(Actor.class) == null) {
         report(

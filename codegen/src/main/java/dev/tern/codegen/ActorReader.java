@@ -4,11 +4,16 @@ import com.sun.source.util.Trees;
 import dev.tern.api.Actor;
 import dev.tern.api.Context;
 import dev.tern.api.Instances;
+import dev.tern.api.OnCreate;
+import dev.tern.api.OnDelete;
+import dev.tern.api.OnLoad;
 import dev.tern.api.Query;
 import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
+import dev.tern.api.UpdateContext;
 import dev.tern.api.spi.ActorMethod.Kind;
+import dev.tern.api.spi.codec.Names;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.annotation.processing.ProcessingEnvironment;
 import javax.lang.model.element.Element;
 import javax.lang.model.element.ElementKind;
@@ -34,6 +40,8 @@ final class ActorReader {
   private static final Set<String> RESERVED =
       Set.of(
           "of",
+          "to",
+          "self",
           "withIdempotencyKey",
           "ifVersion",
           "moveHere",
@@ -51,6 +59,9 @@ final class ActorReader {
           "notifyAll",
           "toString",
           "wait");
+
+  /** Lower ids stand for the runtime's own methods. */
+  private static final int FIRST_METHOD_ID = 2;
 
   private final ProcessingEnvironment environment;
   private final TypeElement actor;
@@ -88,7 +99,8 @@ final class ActorReader {
           "Make it a plain class that is not private");
       return Optional.empty();
     }
-    types.struct(actor, actor);
+    Lifecycle lifecycle = new LifecycleReader(actor, mistakes).read();
+    types.readActor(lifecycle.services());
     List<ActorModel.Method> methods = new ArrayList<>();
     for (ExecutableElement element : ElementFilter.methodsIn(actor.getEnclosedElements())) {
       List<Kind> kinds = kindsOf(element);
@@ -108,7 +120,8 @@ final class ActorReader {
     Instances instances = actor.getAnnotation(Actor.class).value();
     return mistakes.any()
         ? Optional.empty()
-        : Optional.of(new ActorModel(actor, instances, methods, cleanRejecters, types.structs()));
+        : Optional.of(
+            new ActorModel(actor, instances, methods, cleanRejecters, types.structs(), lifecycle));
   }
 
   /**
@@ -132,6 +145,11 @@ final class ActorReader {
     for (ExecutableElement method : ElementFilter.methodsIn(actor.getEnclosedElements())) {
       if (kindsOf(method).contains(Kind.QUERY)) {
         checks.checkQuery(method);
+      } else if (method.getAnnotation(OnLoad.class) != null) {
+        checks.checkOnLoad(method);
+      } else if (method.getAnnotation(OnCreate.class) != null
+          || method.getAnnotation(OnDelete.class) != null) {
+        checks.checkUpdate(method);
       } else if (kindsOf(method).contains(Kind.UPDATE)) {
         checks.checkUpdate(method);
         ClosedWorld.Body body = new ClosedWorld.Body(trees.getTree(method), trees.getTree(actor));
@@ -157,7 +175,16 @@ final class ActorReader {
     checkDeclaration(method, kind);
     List<? extends VariableElement> declared = method.getParameters();
     Class<?> context = kind == Kind.TASK ? TaskContext.class : Context.class;
-    boolean takesContext = !declared.isEmpty() && is(declared.getFirst().asType(), context);
+    boolean hasEffects =
+        !declared.isEmpty() && is(declared.getFirst().asType(), UpdateContext.class);
+    boolean takesContext =
+        hasEffects || (!declared.isEmpty() && is(declared.getFirst().asType(), context));
+    if (hasEffects && kind != Kind.UPDATE) {
+      mistakes.report(
+          method,
+          "Only an update can send, remind or delete, and " + method.getSimpleName() + " is none",
+          "Make it an @Update, or take a " + context.getSimpleName() + " instead");
+    }
     if (kind == Kind.TASK && !takesContext) {
       mistakes.report(
           method,
@@ -166,7 +193,8 @@ final class ActorReader {
     }
     List<ActorModel.Parameter> parameters = new ArrayList<>();
     for (VariableElement parameter : declared.subList(takesContext ? 1 : 0, declared.size())) {
-      if (is(parameter.asType(), Context.class) || is(parameter.asType(), TaskContext.class)) {
+      if (Stream.of(Context.class, UpdateContext.class, TaskContext.class)
+          .anyMatch(each -> is(parameter.asType(), each))) {
         mistakes.report(
             parameter,
             method.getSimpleName() + " cannot take this context here",
@@ -181,6 +209,7 @@ final class ActorReader {
         method.getSimpleName().toString(),
         kind,
         takesContext,
+        hasEffects,
         parameters,
         result(method, kind),
         javadoc == null ? "" : javadoc);
@@ -230,7 +259,11 @@ final class ActorReader {
           name + " has a throws clause, but exceptions do not travel",
           "Remove it, and throw Rejected with a reason to decline a call");
     }
-    if (RESERVED.contains(name)) {
+    if (Stream.of(OnCreate.class, OnLoad.class, OnDelete.class)
+        .anyMatch(hook -> method.getAnnotation(hook) != null)) {
+      mistakes.report(method, name + " is both a hook and open to callers", "Split it in two");
+    }
+    if (RESERVED.contains(name) || Names.hash(name) < FIRST_METHOD_ID) {
       mistakes.report(
           method, "Generated code needs the name " + name + " for itself", "Rename the method");
     }
@@ -250,7 +283,7 @@ final class ActorReader {
     }
   }
 
-  private static boolean is(TypeMirror type, Class<?> expected) {
+  static boolean is(TypeMirror type, Class<?> expected) {
     return type instanceof DeclaredType declared
         && ((TypeElement) declared.asElement())
             .getQualifiedName()

@@ -14,9 +14,11 @@ import com.palantir.javapoet.TypeName;
 import com.palantir.javapoet.TypeSpec;
 import dev.tern.api.Confirmed;
 import dev.tern.api.Instances;
+import dev.tern.api.Letter;
 import dev.tern.api.Reading;
 import dev.tern.api.Tentative;
 import dev.tern.api.Tern;
+import dev.tern.api.UpdateContext;
 import dev.tern.api.View;
 import dev.tern.api.Watch;
 import dev.tern.api.spi.ActorMethod.Kind;
@@ -25,6 +27,7 @@ import dev.tern.api.spi.Target;
 import dev.tern.codegen.ActorModel.Method;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -64,6 +67,7 @@ final class RefWriter {
     if (multi) {
       addTentatively(type);
     }
+    addLetters(type);
     return type.addType(requests());
   }
 
@@ -155,6 +159,50 @@ final class RefWriter {
                 .addJavadoc("$L\n", javadoc)
                 .addModifiers(STATIC)
                 .addMethods(calls)
+                .build());
+  }
+
+  private void addLetters(TypeSpec.Builder type) {
+    ClassName face = ref.nestedClass("Letters");
+    TypeSpec.Builder letters =
+        TypeSpec.classBuilder(face)
+            .addJavadoc("Updates as letters, for an {@link $T}.\n", UpdateContext.class)
+            .addModifiers(PUBLIC, STATIC, FINAL)
+            .addField(String.class, "key", PRIVATE, FINAL)
+            .addMethod(
+                MethodSpec.constructorBuilder()
+                    .addModifiers(PRIVATE)
+                    .addParameter(String.class, "key")
+                    .addStatement("this.key = key")
+                    .build());
+    for (Method method : model.methods()) {
+      if (method.kind() == Kind.UPDATE) {
+        MethodSpec.Builder letter =
+            MethodSpec.methodBuilder(method.name())
+                .addModifiers(PUBLIC)
+                .returns(Letter.class)
+                .addStatement(
+                    "return new $T($L, this.key, $L, null)",
+                    Letter.class,
+                    constant(method),
+                    encoded(method));
+        method.parameters().forEach(each -> letter.addParameter(each.type().java(), each.name()));
+        letters.addMethod(letter.build());
+      }
+    }
+    type.addType(letters.build())
+        .addMethod(
+            option("to", "Addresses a letter to the actor with this key.")
+                .addModifiers(STATIC)
+                .returns(face)
+                .addParameter(String.class, "key")
+                .addStatement("return new $T($T.requireNonNull(key))", face, Objects.class)
+                .build())
+        .addMethod(
+            option("self", "Addresses a letter to the actor that sends it.")
+                .addModifiers(STATIC)
+                .returns(face)
+                .addStatement("return new $T(null)", face)
                 .build());
   }
 

@@ -85,7 +85,15 @@ final class SourceChecks {
   }
 
   void checkQuery(ExecutableElement query) {
-    for (MethodTree method : withHelpers(trees.getTree(query))) {
+    checkReadOnly(query, "The query ", "Make it an @Update, or work on a copy");
+  }
+
+  void checkOnLoad(ExecutableElement hook) {
+    checkReadOnly(hook, "The hook ", "Set only transient fields in it, and the rest in @OnCreate");
+  }
+
+  private void checkReadOnly(ExecutableElement reader, String label, String remedy) {
+    for (MethodTree method : withHelpers(trees.getTree(reader))) {
       List<Tree> nodes = nodesOf(method);
       Set<String> locals =
           nodes.stream()
@@ -97,8 +105,8 @@ final class SourceChecks {
         if (field != null) {
           report(
               node,
-              "The query " + query.getSimpleName() + " changes " + field + ", which is never saved",
-              "Make it an @Update, or work on a copy");
+              label + reader.getSimpleName() + " changes " + field + ", which is never saved",
+              remedy);
         }
       }
     }

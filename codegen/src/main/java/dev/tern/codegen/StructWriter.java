@@ -30,10 +30,13 @@ final class StructWriter {
   private final StructModel struct;
   private final Constants constants;
   private final ClassName name;
+  private final boolean injected;
   private final Map<Member, CodeBlock> fields = new HashMap<>();
   private final Map<Member, CodeBlock> handles = new HashMap<>();
 
-  StructWriter(StructModel struct, Constants constants) {
+  /** An {@code injected} class cannot be made here, and is read into an object that is given. */
+  StructWriter(StructModel struct, Constants constants, boolean injected) {
+    this.injected = injected;
     this.struct = struct;
     this.constants = constants;
     this.name = struct.name();
@@ -46,7 +49,7 @@ final class StructWriter {
         .addSuperinterface(ParameterizedTypeName.get(ClassName.get(Codec.class), name))
         .addMethod(shapeMethod())
         .addMethod(writeMethod())
-        .addMethod(readMethod())
+        .addMethods(readMethods())
         .build();
   }
 
@@ -105,20 +108,35 @@ final class StructWriter {
     return method.endControlFlow().build();
   }
 
-  private MethodSpec readMethod() {
-    MethodSpec.Builder method =
-        TypeWriter.override("read", name)
-            .addParameter(Input.class, "in")
-            .addParameter(int.class, "depth")
-            .addStatement("int left = $T.begin(in, depth)", Structs.class)
-            .beginControlFlow("if (left == $T.NULL)", Sizes.class)
-            .addStatement("return null")
-            .endControlFlow();
+  private List<MethodSpec> readMethods() {
+    MethodSpec.Builder read = withInput(TypeWriter.override("read", name));
+    if (!injected) {
+      return List.of(reading(read));
+    }
+    read.addStatement("throw new $T($S)", UnsupportedOperationException.class, "use readInto");
+    MethodSpec.Builder readInto =
+        MethodSpec.methodBuilder("readInto")
+            .addModifiers(STATIC)
+            .returns(name)
+            .addParameter(name, "value");
+    return List.of(read.build(), reading(withInput(readInto)));
+  }
+
+  private static MethodSpec.Builder withInput(MethodSpec.Builder method) {
+    return method.addParameter(Input.class, "in").addParameter(int.class, "depth");
+  }
+
+  private MethodSpec reading(MethodSpec.Builder method) {
+    method
+        .addStatement("int left = $T.begin(in, depth)", Structs.class)
+        .beginControlFlow("if (left == $T.NULL)", Sizes.class)
+        .addStatement("return null")
+        .endControlFlow();
     if (struct.isRecord()) {
       for (Member member : struct.members()) {
         method.addStatement("$T $L = $L", member.type().java(), local(member), absent(member));
       }
-    } else {
+    } else if (!injected) {
       method.addStatement("$T value = new $T()", name, name);
     }
     method

@@ -50,6 +50,7 @@ final class TypeReader {
   private final Mistakes mistakes;
   private final Map<TypeElement, StructModel> structs = new LinkedHashMap<>();
   private final Set<TypeElement> enums = new LinkedHashSet<>();
+  private List<ClassName> services = List.of();
 
   TypeReader(ProcessingEnvironment environment, TypeElement actor, Mistakes mistakes) {
     this.elements = environment.getElementUtils();
@@ -132,8 +133,14 @@ final class TypeReader {
     return struct(element, where);
   }
 
+  /** Reads the actor's own class, whose constructor takes these services. */
+  void readActor(List<ClassName> injected) {
+    services = injected;
+    struct(actor, actor);
+  }
+
   /** Reads a record or class, and all that its fields reach. */
-  ValueType struct(TypeElement element, Element where) {
+  private ValueType struct(TypeElement element, Element where) {
     Set<Modifier> modifiers = element.getModifiers();
     boolean isRecord = element.getKind() == ElementKind.RECORD;
     if (modifiers.contains(Modifier.ABSTRACT) || element.getKind().isInterface()) {
@@ -144,11 +151,14 @@ final class TypeReader {
     } else if (element.getNestingKind() == NestingKind.MEMBER
         && !modifiers.contains(Modifier.STATIC)) {
       return unsupported(element.asType(), where, "Make the nested class static");
-    } else if (!isRecord && !hasUsableConstructor(element)) {
+    } else if (!isRecord
+        && !hasUsableConstructor(element)
+        && !(where.equals(actor) && !services.isEmpty())) {
       mistakes.report(
           where,
           element.getSimpleName() + " has no constructor without parameters that Tern can call",
-          "Add one that is not private and throws nothing, and give fields their defaults there");
+          "Add one that is not private and throws nothing, and give fields their defaults there"
+              + (where.equals(actor) ? "; or have only one, which takes only services" : ""));
       return REPORTED;
     }
     if (!structs.containsKey(element)) {
@@ -186,7 +196,14 @@ final class TypeReader {
   }
 
   private StructModel.Member member(Element field, TypeElement owner) {
-    ValueType type = read(field);
+    boolean isService = owner.equals(actor) && services.contains(TypeName.get(field.asType()));
+    if (isService) {
+      mistakes.report(
+          field,
+          "The service " + field.getSimpleName() + " would be saved as state",
+          "Make it transient");
+    }
+    ValueType type = isService ? REPORTED : read(field);
     boolean isFinal =
         field.getKind() == ElementKind.FIELD && field.getModifiers().contains(Modifier.FINAL);
     if (isFinal && !(type instanceof ValueType.Container) && !type.equals(REPORTED)) {

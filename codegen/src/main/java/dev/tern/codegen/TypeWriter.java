@@ -14,6 +14,7 @@ import com.palantir.javapoet.TypeSpec;
 import dev.tern.api.Context;
 import dev.tern.api.Instances;
 import dev.tern.api.TaskContext;
+import dev.tern.api.UpdateContext;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
@@ -61,11 +62,16 @@ final class TypeWriter {
             .addSuperinterface(generic(ActorType.class, model.actor()))
             .addMethods(identity())
             .addMethods(methodTable())
-            .addMethods(state())
+            .addMethod(writeState())
             .addMethod(invoke())
             .addMethod(start());
+    new LifecycleWriter(model, constants).addTo(type);
     model.methods().forEach(method -> type.addMethod(encoder(method)));
-    model.structs().forEach(struct -> type.addType(new StructWriter(struct, constants).write()));
+    for (StructModel struct : model.structs()) {
+      boolean injected =
+          struct.element().equals(model.element()) && !model.lifecycle().services().isEmpty();
+      type.addType(new StructWriter(struct, constants, injected).write());
+    }
     List<FieldSpec> methods = model.methods().stream().map(this::constant).toList();
     return type.addFields(constants.fields())
         .addField(
@@ -138,26 +144,13 @@ final class TypeWriter {
         byId.addStatement("default: return null").endControlFlow().build());
   }
 
-  private List<MethodSpec> state() {
-    ClassName actor = model.actor();
-    CodeBlock codec = constants.codec(new ValueType.Struct(actor));
-    return List.of(
-        override("create", actor).addStatement("return new $T()", actor).build(),
-        override("writeState", TypeName.VOID)
-            .addParameter(actor, "actor")
-            .addParameter(Output.class, "out")
-            .addStatement("$L.write(actor, out, 0)", codec)
-            .build(),
-        override("readState", actor)
-            .addParameter(Input.class, "in")
-            .addStatement(
-                "$T actor = in.remaining() == 0 ? create() : $L.read(in, 0)", actor, codec)
-            .addStatement("in.expectEnd()")
-            .beginControlFlow("if (actor == null)")
-            .addStatement("throw new $T($S)", Malformed.class, "the state is null")
-            .endControlFlow()
-            .addStatement("return actor")
-            .build());
+  private MethodSpec writeState() {
+    return override("writeState", TypeName.VOID)
+        .addParameter(model.actor(), "actor")
+        .addParameter(Output.class, "out")
+        .addStatement(
+            "$L.write(actor, out, 0)", constants.codec(new ValueType.Struct(model.actor())))
+        .build();
   }
 
   private MethodSpec invoke() {
@@ -211,7 +204,10 @@ final class TypeWriter {
     dispatch.beginControlFlow("case $L ->", method.id());
     List<CodeBlock> arguments = new ArrayList<>();
     if (method.takesContext()) {
-      arguments.add(CodeBlock.of("context"));
+      arguments.add(
+          method.hasEffects()
+              ? CodeBlock.of("($T) context", UpdateContext.class)
+              : CodeBlock.of("context"));
     }
     for (Parameter each : method.parameters()) {
       CodeBlock local = CodeBlock.of("$LArgument", each.name());

@@ -36,6 +36,16 @@ class MistakesTest {
           Map<String, Long> scores = new TreeMap<>();         | give it a sorted type
           Instant born = Instant.now();                       | Set it in an update
           Hero(int level) {}                                  | no constructor without parameters
+          interface Shop {} Shop shop; Hero(Shop shop) {}     | Make it transient
+          @Query void a(UpdateContext c) {}                   | Make it an @Update, or take a Context
+          @Task static CompletableFuture<Long> a(UpdateContext c) { return null; } | take a TaskContext
+          @OnCreate void a() {} @OnCreate void b() {}         | Keep one, and call the other
+          @OnDelete private void a() {}                       | neither private nor static
+          @OnDelete void a(Context c) {}                      | at most an UpdateContext
+          @OnDelete @Update void a() {}                       | Split it in two
+          @OnLoad void a(UpdateContext c) {}                  | use @OnCreate for what should happen once
+          int n; @OnLoad void a() { n++; }                    | Set only transient fields
+          long n; @OnCreate void a() { n = System.nanoTime(); } | use its now()
           @Update void a() {} @Update void a(int b) {}        | Give each a name of its own
           @Update @Query void a() {}                          | Keep one of
           @Update private void a() {}                         | Remove private
@@ -68,6 +78,9 @@ class MistakesTest {
       strings = {
         "",
         "int n; @Query int a(int n) { n++; return n; }",
+        "interface Shop {} final transient Shop shop; Hero(Shop shop) { this.shop = shop; }",
+        "int n; transient int twice; @OnLoad void a() { twice = 2 * n; }",
+        "@Update void a(UpdateContext c, String key) { c.send(HeroRef.to(key).a(key)); }",
         "transient Object cache; @Query void a() { cache = 1; }",
         "String n; @Query String a() { return n.replace('a', 'b'); }",
         "@Update int a(long seed) { return new Random(seed).nextInt(); }",
@@ -88,6 +101,16 @@ class MistakesTest {
         .singleElement()
         .asString()
         .contains("Annotate Hero with @Actor");
+  }
+
+  @Test
+  void anExpiryOfNoTimeIsReported() {
+    String hero =
+        "@Expires(after = 0, unit = java.time.temporal.ChronoUnit.DAYS) @Actor(Instances.SINGLE) class Hero {}";
+    assertThat(Compilation.of(hero).complaints())
+        .singleElement()
+        .asString()
+        .contains("remove @Expires");
   }
 
   @Test

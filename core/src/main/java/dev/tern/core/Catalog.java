@@ -2,6 +2,7 @@ package dev.tern.core;
 
 import dev.tern.api.Interceptor;
 import dev.tern.api.Intercepts;
+import dev.tern.api.Services;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
   private final Int2ObjectOpenHashMap<ActorType<?>> byId = new Int2ObjectOpenHashMap<>();
   private final Map<String, ActorType<?>> byName = new TreeMap<>();
+  private final Services services;
+  private boolean hasEffects;
 
   private final List<Interceptor> interceptors;
 
@@ -25,9 +28,18 @@ public final class Catalog {
   }
 
   public Catalog(Iterable<? extends ActorType<?>> types, List<Interceptor> interceptors) {
+    this(types, interceptors, Services.NONE);
+  }
+
+  /** Throws {@link IllegalArgumentException} if a constructor takes a service that is missing. */
+  public Catalog(
+      Iterable<? extends ActorType<?>> types, List<Interceptor> interceptors, Services services) {
     this.interceptors =
         interceptors.stream().sorted(Comparator.comparingInt(Catalog::orderOf)).toList();
-    for (ActorType<?> type : types) {
+    this.services = services;
+    for (ActorType<?> declared : types) {
+      ActorType<?> type = declared.with(services);
+      hasEffects |= type.hasEffects();
       ActorType<?> clash = byId.put(type.id(), type);
       if (clash != null) {
         throw new IllegalArgumentException(
@@ -35,6 +47,15 @@ public final class Catalog {
       }
       byName.put(type.name(), type);
     }
+  }
+
+  public Services services() {
+    return services;
+  }
+
+  /** Whether any actor may have a reminder. */
+  public boolean hasEffects() {
+    return hasEffects;
   }
 
   public @Nullable ActorType<?> type(int id) {

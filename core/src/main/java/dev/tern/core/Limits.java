@@ -9,6 +9,10 @@ public final class Limits {
   public static final int ARGUMENT_BYTES = 1 << 20;
   public static final int RESULT_BYTES = 8 << 20;
   public static final int STATE_BYTES = 8 << 20;
+
+  /** What one update may send and schedule. */
+  public static final int EFFECT_BYTES = 512 << 10;
+
   public static final int MESSAGE_BYTES = 64 << 20;
 
   private Limits() {}

@@ -38,7 +38,7 @@ final class Apps {
               .sorted(Comparator.comparing(it -> it.type().getName()))
               .map(ServiceLoader.Provider::get)
               .toList();
-      return new Catalog(types, interceptors);
+      return new Catalog(types, interceptors, new AppServices(loader));
     } catch (ServiceConfigurationError | LinkageError | IllegalArgumentException e) {
       throw new BadConfig("cannot load the actors (" + e + "); check host.apps", e);
     }

@@ -53,6 +53,7 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   private static final long HOARD_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 16, 96 << 20, 512 << 20);
 
+  private final BlockingWork blockingWork = new BlockingWork();
   private final Transport transport;
   private final int id;
   private final long lingerNanos;
@@ -144,6 +145,11 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public boolean offload(Runnable work) {
+    return blockingWork.start(work);
   }
 
   /** Once the endpoint is closed, tasks are dropped, as a crash would drop them. */

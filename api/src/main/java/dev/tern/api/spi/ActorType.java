@@ -2,7 +2,9 @@ package dev.tern.api.spi;
 
 import dev.tern.api.Context;
 import dev.tern.api.Instances;
+import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
+import dev.tern.api.UpdateContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,31 @@ public interface ActorType<A> {
   List<? extends ActorMethod> methods();
 
   @Nullable ActorMethod method(int id);
+
+  /** Whether an update may send, remind or delete, or the type expires. */
+  default boolean hasEffects() {
+    return false;
+  }
+
+  /** For how long an actor lives on without an update, or 0 for ever. */
+  default long expiryMs() {
+    return 0;
+  }
+
+  /**
+   * This type, with what its constructor takes.
+   *
+   * @throws IllegalArgumentException if a service is missing
+   */
+  default ActorType<A> with(Services services) {
+    return this;
+  }
+
+  /** Runs the actor's {@link dev.tern.api.OnCreate} method, if it has one. */
+  default void onCreate(A actor, UpdateContext context) {}
+
+  /** Runs the actor's {@link dev.tern.api.OnDelete} method, if it has one. */
+  default void onDelete(A actor, UpdateContext context) {}
 
   /** An actor at version 0. */
   A create();

@@ -15,6 +15,7 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.Tenant;
 import dev.tern.core.directory.Directory;
+import dev.tern.core.effects.Delivery;
 import dev.tern.core.link.Envelope;
 import dev.tern.core.link.Links;
 import dev.tern.core.link.ShardMessage;
@@ -260,8 +261,7 @@ public final class Host implements Tenant {
       @Nullable Envelope forwardedIn,
       BiConsumer<Tenancy, Attempt> turn) {
     site.stats().add(Stats.Event.CALL);
-    ActorType<?> type = catalog.type(call.actor().type());
-    ActorMethod method = type == null ? null : type.method(call.method());
+    ActorMethod method = methodOf(call);
     Answer objection = objection(call, method);
     if (objection != null) {
       from.send(Attempt.reply(call.ticket(), objection, 0, forwardedIn));
@@ -275,6 +275,16 @@ public final class Host implements Tenant {
     } else {
       intake.defer(attempt, () -> start(attempt, turn));
     }
+  }
+
+  private @Nullable ActorMethod methodOf(CallMessage.Call call) {
+    ActorType<?> type = catalog.type(call.actor().type());
+    if (type == null) {
+      return null;
+    }
+    return call.method() == Delivery.METHOD
+        ? new Delivery.Method(type)
+        : type.method(call.method());
   }
 
   private void start(Attempt attempt, BiConsumer<Tenancy, Attempt> turn) {

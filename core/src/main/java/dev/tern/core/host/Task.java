@@ -1,6 +1,9 @@
 package dev.tern.core.host;
 
 import dev.tern.api.Instances;
+import dev.tern.api.Refused;
+import dev.tern.api.Rejected;
+import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -13,6 +16,7 @@ import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
+import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
@@ -20,10 +24,13 @@ import dev.tern.core.shard.Stats;
 import dev.tern.core.state.LiveState;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One run of a method that awaits other actors. It holds no actor and no state, so it blocks
@@ -31,8 +38,11 @@ import org.jspecify.annotations.Nullable;
  * twice.
  */
 final class Task implements TaskContext {
+  private static final Logger LOG = LoggerFactory.getLogger(Task.class);
+
   private final Shard shard;
   private final Caller caller;
+  private final Services services;
   private final Attempt attempt;
   private final CallMessage.Call call;
   private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
@@ -43,7 +53,8 @@ final class Task implements TaskContext {
   /** Whether some call ended with no outcome, so that a failure of the task need not be final. */
   private boolean interrupted;
 
-  Task(Shard shard, Caller caller, Attempt attempt) {
+  Task(Shard shard, Caller caller, Services services, Attempt attempt) {
+    this.services = services;
     this.shard = shard;
     this.caller = caller;
     this.attempt = attempt;
@@ -103,6 +114,39 @@ final class Task implements TaskContext {
     return caller.mintKey();
   }
 
+  @Override
+  public <S> S service(Class<S> type) {
+    return services.get(type);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> blocking(Callable<T> work) {
+    Loop loop = shard.site().loop();
+    CompletableFuture<T> done = new CompletableFuture<>();
+    Runnable errand =
+        () -> {
+          try {
+            T result = work.call();
+            loop.execute(() -> done.complete(result));
+          } catch (Throwable e) {
+            loop.execute(() -> failed(done, e));
+          }
+        };
+    if (!loop.offload(errand)) {
+      failed(done, new Refused(Answer.Cause.OVERLOADED, "too much blocking work is under way"));
+    }
+    return done;
+  }
+
+  /** Only a {@link Rejected} is the work's last word. A retry may fare better with the rest. */
+  private void failed(CompletableFuture<?> work, Throwable cause) {
+    if (!(cause instanceof Rejected)) {
+      LOG.warn("blocking work of {} failed: {}", attempt.method(), cause.toString());
+      interrupted = true;
+    }
+    work.completeExceptionally(cause);
+  }
+
   private void run() {
     if (attempt.answered()) {
       return;
@@ -133,7 +177,7 @@ final class Task implements TaskContext {
     if (cause != null && interrupted) {
       attempt.answer(
           new Answer.InDoubt(
-              "an actor that the task called did not answer; retry with the same id"));
+              "an actor or service that the task called did not answer; retry with the same id"));
       return;
     }
     Answer answer = cause == null ? success(result) : LiveState.rejection(cause);

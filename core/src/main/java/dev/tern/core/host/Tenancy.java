@@ -47,7 +47,7 @@ final class Tenancy {
     this.shard = shard;
     this.catalog = catalog;
     this.caller = caller;
-    this.ownership = new Ownership(shard, catalog);
+    this.ownership = new Ownership(shard, catalog, caller);
     this.copies = new Activations<>(shard, Keys.Role.COPY, Copy::new);
     for (Outbox.Sender sender : senders) {
       ActorType<?> type = catalog.type(sender.actor().type());
@@ -68,7 +68,7 @@ final class Tenancy {
     ActorType<?> type = attempt.method().type();
     attempt.enter(shard);
     if (attempt.method().kind() == ActorMethod.Kind.TASK) {
-      new Task(shard, caller, attempt).start();
+      new Task(shard, caller, catalog.services(), attempt).start();
     } else if (type.instances() == Instances.SINGLE
         || (attempt.isQuery() && call.view() == View.LATEST)) {
       ownership.call(attempt);

@@ -9,6 +9,8 @@ import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.Affairs;
+import dev.tern.core.effects.Post;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.link.ShardMessage.Pull;
@@ -127,6 +129,9 @@ public final class Home extends Activation {
     settle(new Location(ownRegion(), generation));
     resident().readHeader(header, shard.clockS() - arrival.clockS());
     shard.memories().inherit(arrival.memories());
+    if (affairs() instanceof Affairs affairs) {
+      affairs.arrived();
+    }
     write(arrival.state(), null);
     Sequencer sequencer = resident().sequencer();
     if (sequencer != null) {
@@ -212,6 +217,17 @@ public final class Home extends Activation {
     tell(leaver, new Moved(id, location));
   }
 
+  /** Has the actor fire its reminders. An alarm that is not its own is cleared. */
+  void ring(long alarmMs) {
+    if (!(affairs() instanceof Affairs affairs && affairs.ring(alarmMs))) {
+      post().alarms().clear(id, alarmMs);
+    }
+  }
+
+  Post post() {
+    return ownership.post();
+  }
+
   boolean singleInstance() {
     return type.instances() == Instances.SINGLE;
   }
@@ -272,7 +288,10 @@ public final class Home extends Activation {
 
   @Override
   protected void restoreEntry(byte[] entry) {
-    Objects.requireNonNull(resident().sequencer()).feed().restore(entry);
+    // The mark of undelivered letters is empty, for they themselves are in the header.
+    if (entry.length > 0) {
+      Objects.requireNonNull(resident().sequencer()).feed().restore(entry);
+    }
   }
 
   @Override
@@ -290,7 +309,8 @@ public final class Home extends Activation {
     return switch (standing) {
       case POINTER -> search.awaited();
       case RESIDENT ->
-          resident().sequencer() instanceof Sequencer sequencer && sequencer.feed().unfinished();
+          (resident().sequencer() instanceof Sequencer sequencer && sequencer.feed().unfinished())
+              || (affairs() instanceof Affairs affairs && affairs.unfinished());
       case MOVING -> true;
     };
   }
@@ -302,6 +322,9 @@ public final class Home extends Activation {
     } else if (standing == Standing.RESIDENT
         && resident().sequencer() instanceof Sequencer sequencer) {
       sequencer.feed().pursue(nowMs);
+    }
+    if (affairs() instanceof Affairs affairs) {
+      affairs.pursue();
     }
     search.pursue(nowMs);
   }
@@ -362,6 +385,10 @@ public final class Home extends Activation {
 
   private int ownRegion() {
     return site.cluster().region();
+  }
+
+  private @Nullable Affairs affairs() {
+    return standing == Standing.RESIDENT ? resident().affairs() : null;
   }
 
   private Resident resident() {

@@ -1,11 +1,14 @@
 package dev.tern.core.ownership;
 
+import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.directory.Location;
+import dev.tern.core.effects.Alarms;
+import dev.tern.core.effects.Post;
 import dev.tern.core.link.Retry;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Bequeathed;
@@ -21,6 +24,7 @@ import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,17 +35,22 @@ public final class Ownership {
 
   private final Shard shard;
   private final Catalog catalog;
+  private final Post post;
   private final Activations<Home> homes;
   private final Long2ObjectLinkedOpenHashMap<Forwarded> forwarded =
       new Long2ObjectLinkedOpenHashMap<>(2);
   private final Long2ObjectOpenHashMap<Runnable> bequests = new Long2ObjectOpenHashMap<>(2);
 
-  public Ownership(Shard shard, Catalog catalog) {
+  public Ownership(Shard shard, Catalog catalog, Tern caller) {
     this.shard = shard;
     this.catalog = catalog;
     this.homes =
         new Activations<>(
             shard, Keys.Role.HOME, (among, type, actor) -> new Home(this, among, type, actor));
+    this.post = new Post(shard, catalog, caller, new Alarms(shard, this::ring));
+    if (catalog.hasEffects()) {
+      post.alarms().resume();
+    }
   }
 
   public Activations<Home> homes() {
@@ -54,7 +63,9 @@ public final class Ownership {
       attempt.answer(trouble);
       return;
     }
-    Home home = homes.activate(attempt.method().type(), attempt.call().actor());
+    // Only the catalog's own type has the services that its constructor takes.
+    ActorId actor = attempt.call().actor();
+    Home home = homes.activate(Objects.requireNonNull(catalog.type(actor.type())), actor);
     home.submit(() -> home.call(attempt));
   }
 
@@ -97,6 +108,22 @@ public final class Ownership {
       Home home = homes.activate(type, actor);
       home.submit(() -> turn.accept(home));
     }
+  }
+
+  Post post() {
+    return post;
+  }
+
+  private void ring(ActorId actor, long alarmMs, Runnable heard) {
+    if (catalog.type(actor.type()) == null) {
+      heard.run();
+    }
+    visit(
+        actor,
+        home -> {
+          home.ring(alarmMs);
+          heard.run();
+        });
   }
 
   void forward(Attempt attempt, int region, Location believed) {

@@ -11,6 +11,8 @@ import dev.tern.core.Limits;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Location;
+import dev.tern.core.effects.Affairs;
+import dev.tern.core.effects.Delivery;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
@@ -29,7 +31,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An actor that this region owns: its state, its outcomes, and the calls about to run on it. */
-final class Resident implements Sequencer.Seat {
+final class Resident implements Sequencer.Seat, Affairs.Seat {
+  /** Flags for the parts that a header may have. */
+  private static final int HAS_SEQUENCER = 1;
+
+  private static final int HAS_AFFAIRS = 2;
+
   /**
    * Calls that would take longer together run as they arrive, where the host's intake sees what
    * they cost. Otherwise, under overload, each run would be twice as long as the last.
@@ -48,6 +55,9 @@ final class Resident implements Sequencer.Seat {
 
   /** A build in which the actor is single-instance keeps the sequencer that it finds stored. */
   private @Nullable Sequencer sequencer;
+
+  /** Null until the actor first sends, is sent to or has a reminder. */
+  private @Nullable Affairs affairs;
 
   private long version;
 
@@ -76,23 +86,35 @@ final class Resident implements Sequencer.Seat {
     version = in.readVarLong();
     long untilS = in.readVarLong();
     memoriesUntilS = untilS == 0 ? 0 : Math.max(0, untilS + shiftS);
-    if (in.readBoolean()) {
+    int parts = in.readByte();
+    if ((parts & HAS_SEQUENCER) != 0) {
       sequencer = sequencer != null ? sequencer : new Sequencer(shard, id, home, this);
       sequencer.feed().readHeader(in);
+    }
+    if ((parts & HAS_AFFAIRS) != 0) {
+      openAffairs().readHeader(in);
     }
     clientele.readHeader(in, shiftS);
   }
 
   void writeHeader(Output out) {
-    out.writeVarLong(version).writeVarLong(memoriesUntilS).writeBoolean(sequencer != null);
+    out.writeVarLong(version).writeVarLong(memoriesUntilS);
+    out.writeByte((sequencer == null ? 0 : HAS_SEQUENCER) | (affairs == null ? 0 : HAS_AFFAIRS));
     if (sequencer != null) {
       sequencer.feed().writeHeader(out);
+    }
+    if (affairs != null) {
+      affairs.writeHeader(out);
     }
     clientele.writeHeader(out);
   }
 
   @Nullable Sequencer sequencer() {
     return sequencer;
+  }
+
+  @Nullable Affairs affairs() {
+    return affairs;
   }
 
   boolean hasMemories() {
@@ -110,6 +132,10 @@ final class Resident implements Sequencer.Seat {
           Answer.Cause.STORE_UNAVAILABLE,
           type.name()
               + " is stored as multi-instance, and may have copies; deploy it as that again");
+      return;
+    }
+    if (attempt.call().method() == Delivery.METHOD) {
+      openAffairs().receive(attempt);
       return;
     }
     CallId call = attempt.call().id();
@@ -144,6 +170,9 @@ final class Resident implements Sequencer.Seat {
       sequencer.retire();
     }
     runQueued();
+    if (affairs != null) {
+      affairs.retire();
+    }
   }
 
   @Override
@@ -151,6 +180,7 @@ final class Resident implements Sequencer.Seat {
     if (live == null) {
       live = new LiveState(type, id, savedState(), version, shard.site().scratch());
     }
+    live.keepEffects(Affairs.ROOM_BYTES - (affairs == null ? 0 : affairs.weightBytes()));
     return live;
   }
 
@@ -176,7 +206,12 @@ final class Resident implements Sequencer.Seat {
 
   @Override
   public void saveLive(byte[] state, byte @Nullable [] change) {
-    version = live == null ? version : live.version();
+    if (live != null && live.version() != version) {
+      version = live.version();
+      if (live.hasEffects() || type.expiryMs() > 0) {
+        openAffairs().updated(live);
+      }
+    }
     savedInCommit = shard.openCommit();
     home.write(state, change);
   }
@@ -184,6 +219,35 @@ final class Resident implements Sequencer.Seat {
   @Override
   public void published() {
     runQueued();
+    if (affairs != null) {
+      affairs.attend();
+    }
+  }
+
+  @Override
+  public void requestAttention() {
+    if (sequencer != null) {
+      sequencer.requestPublication();
+    } else {
+      shard.beforeCommit(home.pinned(this::published));
+    }
+  }
+
+  @Override
+  public void saveAside(byte[] state) {
+    long versionBefore = version;
+    byte[] change = Image.change(savedState(), state);
+    saveLive(state, change);
+    if (sequencer != null) {
+      sequencer.savedAside(versionBefore, change);
+    }
+  }
+
+  private Affairs openAffairs() {
+    if (affairs == null) {
+      affairs = new Affairs(home.post(), type, id, home, this);
+    }
+    return affairs;
   }
 
   /**

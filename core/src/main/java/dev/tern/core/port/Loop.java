@@ -28,6 +28,11 @@ public interface Loop {
   /** Runs the task after the delay. Even with no delay, the network is read in between. */
   Timer schedule(long delayNanos, Runnable task);
 
+  /** Starts work that may block on another thread, and returns false if there is no room for it. */
+  default boolean offload(Runnable work) {
+    return false;
+  }
+
   default long millis() {
     return Math.floorDiv(nanos(), 1_000_000);
   }

@@ -116,6 +116,12 @@ public final class Sequencer {
     pace.request();
   }
 
+  /** Tells the copies of a save that the seat made by itself, within {@link Seat#published}. */
+  public void savedAside(long versionBefore, byte @Nullable [] change) {
+    feed.saved(versionBefore, change);
+    feed.push();
+  }
+
   /** Saves what has been ordered and stops, because the actor is being handed over. */
   public void retire() {
     publish();

@@ -24,6 +24,7 @@ public final class Keys {
   }
 
   private static final char MEMORY = 'o';
+  private static final char ALARM = 'r';
   private static final char OUTBOX = 'x';
 
   /** Sorts just before the outbox, so that opening a shard takes one scan. */
@@ -78,6 +79,30 @@ public final class Keys {
         .writeVarLong(region)
         .writeLong(position)
         .toBytes();
+  }
+
+  /** The outbox entry, with no value, that marks an actor as having letters undelivered. */
+  public static byte[] mail(ActorId actor) {
+    return outbox(Role.HOME, actor, 0, 0);
+  }
+
+  /** The first key of the alarms that are set for a time on the wall clock, or later. */
+  public static byte[] alarms(long fromMs) {
+    return new Output().writeByte(ALARM).writeLong(fromMs).toBytes();
+  }
+
+  public static byte[] alarm(long wallMs, ActorId actor) {
+    Output key = new Output().writeRaw(alarms(wallMs));
+    actor.write(key);
+    return key.toBytes();
+  }
+
+  public static long timeOfAlarm(byte[] key) {
+    return new Input(key, 1, Long.BYTES).readLong();
+  }
+
+  public static ActorId actorOfAlarm(byte[] key) {
+    return ActorId.read(new Input(key, 1 + Long.BYTES, key.length - 1 - Long.BYTES));
   }
 
   static Role roleOf(byte[] outboxKey) {

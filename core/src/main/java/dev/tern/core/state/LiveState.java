@@ -1,6 +1,5 @@
 package dev.tern.core.state;
 
-import dev.tern.api.Context;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -13,11 +12,10 @@ import dev.tern.api.spi.codec.UnknownFields;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,10 +36,24 @@ public final class LiveState {
   /** Bounds the turn that {@link #applyAndEncode} takes, over all its calls on one object. */
   private static final long MAX_CAREFUL_BYTES = 128 << 20;
 
+  /**
+   * The whole state of a deleted actor, which no codec writes. Being a state, it is stored, handed
+   * over and pushed to copies like any other.
+   */
+  private static final byte[] DELETED = {0, 'g', 'o', 'n', 'e'};
+
+  private static final Answer WAS_DELETED = new Answer.Rejected("the actor was deleted", false);
+  private static final Answer TOO_MANY_EFFECTS =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "the actor has too many letters and reminders waiting; slow down");
+
+  private static final long DISCARDED = Long.MAX_VALUE;
+
   private final ActorType<Object> type;
   private final ActorId id;
   private final Output scratch;
-  private final TurnContext context = new TurnContext();
+  private final TurnContext context;
   private final RedoLog sinceCheckpoint = new RedoLog();
   private byte[] checkpoint;
   private long version;
@@ -52,6 +64,17 @@ public final class LiveState {
 
   private long carefulBytes;
   private int failedCheckpointAt;
+
+  /** Whether the object is yet to have its first update. */
+  private boolean newborn;
+
+  private boolean deleted;
+
+  /** What the updates have asked for since {@link #takeEffects}, its weight, and the most. */
+  private List<Effect> effects = List.of();
+
+  private long effectBytes;
+  private long effectRoomBytes = DISCARDED;
 
   /** Whether an undo ran an update again to another effect than it had been answered with. */
   private boolean diverged;
@@ -64,6 +87,32 @@ public final class LiveState {
     this.checkpoint = state;
     this.version = version;
     this.scratch = scratch;
+    this.context = new TurnContext(id);
+    this.deleted = Arrays.equals(state, DELETED);
+  }
+
+  public boolean deleted() {
+    return deleted;
+  }
+
+  /**
+   * Has what updates ask for kept, and one refused that would pass the room. Only an actor's owner
+   * calls this, so nothing comes of a tentative run.
+   */
+  public void keepEffects(long roomBytes) {
+    effectRoomBytes = roomBytes;
+  }
+
+  public boolean hasEffects() {
+    return !effects.isEmpty();
+  }
+
+  /** What the updates since the last call have asked for, in order. */
+  public List<Effect> takeEffects() {
+    List<Effect> taken = effects;
+    effects = List.of();
+    effectBytes = 0;
+    return taken;
   }
 
   public long version() {
@@ -75,7 +124,9 @@ public final class LiveState {
    */
   public Answer.@Nullable Refused unreadable() {
     try {
-      actor();
+      if (!deleted) {
+        actor();
+      }
       return null;
     } catch (RuntimeException | LinkageError e) {
       String reason =
@@ -96,7 +147,7 @@ public final class LiveState {
     return invoke(
         new Update(
             CallId.NONE, method, Request.ANY_VERSION, wallMs, arguments, 0, arguments.length),
-        version);
+        false);
   }
 
   /** Answers as {@link #query} does. Only a {@code Confirmed} update has changed the state. */
@@ -105,7 +156,12 @@ public final class LiveState {
       return new Answer.Rejected(
           "the version is " + version + ", not " + update.ifVersion(), false);
     }
-    Answer answer = invoke(update, version + 1);
+    Answer answer = invoke(update, true);
+    if (answer instanceof Answer.Confirmed
+        && context.effects() != null
+        && !keep(context.effects())) {
+      answer = TOO_MANY_EFFECTS;
+    }
     if (answer instanceof Answer.Confirmed it) {
       version++;
       sinceCheckpoint.add(update, Objects.requireNonNull(it.result()));
@@ -126,8 +182,10 @@ public final class LiveState {
           Answer.Cause.OVERLOADED,
           "another update overfilled the actor, and too many came with it to try each; submit it again");
     }
+    int effectsBefore = effects.size();
     Answer answer = apply(update);
     if (answer instanceof Answer.Confirmed && encode() == null) {
+      effects = new ArrayList<>(effects.subList(0, effectsBefore));
       version--;
       sinceCheckpoint.removeLast();
       carefulBytes += scratch.size();
@@ -156,14 +214,34 @@ public final class LiveState {
     }
   }
 
+  private boolean keep(List<Effect> asked) {
+    if (effectRoomBytes == DISCARDED) {
+      return true;
+    }
+    if (context.effectBytes() > Math.max(0, effectRoomBytes - effectBytes)) {
+      return false;
+    }
+    effectBytes += context.effectBytes();
+    if (effects.isEmpty()) {
+      effects = asked;
+    } else {
+      effects.addAll(asked);
+    }
+    return true;
+  }
+
   private boolean checkpoint(int maxBytes) {
     if (sinceCheckpoint.isEmpty()) {
       return checkpoint.length <= maxBytes;
     }
     try {
-      Object whole = actor();
-      scratch.setUnknownFields(unknownFields);
-      type.writeState(whole, scratch.truncate(0));
+      if (deleted) {
+        scratch.truncate(0).writeRaw(DELETED);
+      } else {
+        Object whole = actor();
+        scratch.setUnknownFields(unknownFields);
+        type.writeState(whole, scratch.truncate(0));
+      }
     } catch (RuntimeException | StackOverflowError e) {
       return false;
     } finally {
@@ -177,17 +255,27 @@ public final class LiveState {
     return true;
   }
 
-  private Answer invoke(Update turn, long versionAfter) {
+  private Answer invoke(Update turn, boolean updating) {
+    if (deleted) {
+      context.tainted = false;
+      return WAS_DELETED;
+    }
     Object target = actor();
     context.begin(turn);
+    scratch.truncate(0);
     try {
-      type.invoke(target, turn.method(), turn.arguments(), context, scratch.truncate(0));
+      if (updating) {
+        update(target, turn);
+      } else {
+        type.invoke(target, turn.method(), turn.arguments(), context, scratch);
+      }
     } catch (Malformed e) {
       return new Answer.Invalid(
           Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
     } catch (Rejected e) {
       ActorMethod method = type.method(turn.method());
-      context.tainted = method == null || !method.rejectsCleanly();
+      boolean hooked = updating && (newborn || context.deletes());
+      context.tainted = hooked || method == null || !method.rejectsCleanly();
       return rejection(e);
     } catch (Throwable e) {
       LOG.debug("{} '{}' threw", type.name(), id.key(), e);
@@ -195,7 +283,25 @@ public final class LiveState {
     }
     return scratch.size() > Limits.RESULT_BYTES
         ? RESULT_TOO_LARGE
-        : new Answer.Confirmed(versionAfter, scratch.toBytes());
+        : new Answer.Confirmed(updating ? version + 1 : version, scratch.toBytes());
+  }
+
+  /** Runs an update between the hooks that belong to it. */
+  private void update(Object target, Update turn) {
+    if (newborn) {
+      type.onCreate(target, context);
+    }
+    if (turn.method() == Update.DELETE) {
+      context.delete();
+    } else {
+      type.invoke(target, turn.method(), turn.arguments(), context, scratch);
+    }
+    if (context.deletes()) {
+      type.onDelete(target, context);
+      context.note(new Effect.Deletion());
+      deleted = true;
+    }
+    newborn = false;
   }
 
   /** What a caller is told when an actor's code throws. */
@@ -210,6 +316,7 @@ public final class LiveState {
 
   private void undo() {
     actor = null;
+    deleted = Arrays.equals(checkpoint, DELETED);
     sinceCheckpoint.forEach(this::redo);
     // Or a string of failing updates would each repeat all the good ones.
     checkpoint(Integer.MAX_VALUE);
@@ -217,7 +324,7 @@ public final class LiveState {
 
   private void redo(Update update, byte[] result) {
     boolean same =
-        invoke(update, version) instanceof Answer.Confirmed again
+        invoke(update, true) instanceof Answer.Confirmed again
             && Arrays.equals(again.result(), result);
     if (!same && !diverged) {
       LOG.warn(
@@ -230,45 +337,11 @@ public final class LiveState {
 
   private Object actor() {
     if (actor == null) {
-      boolean fresh = version == sinceCheckpoint.size();
+      newborn = version == sinceCheckpoint.size();
       Input stored = new Input(checkpoint);
-      actor = fresh ? type.create() : type.readState(stored);
+      actor = newborn ? type.create() : type.readState(stored);
       unknownFields = stored.unknownFields();
     }
     return actor;
-  }
-
-  private final class TurnContext implements Context {
-    private CallId call = CallId.NONE;
-    private long wallMs;
-    private @Nullable RandomGenerator random;
-
-    /** Whether the turn, if it failed, may have changed the object first. */
-    private boolean tainted;
-
-    void begin(Update turn) {
-      call = turn.id();
-      wallMs = turn.wallMs();
-      random = null;
-      tainted = true;
-    }
-
-    @Override
-    public String key() {
-      return id.key();
-    }
-
-    @Override
-    public Instant now() {
-      return Instant.ofEpochMilli(wallMs);
-    }
-
-    @Override
-    public RandomGenerator random() {
-      if (random == null) {
-        random = new SplittableRandom(call.seed() + wallMs);
-      }
-      return random;
-    }
   }
 }

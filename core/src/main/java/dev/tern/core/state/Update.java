@@ -13,6 +13,9 @@ public record Update(
     byte[] bytes,
     int argumentsAt,
     int argumentsLength) {
+  /** The method that only deletes its actor. No generated method has this id. */
+  public static final int DELETE = 1;
+
   public static Update of(CallMessage.Call call, long wallMs) {
     return new Update(
         call.id(),

@@ -6,6 +6,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.Query;
 import dev.tern.api.Rejected;
 import dev.tern.api.Update;
+import dev.tern.api.UpdateContext;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -28,6 +29,11 @@ public class Guild {
   private long light;
   private final Set<String> members = new LinkedHashSet<>();
   private final List<Message> chat = new ArrayList<>();
+  private final transient ChatFilter filter;
+
+  public Guild(ChatFilter filter) {
+    this.filter = filter;
+  }
 
   /** Adds a member, and returns how many there are. */
   @Update
@@ -58,10 +64,27 @@ public class Guild {
     if (text.length() > MAX_MESSAGE_CHARS) {
       throw new Rejected("a message has at most " + MAX_MESSAGE_CHARS + " characters");
     }
-    chat.add(new Message(player, text, context.now()));
+    chat.add(new Message(player, filter.clean(text), context.now()));
     if (chat.size() > MESSAGES_KEPT) {
       chat.removeFirst();
     }
+  }
+
+  /**
+   * Turns the beacon's light into gold for every member, and returns what each gets. Two regions
+   * may both do so tentatively, but only the confirmed update sends anything.
+   */
+  @Update
+  public long shareOut(UpdateContext context) {
+    if (members.isEmpty() || light < members.size()) {
+      throw new Rejected("the beacon is too dim");
+    }
+    long share = light / members.size();
+    light -= share * members.size();
+    for (String member : members) {
+      context.send(PlayerRef.to(member).earn(share));
+    }
+    return share;
   }
 
   /** The members, in the order that they came. */

@@ -2,12 +2,17 @@ package dev.tern.lanternfall;
 
 import dev.tern.api.Actor;
 import dev.tern.api.Context;
+import dev.tern.api.Expires;
 import dev.tern.api.Instances;
+import dev.tern.api.OnCreate;
 import dev.tern.api.Query;
 import dev.tern.api.Rejected;
 import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
+import dev.tern.api.UpdateContext;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,17 +24,28 @@ import java.util.concurrent.CompletableFuture;
  * them see one score.
  *
  * <p>Key it with {@code tern.mintKey()}: a region can then start matches even while it is cut off.
+ * A match that nobody has played for a week is deleted.
  */
+@Expires(after = 7, unit = ChronoUnit.DAYS)
 @Actor(Instances.SINGLE)
 public class Match {
   static final int MAX_PLAYERS = 8;
   static final long GOLD_PER_POINT = 10;
+  static final Duration LENGTH = Duration.ofHours(1);
+  static final Duration SHOWER_LENGTH = Duration.ofSeconds(2);
 
   /** Where a player stands. */
   public record Standing(String player, int points) {}
 
   private final Map<String, Integer> points = new LinkedHashMap<>();
   private boolean over;
+  private boolean shower;
+
+  /** A match that nobody ends is ended by the clock. */
+  @OnCreate
+  void startTheClock(UpdateContext context) {
+    context.remind("time is up", LENGTH, MatchRef.self().end());
+  }
 
   /** Adds a player, and returns how many there are. */
   @Update
@@ -54,6 +70,30 @@ public class Match {
       throw new Rejected(player + " is not in this match");
     }
     return points.merge(player, context.random().nextInt(1, 4), Integer::sum);
+  }
+
+  /** Starts a shower of sparks. It is only for show, so a timer will do to end it. */
+  @Update
+  public void startShower(UpdateContext context) {
+    shower = true;
+    context.startTimer("shower", SHOWER_LENGTH, MatchRef.self().endShower());
+  }
+
+  @Update
+  public void endShower() {
+    shower = false;
+  }
+
+  @Query
+  public boolean showering() {
+    return shower;
+  }
+
+  /** Throws the match away, after a delay in which its players can still look at the scores. */
+  @Update
+  public void discard(UpdateContext context, Duration delay) {
+    over = true;
+    context.deleteAfter(delay);
   }
 
   /** Freezes the scores. Ending a match twice does no harm. */

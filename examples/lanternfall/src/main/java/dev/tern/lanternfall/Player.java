@@ -3,14 +3,20 @@ package dev.tern.lanternfall;
 import dev.tern.api.Actor;
 import dev.tern.api.Context;
 import dev.tern.api.Instances;
+import dev.tern.api.OnDelete;
 import dev.tern.api.Query;
 import dev.tern.api.Rejected;
+import dev.tern.api.Task;
+import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
+import dev.tern.api.UpdateContext;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 @Actor(Instances.SINGLE)
 public class Player {
   static final long STARTING_GOLD = 100;
+  static final long CRAFTING_PRICE = 20;
+  static final Duration CRAFTING_TIME = Duration.ofSeconds(5);
   private static final int PRIZES_REMEMBERED = 100;
 
   /** What the shop sells. */
@@ -42,6 +50,8 @@ public class Player {
       String name, long gold, SortedMap<Item, Integer> items, @Nullable Instant lastLogin) {}
 
   private long gold = STARTING_GOLD;
+  private boolean declinesGifts;
+  private boolean crafting;
   private @Nullable Instant lastLogin;
   private final SortedMap<Item, Integer> items = new TreeMap<>();
   private final List<String> paidMatches = new ArrayList<>();
@@ -94,6 +104,77 @@ public class Player {
       }
     }
     return gold;
+  }
+
+  /**
+   * Gives gold to a friend in any region, and returns how much is left. Whatever fails meanwhile,
+   * the gold arrives once: with the friend, or back here if they decline it or are gone, or in the
+   * treasury if this account is gone too.
+   */
+  @Update
+  public long give(UpdateContext context, String friend, long amount) {
+    spend(amount);
+    context.send(
+        PlayerRef.to(friend)
+            .acceptGift(amount)
+            .orElse(PlayerRef.self().earn(amount))
+            .orElse(TreasuryRef.to(Treasury.CROWN).deposit(amount)));
+    return gold;
+  }
+
+  @Update
+  public void acceptGift(long amount) {
+    if (declinesGifts) {
+      throw new Rejected("gifts are not welcome");
+    }
+    earn(amount);
+  }
+
+  @Update
+  public void declineGifts(boolean decline) {
+    declinesGifts = decline;
+  }
+
+  /** Starts making a lantern, which is done in a while even if the player has logged out. */
+  @Update
+  public void craftLantern(UpdateContext context) {
+    if (crafting) {
+      throw new Rejected("a lantern is already on the bench");
+    }
+    spend(CRAFTING_PRICE);
+    crafting = true;
+    context.remind("craft", CRAFTING_TIME, PlayerRef.self().finishLantern());
+  }
+
+  @Update
+  public void finishLantern() {
+    if (!crafting) {
+      throw new Rejected("no lantern is on the bench");
+    }
+    crafting = false;
+    items.merge(Item.LANTERN, 1, Integer::sum);
+  }
+
+  /** Closes the account for good. Its name cannot be taken again. */
+  @Update
+  public void closeAccount(UpdateContext context) {
+    context.delete();
+  }
+
+  @OnDelete
+  void leaveGoldToTheCrown(UpdateContext context) {
+    context.send(TreasuryRef.to(Treasury.CROWN).deposit(gold));
+  }
+
+  /**
+   * Asks the store what a voucher is worth, off the event loop, and returns the gold after that.
+   */
+  @Task
+  public static CompletableFuture<Long> redeem(TaskContext context, String voucher) {
+    AppStore store = context.service(AppStore.class);
+    return context
+        .blocking(() -> store.verify(voucher))
+        .thenCompose(worth -> PlayerRef.of(context, context.key()).collectPrize(voucher, worth));
   }
 
   @Query

@@ -2,6 +2,7 @@ package dev.tern.lanternfall;
 
 import dev.tern.api.Context;
 import dev.tern.api.Rejected;
+import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -13,12 +14,16 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Runs calls at once, through the generated codecs, which is enough to test the game's rules. */
 record InMemoryTern(Map<String, byte[]> states, RandomGenerator random, String key)
     implements TaskContext, Context {
+  private static final Services SERVICES =
+      Services.NONE.with(ChatFilter.class, new ChatFilter()).with(AppStore.class, new AppStore());
 
   InMemoryTern() {
     this(new HashMap<>(), new Random(1), "");
@@ -33,7 +38,7 @@ record InMemoryTern(Map<String, byte[]> states, RandomGenerator random, String k
       byte[] result = method.type().start(method.id(), arguments, context).resultNow();
       listener.accept(new Answer.Confirmed(0, result));
     } else {
-      listener.accept(context.invoke(method.type(), method.id(), arguments));
+      listener.accept(context.invoke(method.type().with(SERVICES), method.id(), arguments));
     }
   }
 
@@ -55,6 +60,20 @@ record InMemoryTern(Map<String, byte[]> states, RandomGenerator random, String k
   @Override
   public void inquire(String receipt, Consumer<Answer> listener) {
     listener.accept(new Answer.Invalid(Answer.Flaw.NOT_FOUND, "nothing is tentative here"));
+  }
+
+  @Override
+  public <S> S service(Class<S> type) {
+    return SERVICES.get(type);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> blocking(Callable<T> work) {
+    try {
+      return CompletableFuture.completedFuture(work.call());
+    } catch (Exception e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   @Override

@@ -15,6 +15,7 @@ public final class SimProcess {
   }
 
   private static final long WALL_ORIGIN_MS = 1_800_000_000_000L;
+  private static final long MAX_BLOCKING_NANOS = 100 * World.MS;
   private static final long MAX_TIMER_LAG_NANOS = 200_000;
 
   private final World world;
@@ -121,6 +122,12 @@ public final class SimProcess {
     @Override
     public void execute(Runnable task) {
       at(world.nanos(), task);
+    }
+
+    @Override
+    public boolean offload(Runnable work) {
+      at(world.nanos() + world.random().nextLong(MAX_BLOCKING_NANOS), work);
+      return true;
     }
 
     @Override

@@ -1,0 +1,35 @@
+package dev.tern.api;
+
+/**
+ * Where the parameters of actors' constructors come from, and what {@link TaskContext#service}
+ * asks. A container adapts as it is: {@code injector::getInstance}.
+ */
+public interface Services {
+  /** Has no service at all. */
+  Services NONE =
+      new Services() {
+        @Override
+        public <S> S get(Class<S> type) {
+          throw new IllegalArgumentException(
+              "there is no " + type.getName() + "; give the node Services that provide it");
+        }
+      };
+
+  /**
+   * The one instance that all of a node's threads share.
+   *
+   * @throws IllegalArgumentException if there is none
+   */
+  <S> S get(Class<S> type);
+
+  /** These services, with one added or replaced. */
+  default <T> Services with(Class<T> added, T instance) {
+    Services others = this;
+    return new Services() {
+      @Override
+      public <S> S get(Class<S> type) {
+        return type == added ? type.cast(instance) : others.get(type);
+      }
+    };
+  }
+}

@@ -1,0 +1,41 @@
+package dev.tern.api;
+
+import java.time.Duration;
+
+/**
+ * What an update may ask for beyond a change of its state. Declare it as the first parameter.
+ *
+ * <p>All that is asked is saved with the update, and happens only once that is confirmed. An update
+ * that throws has asked for nothing, and neither has a tentative run on a copy.
+ */
+public interface UpdateContext extends Context {
+  /**
+   * Has another update applied exactly once, wherever its actor lives and however long that takes.
+   * Letters from one actor to another are applied in the order sent.
+   */
+  void send(Letter letter);
+
+  /**
+   * Has a letter delivered once the delay has passed, even if its actor has since crashed, moved or
+   * gone dormant. It replaces any reminder or timer of this name. To repeat, ask again each time.
+   */
+  void remind(String name, Duration delay, Letter letter);
+
+  /**
+   * As {@link #remind}, but cheaper, more punctual and only in memory: a crash or a move forgets
+   * it. The delay is at most ten minutes.
+   */
+  void startTimer(String name, Duration delay, Letter letter);
+
+  /** Drops the reminder or timer of this name, if there is one. */
+  void cancel(String name);
+
+  /**
+   * Deletes this actor for good when the update returns. Its letters are still delivered, its
+   * reminders are not, and every later call to its key is rejected.
+   */
+  void delete();
+
+  /** Deletes this actor once the delay has passed. Asking again replaces the delay. */
+  void deleteAfter(Duration delay);
+}

@@ -1,0 +1,138 @@
+package dev.tern.core.effects;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.port.Loop;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Image;
+import dev.tern.core.store.Store;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When each of a shard's actors must next be woken. The entries lie in the store in order of time,
+ * and memory holds only the earliest time. So a dormant actor's reminder costs no memory, and a new
+ * owner reads one small page.
+ */
+public final class Alarms {
+  /** About thirty actors, which are woken together. */
+  private static final int PAGE_BYTES = 1 << 10;
+
+  /** Bounds the reads of a shard whose alarms lie close together. */
+  private static final int LEAST_GAP_MS = 100;
+
+  /** The wall clock may step, so it is looked at now and then. */
+  private static final int LONGEST_SLEEP_MS = 5000;
+
+  /** A new owner first serves the calls that waited for it. */
+  private static final int FIRST_LOOK_MS = 500;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Wakes an actor, which must then move or clear its alarm. */
+  public interface Bell {
+    /** {@code heard} runs once the actor is loaded, or at once if this build cannot host it. */
+    void ring(ActorId actor, long alarmMs, Runnable heard);
+  }
+
+  private final Shard shard;
+  private final Loop loop;
+  private final Bell bell;
+
+  /** No confirmed alarm is earlier, except those that the sweep under way is yet to reach. */
+  private long earliestMs = NEVER;
+
+  private boolean sweeping;
+  private long restUntilMs = Long.MIN_VALUE;
+  private Loop.@Nullable Timer sleep;
+
+  public Alarms(Shard shard, Bell bell) {
+    this.shard = shard;
+    this.loop = shard.site().loop();
+    this.bell = bell;
+  }
+
+  /** Looks for the alarms that earlier owners set. */
+  public void resume() {
+    shard.schedule(FIRST_LOOK_MS + loop.random().nextInt(FIRST_LOOK_MS), () -> expect(0));
+  }
+
+  public void clear(ActorId actor, long alarmMs) {
+    shard.delete(Keys.alarm(alarmMs, actor));
+  }
+
+  void set(ActorId actor, long alarmMs) {
+    shard.put(Keys.alarm(alarmMs, actor), Image.NO_BYTES);
+    shard.afterCommit(() -> expect(alarmMs));
+  }
+
+  private void expect(long alarmMs) {
+    if (alarmMs < earliestMs) {
+      earliestMs = alarmMs;
+      sleep();
+    }
+  }
+
+  private void sleep() {
+    if (sleep != null) {
+      sleep.cancel();
+      sleep = null;
+    }
+    if (!sweeping && earliestMs != NEVER) {
+      long restMs = Math.max(restUntilMs, loop.millis()) - loop.millis();
+      long sleepMs = Math.clamp(earliestMs - loop.wallMs(), restMs, LONGEST_SLEEP_MS);
+      sleep = loop.scheduleMs(sleepMs, () -> shard.run(this::wake));
+    }
+  }
+
+  private void wake() {
+    if (earliestMs > loop.wallMs()) {
+      sleep();
+      return;
+    }
+    byte[] from = Keys.alarms(earliestMs);
+    sweeping = true;
+    earliestMs = NEVER;
+    sweep(from);
+  }
+
+  private void sweep(byte[] from) {
+    if (shard.loadTrouble() != null) {
+      shard.schedule(LEAST_GAP_MS, () -> sweep(from));
+    } else {
+      shard.scan(from, Keys.alarms(NEVER), PAGE_BYTES, this::ringDue);
+    }
+  }
+
+  private void ringDue(Store.Page page) {
+    long wallMs = loop.wallMs();
+    List<byte[]> keys = page.entries().stream().map(Store.Entry::key).toList();
+    List<byte[]> due = keys.stream().takeWhile(key -> Keys.timeOfAlarm(key) <= wallMs).toList();
+    if (due.size() < keys.size()) {
+      expect(Keys.timeOfAlarm(keys.get(due.size())));
+    }
+    Runnable next =
+        due.size() == keys.size() && page.more()
+            ? () -> shard.afterCommit(() -> sweep(Keys.after(keys.getLast())))
+            : this::endSweep;
+    int[] unheard = {due.size() + 1};
+    Runnable heard =
+        () -> {
+          if (--unheard[0] == 0) {
+            next.run();
+          }
+        };
+    for (byte[] key : due) {
+      shard.site().stats().add(Stats.Event.ALARM_RUNG);
+      bell.ring(Keys.actorOfAlarm(key), Keys.timeOfAlarm(key), heard);
+    }
+    heard.run();
+  }
+
+  private void endSweep() {
+    sweeping = false;
+    restUntilMs = loop.millis() + LEAST_GAP_MS;
+    sleep();
+  }
+}

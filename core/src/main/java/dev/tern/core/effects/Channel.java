@@ -1,0 +1,121 @@
+package dev.tern.core.effects;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.effects.Delivery.Acknowledgement;
+import dev.tern.core.state.Effect.Send;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One actor's letters to one other, from the first until the farewell is acknowledged. Each
+ * delivery starts at the oldest, so a receiver never meets a gap.
+ */
+final class Channel {
+  /** With the largest letter on top, a delivery still fits the arguments of a call. */
+  private static final int DELIVERY_BYTES = 256 << 10;
+
+  private static final int FIRST_WAIT_MS = 100;
+  private static final int LONGEST_WAIT_MS = 3200;
+
+  /** A pair that keeps writing to each other never says farewell. */
+  private static final int FAREWELL_AFTER_MS = 500;
+
+  private record Numbered(long number, Send letter) {}
+
+  final ActorId to;
+  private final ArrayDeque<Numbered> letters = new ArrayDeque<>(2);
+  private long lastNumber;
+  private long stampMs;
+  private long weightBytes;
+
+  private boolean underWay;
+  private int waitMs;
+  private long dueMs = Long.MIN_VALUE;
+
+  Channel(ActorId to) {
+    this.to = to;
+  }
+
+  long weightBytes() {
+    return weightBytes;
+  }
+
+  void add(long number, Send letter, long wallMs) {
+    dueMs = waitMs == 0 ? Long.MIN_VALUE : dueMs;
+    letters.add(new Numbered(number, letter));
+    weightBytes += letter.weightBytes();
+    lastNumber = number;
+    stampMs = Math.max(stampMs, wallMs);
+  }
+
+  boolean due(long nowMs) {
+    return !underWay && nowMs >= dueMs;
+  }
+
+  /** The next delivery. No other leaves until it has {@link #failed} or been acknowledged. */
+  Delivery depart(ActorId from) {
+    underWay = true;
+    List<Delivery.Item> items = new ArrayList<>();
+    int bytes = 0;
+    for (Numbered next : letters) {
+      if (bytes >= DELIVERY_BYTES) {
+        break;
+      }
+      items.add(new Delivery.Item(next.number, next.letter.method(), next.letter.arguments()));
+      bytes += next.letter.weightBytes();
+    }
+    long floor = items.isEmpty() ? lastNumber + 1 : items.getFirst().number();
+    return new Delivery(from, floor, stampMs, items);
+  }
+
+  void failed(long nowMs) {
+    underWay = false;
+    waitMs = Math.clamp(2L * waitMs, FIRST_WAIT_MS, LONGEST_WAIT_MS);
+    dueMs = nowMs + waitMs;
+  }
+
+  /**
+   * Drops the letters that have had their turn, passes on the rejected ones among them, and returns
+   * whether the channel is finished.
+   */
+  boolean acknowledged(Delivery sent, Acknowledgement ack, long nowMs, Consumer<Send> onRejected) {
+    if (sent.items().isEmpty() && letters.isEmpty()) {
+      return true;
+    }
+    Set<Long> rejected = new HashSet<>(ack.rejected());
+    while (!letters.isEmpty() && letters.element().number <= ack.through()) {
+      Numbered done = letters.remove();
+      weightBytes -= done.letter.weightBytes();
+      if (rejected.contains(done.number)) {
+        onRejected.accept(done.letter);
+      }
+    }
+    stampMs = Math.max(stampMs, ack.restampMs());
+    underWay = false;
+    waitMs = 0;
+    dueMs = letters.isEmpty() ? nowMs + FAREWELL_AFTER_MS : nowMs;
+    return false;
+  }
+
+  static Channel read(Input in) {
+    Channel channel = new Channel(ActorId.read(in));
+    for (int left = in.readCount(); left > 0; left--) {
+      channel.add(in.readVarLong(), Send.read(in), 0);
+    }
+    channel.lastNumber = in.readVarLong();
+    channel.stampMs = in.readVarLong();
+    return channel;
+  }
+
+  void write(Output out) {
+    to.write(out);
+    out.writeList(letters, (next, into) -> next.letter.write(into.writeVarLong(next.number)));
+    out.writeVarLong(lastNumber).writeVarLong(stampMs);
+  }
+}

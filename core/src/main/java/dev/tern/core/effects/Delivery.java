@@ -1,0 +1,99 @@
+package dev.tern.core.effects;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import java.util.List;
+
+/**
+ * The oldest letters that one actor still has for another. With none, it is a farewell, after which
+ * the receiver may forget the sender.
+ *
+ * @param floor the sender has durably finished with its letters below this number
+ * @param stampMs never falls between the first letter and the farewell; see {@link Senders}
+ */
+public record Delivery(ActorId from, long floor, long stampMs, List<Item> items) {
+  /** Stands where a call has its method. No generated method has it. */
+  public static final int METHOD = 0;
+
+  /** One letter. Numbers rise through all of a sender's letters, to whomever. */
+  record Item(long number, int method, byte[] arguments) {}
+
+  /**
+   * A delivery finds its actor as a linearizable query does: it needs no id, may be repeated at
+   * will, and goes to the sequencer of a multi-instance actor rather than to a copy.
+   */
+  public record Method(ActorType<?> type) implements ActorMethod {
+    @Override
+    public String name() {
+      return "(delivery)";
+    }
+
+    @Override
+    public int id() {
+      return METHOD;
+    }
+
+    @Override
+    public Kind kind() {
+      return Kind.QUERY;
+    }
+
+    @Override
+    public boolean rejectsCleanly() {
+      return false;
+    }
+  }
+
+  /**
+   * What the receiver answers, once it is durable.
+   *
+   * @param through the last of the sender's letters that has had its turn, or 0
+   * @param rejected those from the floor on that were rejected
+   * @param restampMs if not 0, the stamp was too old to be trusted, and this one would do
+   */
+  record Acknowledgement(long through, List<Long> rejected, long restampMs) {
+    static Acknowledgement of(byte[] bytes) {
+      Input in = new Input(bytes);
+      return new Acknowledgement(
+          in.readVarLong(), in.readList(Input::readVarLong), in.readVarLong());
+    }
+
+    byte[] toBytes() {
+      return new Output()
+          .writeVarLong(through)
+          .writeList(rejected, (number, out) -> out.writeVarLong(number))
+          .writeVarLong(restampMs)
+          .toBytes();
+    }
+  }
+
+  /** Throws {@link Malformed} if the bytes are no delivery. */
+  static Delivery of(byte[] arguments) {
+    Input in = new Input(arguments);
+    Delivery delivery =
+        new Delivery(
+            ActorId.read(in),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readList(item -> new Item(item.readVarLong(), item.readInt(), item.readBytes())));
+    in.expectEnd();
+    return delivery;
+  }
+
+  Request toRequest(ActorType<?> type, ActorId to) {
+    Output out = new Output();
+    from.write(out);
+    out.writeVarLong(floor).writeVarLong(stampMs).writeList(items, Delivery::write);
+    return Request.of(new Method(type), to.key(), out.toBytes()).withView(View.LATEST);
+  }
+
+  private static void write(Item item, Output out) {
+    out.writeVarLong(item.number()).writeInt(item.method()).writeBytes(item.arguments());
+  }
+}

@@ -1,0 +1,171 @@
+package dev.tern.core.effects;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.activation.Activation;
+import dev.tern.core.effects.Delivery.Acknowledgement;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Effect.Send;
+import dev.tern.core.state.Image;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The letters that one actor has sent, until each has had its turn at its receiver. */
+final class Mailbag {
+  private static final Logger LOG = LoggerFactory.getLogger(Mailbag.class);
+
+  /** An actor that writes to thousands leaves room in the host's caller for everyone else. */
+  private static final int MAX_UNDER_WAY = 256;
+
+  private static final int NUMBERS_A_MS = 256;
+
+  private record Reply(Channel channel, Delivery sent, Acknowledgement acknowledgement) {}
+
+  private final Post post;
+  private final Shard shard;
+  private final ActorId id;
+  private final Activation activation;
+  private final Runnable onReply;
+  private final Map<ActorId, Channel> channels = new LinkedHashMap<>();
+  private final List<Reply> replies = new ArrayList<>(0);
+  private long lastNumber;
+  private long weightBytes;
+  private int underWay;
+
+  /** Whether the shard's outbox holds the mark that makes its next owner wake this actor. */
+  private boolean marked;
+
+  /** {@code onReply} asks for a turn in which to {@link #takeReplies}. */
+  Mailbag(Post post, ActorId id, Activation activation, Runnable onReply) {
+    this.post = post;
+    this.shard = post.shard();
+    this.id = id;
+    this.activation = activation;
+    this.onReply = onReply;
+  }
+
+  boolean isEmpty() {
+    return channels.isEmpty();
+  }
+
+  long weightBytes() {
+    return weightBytes;
+  }
+
+  /** Adds a letter. The header must be saved in the same turn. */
+  void add(Send letter) {
+    shard.site().stats().add(Stats.Event.LETTER_SENT);
+    weightBytes += letter.weightBytes();
+    long wallMs = shard.site().loop().wallMs();
+    // Keeping up with the clock, so that an actor restored from a backup uses no number again.
+    lastNumber = Math.max(lastNumber + 1, wallMs * NUMBERS_A_MS);
+    channels.computeIfAbsent(letter.to(), Channel::new).add(lastNumber, letter, wallMs);
+  }
+
+  /** Sends what stands in for a rejected letter. */
+  void rejected(Send letter) {
+    Send otherwise = letter.otherwise();
+    if (otherwise != null) {
+      shard.site().stats().add(Stats.Event.LETTER_REPLACED);
+      add(otherwise);
+    } else {
+      shard.site().stats().add(Stats.Event.LETTER_DROPPED);
+      LOG.info(
+          "{} rejected a letter from {}; use orElse to act on that",
+          post.describe(letter),
+          post.describe(id));
+    }
+  }
+
+  /** Returns whether there were any, in which case the header must be saved in the same turn. */
+  boolean takeReplies() {
+    List<Send> rejected = new ArrayList<>();
+    long nowMs = shard.site().loop().millis();
+    for (Reply reply : replies) {
+      Channel channel = reply.channel();
+      weightBytes -= channel.weightBytes();
+      if (channel.acknowledged(reply.sent(), reply.acknowledgement(), nowMs, rejected::add)) {
+        channels.remove(channel.to);
+      }
+      weightBytes += channel.weightBytes();
+    }
+    rejected.forEach(this::rejected);
+    boolean any = !replies.isEmpty();
+    replies.clear();
+    return any;
+  }
+
+  /** Holds at the gate a delivery for each channel that is due one. */
+  void dispatch() {
+    mark(!channels.isEmpty());
+    long nowMs = shard.site().loop().millis();
+    for (Channel channel : channels.values()) {
+      if (underWay == MAX_UNDER_WAY) {
+        return;
+      }
+      // If this build lacks the type, its letters wait for one that has it.
+      if (channel.due(nowMs) && post.catalog().type(channel.to.type()) instanceof ActorType<?> it) {
+        underWay++;
+        Delivery delivery = channel.depart(id);
+        shard.afterCommit(activation.pinned(() -> deliver(it, channel, delivery)));
+      }
+    }
+  }
+
+  /** Says that the actor has come from another region, whose outbox held its mark. */
+  void arrived() {
+    marked = false;
+  }
+
+  void mark(boolean wanted) {
+    if (wanted != marked) {
+      marked = wanted;
+      if (wanted) {
+        shard.put(Keys.mail(id), Image.NO_BYTES);
+      } else {
+        shard.delete(Keys.mail(id));
+      }
+    }
+  }
+
+  void read(Input in) {
+    lastNumber = in.readVarLong();
+    for (Channel channel : in.readList(Channel::read)) {
+      channels.put(channel.to, channel);
+      weightBytes += channel.weightBytes();
+    }
+    marked = !channels.isEmpty();
+  }
+
+  void write(Output out) {
+    out.writeVarLong(lastNumber).writeList(channels.values(), Channel::write);
+  }
+
+  private void deliver(ActorType<?> type, Channel channel, Delivery delivery) {
+    post.caller()
+        .call(
+            delivery.toRequest(type, channel.to),
+            activation.<Answer>pinned(answer -> answered(channel, delivery, answer)));
+  }
+
+  /** No failure is final, because an earlier attempt may have got through. */
+  private void answered(Channel channel, Delivery sent, Answer answer) {
+    underWay--;
+    if (answer instanceof Answer.Confirmed it && it.result() instanceof byte[] result) {
+      replies.add(new Reply(channel, sent, Acknowledgement.of(result)));
+      onReply.run();
+    } else {
+      shard.site().stats().add(Stats.Event.DELIVERY_FAILED);
+      channel.failed(shard.site().loop().millis());
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package dev.tern.core.effects;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.effects.Delivery.Acknowledgement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How far an actor has got with each sender's letters.
+ *
+ * <p>A sender is forgotten after its farewell, or a popular actor would grow for ever. A stale
+ * delivery could then pass for new, so forgetting raises a horizon to the sender's stamp, and a
+ * stranger is heard only with a stamp above the horizon. A live sender that is turned away saves a
+ * later stamp and comes again; a stale message cannot. Wrong clocks thus cost only a round trip.
+ */
+final class Senders {
+  /** How far the horizon stays behind the clock, so that a fresh letter is seldom turned away. */
+  private static final long HORIZON_LAG_MS = 3000;
+
+  private static final int MAX_SENDERS = 50_000;
+
+  private static final class Sender {
+    long through;
+    long floor;
+    long stampMs;
+    final List<Long> rejected = new ArrayList<>(0);
+  }
+
+  private final Map<ActorId, Sender> senders = new LinkedHashMap<>();
+  private long horizonMs;
+
+  boolean hasRoomFor(Delivery delivery) {
+    return senders.size() < MAX_SENDERS || senders.containsKey(delivery.from());
+  }
+
+  /** Takes note of a delivery, and returns its letters that must now have their one turn. */
+  List<Delivery.Item> admit(Delivery delivery) {
+    if (!senders.containsKey(delivery.from())
+        && (delivery.items().isEmpty() || delivery.stampMs() <= horizonMs)) {
+      return List.of();
+    }
+    Sender sender = senders.computeIfAbsent(delivery.from(), _ -> new Sender());
+    sender.floor = Math.max(sender.floor, delivery.floor());
+    sender.stampMs = Math.max(sender.stampMs, delivery.stampMs());
+    sender.rejected.removeIf(number -> number < sender.floor);
+    List<Delivery.Item> fresh = new ArrayList<>();
+    for (Delivery.Item item : delivery.items()) {
+      if (item.number() > sender.through) {
+        sender.through = item.number();
+        fresh.add(item);
+      }
+    }
+    return fresh;
+  }
+
+  void noteRejected(ActorId from, long number) {
+    Sender sender = senders.get(from);
+    if (sender != null) {
+      sender.rejected.add(number);
+    }
+  }
+
+  Acknowledgement acknowledge(Delivery delivery, long wallMs) {
+    Sender sender = senders.get(delivery.from());
+    if (sender != null) {
+      return new Acknowledgement(sender.through, List.copyOf(sender.rejected), 0);
+    }
+    return new Acknowledgement(
+        0, List.of(), delivery.items().isEmpty() ? 0 : Math.max(horizonMs + 1, wallMs));
+  }
+
+  /** Forgets those who said farewell a while ago. */
+  void forget(long wallMs) {
+    for (var each = senders.values().iterator(); each.hasNext(); ) {
+      Sender sender = each.next();
+      if (sender.floor > sender.through && sender.stampMs < wallMs - HORIZON_LAG_MS) {
+        horizonMs = Math.max(horizonMs, sender.stampMs);
+        each.remove();
+      }
+    }
+  }
+
+  void read(Input in) {
+    horizonMs = in.readVarLong();
+    for (int left = in.readCount(); left > 0; left--) {
+      Sender sender = new Sender();
+      senders.put(ActorId.read(in), sender);
+      sender.through = in.readVarLong();
+      sender.floor = in.readVarLong();
+      sender.stampMs = in.readVarLong();
+      sender.rejected.addAll(in.readList(Input::readVarLong));
+    }
+  }
+
+  void write(Output out) {
+    out.writeVarLong(horizonMs).writeVarLong(senders.size());
+    senders.forEach(
+        (id, sender) -> {
+          id.write(out);
+          out.writeVarLong(sender.through).writeVarLong(sender.floor).writeVarLong(sender.stampMs);
+          out.writeList(sender.rejected, (number, to) -> to.writeVarLong(number));
+        });
+  }
+}

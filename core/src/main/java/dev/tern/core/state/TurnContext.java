@@ -1,0 +1,160 @@
+package dev.tern.core.state;
+
+import dev.tern.api.Letter;
+import dev.tern.api.UpdateContext;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.Limits;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one run of a method sees of the world, and what it has asked for. It only takes notes. What
+ * it objects to depends on the update alone, so that every copy objects alike.
+ */
+final class TurnContext implements UpdateContext {
+  private static final Duration LONGEST_TIMER = Duration.ofMinutes(10);
+  private static final Duration LONGEST_REMINDER = Duration.ofDays(100 * 365);
+  private static final int MAX_FALLBACKS = 8;
+
+  private final ActorId id;
+  private CallId call = CallId.NONE;
+  private long wallMs;
+  private @Nullable RandomGenerator random;
+  private @Nullable List<Effect> effects;
+  private int effectBytes;
+  private boolean deletes;
+
+  /** Whether the turn, if it failed, may have changed the object first. */
+  boolean tainted;
+
+  TurnContext(ActorId id) {
+    this.id = id;
+  }
+
+  void begin(Update turn) {
+    call = turn.id();
+    wallMs = turn.wallMs();
+    random = null;
+    effects = null;
+    effectBytes = 0;
+    deletes = false;
+    tainted = true;
+  }
+
+  /** Null if the turn asked for nothing. */
+  @Nullable List<Effect> effects() {
+    return effects;
+  }
+
+  int effectBytes() {
+    return effectBytes;
+  }
+
+  boolean deletes() {
+    return deletes;
+  }
+
+  @Override
+  public String key() {
+    return id.key();
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.ofEpochMilli(wallMs);
+  }
+
+  @Override
+  public RandomGenerator random() {
+    if (random == null) {
+      random = new SplittableRandom(call.seed() + wallMs);
+    }
+    return random;
+  }
+
+  @Override
+  public void send(Letter letter) {
+    note(addressed(letter, 0));
+  }
+
+  @Override
+  public void remind(String name, Duration delay, Letter letter) {
+    note(new Effect.Reminder(checked(name), dueMs(delay), addressed(letter, 0)));
+  }
+
+  @Override
+  public void startTimer(String name, Duration delay, Letter letter) {
+    require(delay.compareTo(LONGEST_TIMER) <= 0, "a timer waits ten minutes at most; use remind");
+    note(new Effect.Timer(checked(name), dueMs(delay) - wallMs, addressed(letter, 0)));
+  }
+
+  @Override
+  public void cancel(String name) {
+    note(new Effect.Cancellation(checked(name)));
+  }
+
+  @Override
+  public void delete() {
+    deletes = true;
+  }
+
+  @Override
+  public void deleteAfter(Duration delay) {
+    String name = Effect.Reminder.RESERVED + "delete";
+    note(new Effect.Reminder(name, dueMs(delay), Effect.Send.deletion(id)));
+  }
+
+  void note(Effect effect) {
+    require(
+        effectBytes + effect.weightBytes() <= Limits.EFFECT_BYTES,
+        "one update may send and schedule "
+            + Limits.EFFECT_BYTES
+            + " bytes; spread them over more");
+    if (effects == null) {
+      effects = new ArrayList<>(2);
+    }
+    effects.add(effect);
+    effectBytes += effect.weightBytes();
+  }
+
+  private Effect.Send addressed(Letter letter, int depth) {
+    int type = letter.method().type().id();
+    String key = letter.key();
+    ActorId to = key == null ? id : ActorId.of(type, key);
+    require(to.type() == type, "self() names the sender, which is of another type; use to(key)");
+    require(to.keyBytes() <= Limits.KEY_BYTES, "a key may have " + Limits.KEY_BYTES + " bytes");
+    require(depth <= MAX_FALLBACKS, "a letter may have " + MAX_FALLBACKS + " fallbacks");
+    Letter otherwise = letter.otherwise();
+    return new Effect.Send(
+        to,
+        letter.method().id(),
+        letter.arguments(),
+        otherwise == null ? null : addressed(otherwise, depth + 1));
+  }
+
+  private long dueMs(Duration delay) {
+    require(delay.compareTo(LONGEST_REMINDER) <= 0, "a delay is a hundred years at most");
+    return wallMs + (delay.isNegative() ? 0 : delay.toMillis());
+  }
+
+  private static String checked(String name) {
+    require(
+        !name.startsWith(Effect.Reminder.RESERVED),
+        "names that start with '" + Effect.Reminder.RESERVED + "' are Tern's; choose another");
+    // As it will come back from its bytes, so that it is the same name before and after a save.
+    return new String(name.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
+  }
+
+  private static void require(boolean holds, String advice) {
+    if (!holds) {
+      throw new IllegalArgumentException(advice);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.tern.server;
+
+import dev.tern.api.Services;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The services in an application's jars. Each is made once: by the provider that is registered for
+ * {@link ServiceLoader}, or else by its own public constructor.
+ */
+final class AppServices implements Services {
+  private final ClassLoader loader;
+  private final Map<Class<?>, Object> made = new ConcurrentHashMap<>();
+
+  AppServices(ClassLoader loader) {
+    this.loader = loader;
+  }
+
+  @Override
+  public <S> S get(Class<S> type) {
+    return type.cast(made.computeIfAbsent(type, this::make));
+  }
+
+  private <S> S make(Class<S> type) {
+    List<ServiceLoader.Provider<S>> providers = ServiceLoader.load(type, loader).stream().toList();
+    if (providers.size() > 1) {
+      throw new IllegalArgumentException(
+          "there are %d providers of %s; keep one".formatted(providers.size(), type.getName()));
+    }
+    try {
+      return providers.isEmpty() ? type.getConstructor().newInstance() : providers.getFirst().get();
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException(
+          ("cannot make a %1$s; name its provider in META-INF/services/%1$s, or give it a public"
+                  + " constructor that takes nothing")
+              .formatted(type.getName()),
+          e);
+    }
+  }
+}
