@@ -19,6 +19,7 @@ import dev.tern.testkit.history.Subject;
 import dev.tern.testkit.invariant.Invariant;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.invariant.WatchesAdvance;
+import dev.tern.testkit.market.Market;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.Sight;
 import dev.tern.testkit.probe.SingleProbeType;
@@ -31,11 +32,16 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One seed's run, from an empty world to its report. */
 public final class Simulation {
   static final Catalog PROBES =
       new Catalog(List.of(SingleProbeType.INSTANCE, MultiProbeType.INSTANCE));
+
+  private static final Catalog PROBES_AND_TRADERS =
+      new Catalog(Stream.concat(PROBES.types().stream(), Market.TYPES.stream()).toList());
 
   /** How long a cluster that nothing disturbs may take over anything, in virtual time. */
   private static final long PATIENCE_MS = 60_000;
@@ -55,6 +61,7 @@ public final class Simulation {
   final Workload workload;
   private final Audience audience;
   final Nemesis nemesis;
+  private @Nullable Market market;
 
   public Simulation(long seed) {
     this(seed, Wiring.DIRECT);
@@ -73,11 +80,16 @@ public final class Simulation {
     this.seed = seed;
     this.world = new World(seed);
     this.shape = resize.apply(Shape.draw(world.random()));
-    this.cluster = new SimCluster(world, PROBES, wiring);
+    this.cluster = new SimCluster(world, hasMarket(seed) ? PROBES_AND_TRADERS : PROBES, wiring);
     this.recorder = new Recorder(world);
     this.workload = new Workload(world, recorder, shape.magnitude());
     this.audience = new Audience(world, recorder, workload::clients);
     this.nemesis = new Nemesis(cluster, shape, workload::connect);
+  }
+
+  /** Whether the seed's run also tests letters, reminders and deletion. */
+  static boolean hasMarket(long seed) {
+    return seed % 4 == 3;
   }
 
   /** Has the run describe every message, store request, fault, call and answer. */
@@ -98,7 +110,9 @@ public final class Simulation {
       boot();
       storm.run();
       settle();
+      auditMarket();
       check(readBack());
+      auditMarket();
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
     }
@@ -119,6 +133,10 @@ public final class Simulation {
     // Not in every run, because a watched shard is never idle, and idle ones have their own traps.
     if (seed % 3 == 0) {
       audience.runUntilMs(world.millis() + 1000 + shape.stormMs());
+    }
+    if (hasMarket(seed)) {
+      market = new Market(cluster, workload::clients);
+      market.runUntilMs(world.millis() + 1000 + shape.stormMs());
     }
     world.runForMs(1000);
     nemesis.unleash();
@@ -196,6 +214,14 @@ public final class Simulation {
     }
     Invariant watches = new WatchesAdvance(audience.conclude());
     history.actors().forEach(actor -> watches.check(actor, history));
+  }
+
+  private void auditMarket() {
+    if (market != null) {
+      world.trace(() -> "PHASE audit the market");
+      market.audit(shape.faults().contains(Fault.CLOCK_STEP));
+      checkAlarms();
+    }
   }
 
   /** A host recovers from these by itself, so no client would show that they had happened. */
