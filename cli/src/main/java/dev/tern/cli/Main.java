@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       NodeCommand.class,
       SimCommand.class,
+      TypesCommand.class,
     })
 public final class Main {
   @Option(

@@ -4,6 +4,7 @@ import dev.tern.api.Interceptor;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.Catalog;
 import dev.tern.server.config.BadConfig;
+import java.io.IOException;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -11,12 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Enumeration;
 import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 
 /** Finds the actor types and interceptors on the class path and in the configured jars. */
-final class Apps {
+public final class Apps {
   private Apps() {}
 
   static Catalog load(List<Path> apps) {
@@ -24,6 +26,23 @@ final class Apps {
     URL[] urls = apps.stream().map(Apps::url).toArray(URL[]::new);
     // Never closed: actors load classes from it for as long as the process runs.
     ClassLoader loader = apps.isEmpty() ? parent : new URLClassLoader(urls, parent);
+    return load(apps, loader);
+  }
+
+  /** As a node would load these jars, but leaving out whatever actors the class path has. */
+  public static Catalog loadOnly(List<Path> apps) {
+    URL[] urls = apps.stream().map(Apps::url).toArray(URL[]::new);
+    ClassLoader loader =
+        new URLClassLoader(urls, Apps.class.getClassLoader()) {
+          @Override
+          public Enumeration<URL> getResources(String name) throws IOException {
+            return findResources(name);
+          }
+        };
+    return load(apps, loader);
+  }
+
+  private static Catalog load(List<Path> apps, ClassLoader loader) {
     try {
       List<ActorType<?>> types = new ArrayList<>();
       for (ActorType<?> type : ServiceLoader.load(ActorType.class, loader)) {

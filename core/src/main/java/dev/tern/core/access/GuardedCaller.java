@@ -7,6 +7,8 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.Mark;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.port.Loop;
@@ -74,6 +76,26 @@ public final class GuardedCaller implements Tern {
    */
   public UpdateReceipt own(String receipt) {
     return permitted(scope.own(receipt));
+  }
+
+  /** See {@link Caller#follow}. */
+  public void follow(String receipt, Consumer<Answer> listener) {
+    try {
+      UpdateReceipt own = scope.own(receipt);
+      caller.follow(permitted(own).token(), outward(own.id(), listener));
+    } catch (Invalid e) {
+      decline(listener, e.answer());
+    }
+  }
+
+  /**
+   * See {@link Caller#watch(Request, Mark, Consumer)}. The watch is judged once, as a call of its
+   * query would be. Stop it when the pass lapses.
+   */
+  public Runnable watch(Request query, Mark after, Consumer<CallMessage.Change> listener) {
+    return admits(query, objection -> listener.accept(CallMessage.Change.ending(0, objection)))
+        ? caller.watch(query, after, listener)
+        : () -> {};
   }
 
   @Override

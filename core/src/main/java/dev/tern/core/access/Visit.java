@@ -7,6 +7,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.Question;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.port.Loop;
@@ -109,6 +110,7 @@ public final class Visit implements Peer {
       case CallMessage.Call call -> screen(call);
       case CallMessage.Inquiry inquiry -> screen(inquiry);
       case CallMessage.Track track -> screen(track);
+      case CallMessage.Await await -> screen(await);
       default -> throw new Malformed("only nodes may send " + message.getClass().getSimpleName());
     };
   }
@@ -139,6 +141,21 @@ public final class Visit implements Peer {
       return decline(inquiry.ticket(), objection != null ? objection : TOO_MANY);
     }
     return new CallMessage.Inquiry(inquiry.ticket(), receipt.withId(inward(receipt.id())));
+  }
+
+  /** Each await earns one change at most, so a watch is judged anew for every value. */
+  private @Nullable CallMessage screen(CallMessage.Await await) {
+    Question asked = await.question();
+    ActorMethod method = policy.catalog().method(asked.actor(), asked.method());
+    Answer objection =
+        method == null
+            ? UNKNOWN_METHOD
+            : policy.objection(pass, method, asked.actor().key(), asked.arguments(), loop.wallMs());
+    if (objection == null) {
+      return await;
+    }
+    client.send(CallMessage.Change.ending(await.watch(), objection));
+    return null;
   }
 
   /** A track writes to the actor's copy, so it is only for those who may update that actor. */

@@ -31,7 +31,7 @@ public final class Topics {
       new Answer.Refused(Answer.Cause.NOT_OWNER, "this host does not own the actor's shard");
 
   /** Each costs an evaluation at every change, so their number bounds what an actor pays. */
-  static final int MOST_FOR_AN_ACTOR = 256;
+  private static final int MOST_FOR_AN_ACTOR = 256;
 
   private static final Answer NO_ROOM =
       new Answer.Refused(
@@ -70,7 +70,9 @@ public final class Topics {
     Map<Question, Topic> ofActor = byActor.getOrDefault(question.actor(), Map.of());
     Topic topic = ofActor.get(question);
     boolean known = topic != null && topic.knows(await.watch());
-    boolean crowded = topic == null && ofActor.size() >= MOST_FOR_AN_ACTOR;
+    // A query with no arguments always has room, so nobody can crowd out what most players watch.
+    boolean crowded =
+        topic == null && question.arguments().length > 0 && ofActor.size() >= MOST_FOR_AN_ACTOR;
     if (crowded || (!known && desk.budget().exceeded())) {
       watcher.accept(Change.ending(await.watch(), NO_ROOM));
       return;

@@ -12,6 +12,7 @@ import dev.tern.core.access.Pass;
 import dev.tern.core.access.Policy;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.server.json.JsonCalls;
+import dev.tern.server.json.OpenApi;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -43,31 +44,44 @@ final class ActorRoutes {
       List<String> idempotencyKeys,
       byte[] body,
       Consumer<Response> respond) {
-    target.allowOnly(PARAMETERS);
-    ActorMethod method = method(target.path().get(2), target.path().get(4));
+    Request request = request(target, idempotencyKeys, body);
+    ActorMethod method = request.method();
     boolean awaitVerdict = target.choice("wait", WAITS).equals("confirmed");
-    Request request =
-        new Request(
-            method,
-            key(target.path().get(3)),
-            arguments(method, body),
-            View.valueOf(target.choice("view", VIEWS).toUpperCase(Locale.ROOT)),
-            idempotencyKey(idempotencyKeys),
-            ifVersion(method, target.parameters().get("ifVersion")),
-            target.choice("move", MOVES).equals("here"));
     callerFor(pass)
         .callOnce(request, awaitVerdict, answer -> respond.accept(AnswerJson.of(method, answer)));
+  }
+
+  /** The call that a target names, whether it came in a URL or over a socket. */
+  Request request(Target target, List<String> idempotencyKeys, byte[] body) {
+    target.allowOnly(PARAMETERS);
+    ActorMethod method = method(target.path().get(2), target.path().get(4));
+    return new Request(
+        method,
+        key(target.path().get(3)),
+        arguments(method, body),
+        View.valueOf(target.choice("view", VIEWS).toUpperCase(Locale.ROOT)),
+        idempotencyKey(idempotencyKeys),
+        ifVersion(method, target.parameters().get("ifVersion")),
+        target.choice("move", MOVES).equals("here"));
   }
 
   /** {@code /v1/receipts/{receipt}} */
   void inquire(Pass pass, String token, Consumer<Response> respond) {
     GuardedCaller caller = callerFor(pass);
-    UpdateReceipt receipt = caller.own(token);
-    ActorMethod method = Objects.requireNonNull(catalog.method(receipt.actor(), receipt.method()));
+    ActorMethod method = methodOf(caller.own(token));
     caller.inquire(token, answer -> respond.accept(AnswerJson.of(method, answer)));
   }
 
-  private GuardedCaller callerFor(Pass pass) {
+  ActorMethod methodOf(UpdateReceipt permitted) {
+    return Objects.requireNonNull(catalog.method(permitted.actor(), permitted.method()));
+  }
+
+  /** {@code /v1/openapi.json} */
+  Response describe() {
+    return Response.text(200, Response.JSON, OpenApi.of(catalog));
+  }
+
+  GuardedCaller callerFor(Pass pass) {
     return new GuardedCaller(gateway.caller(), gateway.endpoint(), policy, pass);
   }
 

@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +119,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (part instanceof LastHttpContent) {
       reading = null;
       active = true;
-      if (exchange.complete()) {
+      if (open.size() == 1
+          && !exchange.answered()
+          && router.doorFor(exchange.request()) instanceof SocketDoor door) {
+        upgrade(door, exchange);
+      } else if (exchange.complete()) {
         router.route(
             exchange.request(),
             exchange.takeBody(),
@@ -136,6 +141,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       crowd.identify(channel, client);
       share.identify(client);
     }
+  }
+
+  /** Leaves the channel to a WebSocket. Of this object only {@link #finish} still acts. */
+  private void upgrade(SocketDoor door, Exchange knock) {
+    open.remove().release();
+    Objects.requireNonNull(idleCheck).cancel();
+    channel.pipeline().remove(this);
+    door.open(channel, knock.request(), Objects.requireNonNull(share), this::identify);
   }
 
   private void begin(HttpRequest request) {

@@ -58,13 +58,14 @@ Connection: close\r
     this.routers =
         gateways.stream()
             .map(
-                gateway ->
-                    new Router(
-                        gateway,
-                        new ActorRoutes(access.policy(), gateway),
-                        operator,
-                        origins,
-                        new Clearance(access)))
+                gateway -> {
+                  ActorRoutes actors = new ActorRoutes(access.policy(), gateway);
+                  SocketDoor sockets =
+                      new SocketDoor(
+                          gateway, actors, access, budget, new Fanout(gateway.endpoint()));
+                  return new Router(
+                      gateway, actors, operator, origins, new Clearance(access), sockets);
+                })
             .toList();
     var bind = new InetSocketAddress(config.network().bind(), config.network().httpPort());
     this.port = transport.accept(bind, this::deal);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the code that answers a request, on one loop. */
 final class Router {
@@ -16,13 +17,16 @@ final class Router {
   private final OperatorRoutes operator;
   private final Origins origins;
   private final Clearance clearance;
+  private final SocketDoor sockets;
 
   Router(
       Gateway gateway,
       ActorRoutes actors,
       OperatorRoutes operator,
       Origins origins,
-      Clearance clearance) {
+      Clearance clearance,
+      SocketDoor sockets) {
+    this.sockets = sockets;
     this.gateway = gateway;
     this.actors = actors;
     this.operator = operator;
@@ -56,6 +60,21 @@ final class Router {
     }
   }
 
+  /**
+   * The door, if the request asks for a WebSocket and may have one. Else {@link #route} says why.
+   */
+  @Nullable SocketDoor doorFor(HttpRequest request) {
+    if (!SocketDoor.isKnock(request)) {
+      return null;
+    }
+    try {
+      origins.check(request.headers());
+      return sockets;
+    } catch (BadRequest foreign) {
+      return null;
+    }
+  }
+
   private void dispatch(
       HttpRequest request, Target target, Pass pass, byte[] body, Consumer<Response> respond) {
     if (target.isUnder("actors", 3)) {
@@ -81,6 +100,8 @@ final class Router {
       case "/readyz" -> operator.ready();
       case "/metrics" -> operator.metrics();
       case "/v1/status" -> operator.status();
+      case "/v1/openapi.json" -> CompletableFuture.completedFuture(actors.describe());
+      case SocketDoor.PATH -> throw BadRequest.malformed("this path takes a WebSocket, version 13");
       default -> throw unknown("GET " + path);
     };
   }

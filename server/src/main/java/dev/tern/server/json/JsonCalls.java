@@ -70,7 +70,12 @@ public final class JsonCalls {
     in.expectEnd();
   }
 
-  private static JsonNode parse(byte[] json) {
+  /**
+   * Reads one JSON value, strictly.
+   *
+   * @throws Malformed if the bytes are anything else
+   */
+  public static JsonNode parse(byte[] json) {
     try (JsonParser parser = JSON.createParser(json)) {
       JsonNode value = JSON.readTree(parser);
       if (parser.nextToken() != null) {

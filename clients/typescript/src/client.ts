@@ -1,0 +1,156 @@
+import { Connection, type ConnectionOptions, type Endpoint } from "./connection.js";
+import { Refused, type TernError } from "./errors.js";
+import { Call, type Line, readingOf, type Repeating, type Request, Watching } from "./requests.js";
+import type { ActorType, Confirmed, Methods, Reading, Reference, View, Watch } from "./types.js";
+import { encode, type Frame, randomName } from "./wire.js";
+
+export interface Options extends ConnectionOptions {
+  /** For how long a call is retried until its first answer. Default 10000. */
+  timeoutMs?: number;
+  /** Told each time that the client connects, and with nothing each time that it is cut off. */
+  onConnection?(current?: Endpoint): void;
+}
+
+interface CallOptions {
+  idempotencyKey?: string;
+  ifVersion?: number;
+  view?: View;
+  move?: "here";
+}
+
+const MOST_OPEN = 1024;
+
+/**
+ * A connection to a cluster. It connects in the background, moves to another node when its own
+ * fails, and carries its open calls, receipts and watches along.
+ */
+export class Tern {
+  private readonly connection: Connection;
+  private readonly open = new Map<number, Request>();
+  private lastId = 0;
+  private closed = false;
+
+  constructor(private readonly options: Options) {
+    this.connection = new Connection(options, {
+      opened: (endpoint) => {
+        this.open.forEach((request) => attempt(request));
+        options.onConnection?.(endpoint);
+      },
+      received: (reply) => this.open.get(reply.id)?.receive(reply),
+      dropped: () => {
+        this.open.forEach((request) => request.dropped());
+        options.onConnection?.();
+      },
+      denied: (failure) => this.open.forEach((request) => request.fail(failure)),
+    });
+  }
+
+  /** A reference to one actor, given its type from `tern types`. It is immutable and cheap. */
+  actor<I extends "single" | "multi", M extends Methods>(
+    type: ActorType<I, M>,
+    key: string,
+  ): Reference<I, M> {
+    return this.reference(type, key, {}) as Reference<I, M>;
+  }
+
+  /** The outcome of a tentative update, such as one whose receipt was kept across a page load. */
+  verdict<T = unknown>(receipt: string): Promise<Confirmed<T>> {
+    return this.call({ op: "follow" }, { receipt }).confirmed();
+  }
+
+  /** A new key that names this region as its birthplace, so using it needs no other region. */
+  async mintKey(): Promise<string> {
+    return (await this.call({ op: "mint" }, {}).last.promise).key!;
+  }
+
+  /** Ends the watches, and fails the open calls as refused or in doubt. */
+  close(): void {
+    this.closed = true;
+    this.connection.close();
+    for (const request of this.open.values()) {
+      if (request instanceof Watching) request.close();
+      else request.fail(new Refused("this client is closed"));
+    }
+  }
+
+  private reference<M extends Methods>(
+    type: ActorType<"single" | "multi", M>,
+    key: string,
+    options: CallOptions,
+  ): object {
+    const { updates, queries, tasks } = type.names;
+    const { view } = options;
+    const about = (method: string, args: unknown[]) => ({ actor: type.name, key, method, args });
+    const call = (method: string, args: unknown[]) => {
+      if (queries.includes(method as never)) {
+        return this.call({ op: "call", ...about(method, args), view, move: options.move }, {});
+      }
+      const { idempotencyKey = randomName() } = options;
+      const regional = type.instances === "multi" || tasks.includes(method as never);
+      const frame: Frame = { op: "call", ...about(method, args), ...options, idempotencyKey };
+      return this.call(frame, { idempotencyKey, regional });
+    };
+    const face = (methods: string[], way: (method: string, args: unknown[]) => unknown) =>
+      Object.fromEntries(methods.map((name) => [name, (...args: unknown[]) => way(name, args)]));
+    const varied = (more: CallOptions) => this.reference(type, key, { ...options, ...more });
+
+    return {
+      ...face([...updates, ...queries, ...tasks], (method, args) =>
+        call(method, args).last.promise.then((reply) => reply.result),
+      ),
+      withVersion: () => ({
+        ...face(updates, (method, args) => call(method, args).confirmed()),
+        ...face(queries, (method, args) => call(method, args).last.promise.then(readingOf)),
+      }),
+      tentatively: () => face(updates, (method, args) => call(method, args).tentative()),
+      watching: () =>
+        face(queries, (method, args) =>
+          this.watch(
+            { op: "watch", ...about(method, args.slice(0, -1)), view },
+            args.at(-1) as (reading: Reading<unknown>) => void,
+          ),
+        ),
+      withIdempotencyKey: (idempotencyKey: string) => varied({ idempotencyKey }),
+      ifVersion: (ifVersion: number) => varied({ ifVersion }),
+      withView: (view: View) => varied({ view }),
+      moveHere: () => varied({ move: "here" }),
+    };
+  }
+
+  private call(frame: Frame, repeating: Repeating): Call {
+    return this.start((line) => new Call(line, frame, repeating, this.options.timeoutMs ?? 10_000));
+  }
+
+  private watch(frame: Frame, listener: (reading: Reading<unknown>) => void): Watch {
+    const watching = this.start((line) => new Watching(line, frame, listener));
+    // A promise of its own, so that a failure that nobody handles is reported.
+    return { ended: watching.ended.promise.then(), close: () => watching.close() };
+  }
+
+  private start<R extends Request>(create: (line: Line) => R): R {
+    const id = ++this.lastId;
+    const request = create({
+      send: (frame) => this.connection.send(encode(id, frame)),
+      region: () => this.connection.current?.regionId,
+      end: () => this.open.delete(id),
+    });
+    if (this.closed) {
+      request.fail(new Refused("this client is closed"));
+    } else if (this.open.size >= MOST_OPEN) {
+      request.fail(new Refused("this client has too many calls and watches open; let some end"));
+    } else {
+      this.open.set(id, request);
+      attempt(request);
+    }
+    return request;
+  }
+}
+
+/** Arguments that cannot be sent fail their own request, and no other. */
+function attempt(request: Request): void {
+  try {
+    request.attempt();
+  } catch (failure) {
+    request.fail(failure as TernError);
+  }
+}

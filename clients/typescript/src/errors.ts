@@ -1,0 +1,37 @@
+/** Why a call did not succeed. The subclass tells what may be done about it. */
+export class TernError extends Error {}
+
+/** Not applied, and never will be. */
+export class Rejected extends TernError {
+  override name = "Rejected";
+
+  /** @param lost its host died before journaling it. No actor objected, so it may be made anew. */
+  constructor(
+    reason: string,
+    readonly lost = false,
+  ) {
+    super(reason);
+  }
+}
+
+/** Not applied by any attempt that there was time for. Safe to make again. */
+export class Refused extends TernError {
+  override name = "Refused";
+}
+
+/** May or may not be applied. Calling again with this idempotency key tells which. */
+export class InDoubt extends TernError {
+  override name = "InDoubt";
+
+  constructor(
+    reason: string,
+    readonly idempotencyKey?: string,
+  ) {
+    super(reason);
+  }
+}
+
+/** The request or its token is wrong, and the message says how to mend it. */
+export class Invalid extends TernError {
+  override name = "Invalid";
+}

@@ -1,0 +1,190 @@
+package dev.tern.server.http;
+
+import dev.tern.core.access.Pass;
+import dev.tern.core.port.Loop;
+import dev.tern.transport.Hoard;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's WebSocket. Answers leave at once. Of each watch only the latest value is kept, until
+ * the socket has its turn and the client has read what went before.
+ */
+final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
+  private static final Logger LOG = LoggerFactory.getLogger(SocketConnection.class);
+
+  /**
+   * A socket is closed if a whole such period passes with nothing read from it or written to it.
+   */
+  private static final long IDLE_MS = 60_000;
+
+  private final Channel channel;
+  private final Loop loop;
+  private final Fanout fanout;
+  private final Hoard.Share share;
+  private final SocketSession session;
+
+  /** By the id of their watch. The arrays are shared with all the loop's other watchers. */
+  private final SequencedMap<Long, byte[]> unpushed = new LinkedHashMap<>(2);
+
+  private Loop.@Nullable Timer idleCheck;
+  private boolean active = true;
+  private boolean flushDue;
+  private boolean closing;
+
+  SocketConnection(Channel channel, SocketDoor door, Hoard.Share share, Consumer<Pass> admitted) {
+    this.channel = channel;
+    this.loop = door.gateway().endpoint();
+    this.fanout = door.fanout();
+    this.share = share;
+    this.session = new SocketSession(this, door, admitted);
+  }
+
+  /** Sends a JSON object, with the id added as its first field. */
+  void send(long id, byte[] object) {
+    write(id, object);
+    flushSoon();
+  }
+
+  /** Pushes a watch's value when it can, unless a later one has come by then. */
+  void offer(long id, byte[] object) {
+    unpushed.put(id, object);
+    if (channel.isWritable()) {
+      fanout.enqueue(this);
+    }
+  }
+
+  /** Forgets the value that a watch has yet to push. */
+  void withdraw(long id) {
+    unpushed.remove(id);
+  }
+
+  /** Takes this socket's turn. */
+  void pushChanges() {
+    if (session.lapsed()) {
+      closeLapsed();
+      return;
+    }
+    while (!unpushed.isEmpty() && channel.isWritable()) {
+      Map.Entry<Long, byte[]> next = unpushed.pollFirstEntry();
+      write(next.getKey(), next.getValue());
+      active = true;
+    }
+    flush();
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    checkIdle();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    if (closing) {
+      return;
+    }
+    active = true;
+    switch (frame) {
+      case TextWebSocketFrame _ when session.lapsed() -> closeLapsed();
+      case TextWebSocketFrame _ -> session.receive(ByteBufUtil.getBytes(frame.content()));
+      case PingWebSocketFrame _ -> {
+        channel.write(new PongWebSocketFrame(frame.content().retain()), channel.voidPromise());
+        flushSoon();
+      }
+      case PongWebSocketFrame _ -> {}
+      case CloseWebSocketFrame _ -> close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
+      default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "send JSON, as text");
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    channel.config().setAutoRead(channel.isWritable());
+    if (channel.isWritable() && !unpushed.isEmpty()) {
+      fanout.enqueue(this);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closing = true;
+    session.end();
+    if (idleCheck != null) {
+      idleCheck.cancel();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      LOG.error("Dropping the WebSocket of {}", channel.remoteAddress(), cause);
+    }
+    channel.close();
+  }
+
+  private void write(long id, byte[] object) {
+    if (!closing) {
+      ByteBuf text = channel.alloc().buffer(object.length + 32);
+      text.writeCharSequence("{\"id\":" + id + ",", StandardCharsets.US_ASCII);
+      text.writeBytes(object, 1, object.length - 1);
+      channel.write(new TextWebSocketFrame(text), channel.voidPromise());
+    }
+  }
+
+  private void flushSoon() {
+    if (!flushDue) {
+      flushDue = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushDue = false;
+    channel.flush();
+    share.grew();
+  }
+
+  /** A client comes back with a fresh token, as after any other break. */
+  private void closeLapsed() {
+    close(WebSocketCloseStatus.POLICY_VIOLATION, "the token has expired; connect with a new one");
+  }
+
+  private void close(WebSocketCloseStatus status, String reason) {
+    if (!closing) {
+      closing = true;
+      session.end();
+      channel
+          .writeAndFlush(new CloseWebSocketFrame(status, reason))
+          .addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  private void checkIdle() {
+    if (active) {
+      active = false;
+      idleCheck = loop.scheduleMs(IDLE_MS, this::checkIdle);
+    } else {
+      channel.close();
+    }
+  }
+}

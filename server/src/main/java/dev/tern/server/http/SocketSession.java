@@ -1,0 +1,175 @@
+package dev.tern.server.http;
+
+import dev.tern.api.Invalid;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.access.GuardedCaller;
+import dev.tern.core.access.Pass;
+import dev.tern.core.call.CallMessage.Change;
+import dev.tern.core.call.Mark;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.directory.Topology;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one WebSocket's client has asked for, and whose token it holds. See docs/watching.md. */
+final class SocketSession {
+  /** Calls, receipts and watches together. */
+  private static final int MOST_OPEN = 1024;
+
+  private static final int CALL_OVERHEAD_BYTES = 2048;
+  private static final Response OK = Response.json(200, it -> it.writeStringField("status", "ok"));
+  private static final Response NO_ROOM =
+      Response.overloaded("this socket or its node has too many requests open; let some end");
+
+  private final SocketConnection socket;
+  private final SocketDoor door;
+  private final Consumer<Pass> admitted;
+
+  /** The way to stop each watch, by its id. */
+  private final Map<Long, Runnable> watches = new HashMap<>(2);
+
+  private int openCalls;
+  private @Nullable Pass pass;
+
+  SocketSession(SocketConnection socket, SocketDoor door, Consumer<Pass> admitted) {
+    this.socket = socket;
+    this.door = door;
+    this.admitted = admitted;
+  }
+
+  boolean lapsed() {
+    return pass != null && !pass.validAt(door.gateway().endpoint().wallMs());
+  }
+
+  void receive(byte[] text) {
+    long id = 0;
+    try {
+      SocketMessage message = SocketMessage.parse(text);
+      id = message.id();
+      dispatch(message, text.length);
+    } catch (Invalid e) {
+      send(id, BadRequest.of(e.answer()).response());
+    } catch (BadRequest e) {
+      send(id, e.response());
+    }
+  }
+
+  /** Stops the watches. Calls run on, and their answers are dropped. */
+  void end() {
+    List.copyOf(watches.keySet()).forEach(this::unwatch);
+  }
+
+  private void dispatch(SocketMessage message, int bytes) {
+    long id = message.id();
+    String op = message.text("op");
+    if (pass == null) {
+      send(id, greet(op, message.textOrNull("token")));
+      return;
+    }
+    GuardedCaller caller = door.actors().callerFor(pass);
+    switch (op) {
+      case "call" -> {
+        Request request = request(message);
+        open(id, request.method(), bytes, listener -> caller.call(request, listener));
+      }
+      case "follow" -> {
+        String receipt = message.text("receipt");
+        ActorMethod method = door.actors().methodOf(caller.own(receipt));
+        open(id, method, bytes, listener -> caller.follow(receipt, listener));
+      }
+      case "watch" -> watch(id, caller, request(message), message.after());
+      case "unwatch" -> unwatch(id);
+      case "mint" -> send(id, door.actors().mintKey());
+      case "ping" -> send(id, OK);
+      default ->
+          throw BadRequest.malformed(
+              "op cannot be \"" + op + "\" now; use call, follow, watch, unwatch, mint or ping");
+    }
+  }
+
+  /**
+   * The region is named with its id, as a retry is safe only in the incarnation that was called.
+   */
+  private Response greet(String op, @Nullable String token) {
+    if (!op.equals("hello")) {
+      throw BadRequest.malformed("the first message must have the op \"hello\", and any token");
+    }
+    Routes routes = door.gateway().routes();
+    Topology.Region region = routes.topology().region(routes.region());
+    if (region == null || region.standing() == Topology.Standing.LEFT) {
+      return Response.unavailable("this node is in no region just now; connect to another");
+    }
+    pass = door.doorman().admit(token);
+    admitted.accept(pass);
+    return Response.json(
+        200,
+        json -> {
+          json.writeStringField("status", "ok");
+          json.writeStringField("region", region.name());
+          json.writeNumberField("regionId", routes.region());
+        });
+  }
+
+  private Request request(SocketMessage message) {
+    return door.actors().request(message.target(), message.idempotencyKeys(), message.body());
+  }
+
+  /**
+   * The node's budget is held until the first answer; a verdict may take as long as a partition.
+   */
+  private void open(long id, ActorMethod method, int bytes, Consumer<Consumer<Answer>> start) {
+    int[] heldBytes = {CALL_OVERHEAD_BYTES + bytes};
+    if (full() || !door.budget().requests().tryAcquire(heldBytes[0])) {
+      send(id, NO_ROOM);
+      return;
+    }
+    openCalls++;
+    start.accept(
+        answer -> {
+          door.budget().requests().release(heldBytes[0]);
+          heldBytes[0] = 0;
+          boolean verdictFollows = answer instanceof Answer.Tentative it && it.receipt() != null;
+          openCalls -= verdictFollows ? 0 : 1;
+          send(id, AnswerJson.of(method, answer));
+        });
+  }
+
+  private void watch(long id, GuardedCaller caller, Request query, Mark after) {
+    unwatch(id);
+    if (full()) {
+      send(id, NO_ROOM);
+    } else {
+      watches.put(id, caller.watch(query, after, change -> changed(id, query.method(), change)));
+    }
+  }
+
+  private void changed(long id, ActorMethod method, Change change) {
+    if (change.answer() instanceof Answer.Confirmed
+        || change.answer() instanceof Answer.Tentative) {
+      socket.offer(id, door.fanout().encode(method, change));
+    } else {
+      unwatch(id);
+      send(id, AnswerJson.of(method, change.answer()));
+    }
+  }
+
+  private void unwatch(long id) {
+    if (watches.remove(id) instanceof Runnable stop) {
+      stop.run();
+      socket.withdraw(id);
+    }
+  }
+
+  private boolean full() {
+    return openCalls + watches.size() >= MOST_OPEN;
+  }
+
+  private void send(long id, Response response) {
+    socket.send(id, response.body());
+  }
+}

@@ -1,0 +1,103 @@
+package dev.tern.server.json;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.Shape.Primitive;
+import java.util.List;
+
+/** The JSON Schema of what {@link FromJson} takes and {@link ToJson} gives. */
+final class JsonSchemas {
+  private final StructNames structs = new StructNames();
+
+  static ObjectNode object() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+
+  /** Refers to a schema among a description's components. */
+  static ObjectNode named(String name) {
+    return object().put("$ref", "#/components/schemas/" + name);
+  }
+
+  /** An array of exactly these values. */
+  static ObjectNode tuple(List<ObjectNode> items) {
+    ObjectNode tuple = type("array").put("minItems", items.size()).put("maxItems", items.size());
+    if (!items.isEmpty()) {
+      tuple.putArray("prefixItems").addAll(items);
+    }
+    return tuple;
+  }
+
+  ObjectNode of(Shape shape) {
+    return switch (shape) {
+      case Primitive primitive -> of(primitive);
+      case Shape.Scalar.STRING -> type("string");
+      case Shape.Scalar.INSTANT -> type("string").put("format", "date-time");
+      case Shape.Scalar.DURATION -> type("string").put("format", "duration");
+      case Shape.Scalar.UUID -> type("string").put("format", "uuid");
+      case Shape.Boxed(Primitive primitive) -> of(primitive);
+      case Shape.ArrayOf(Primitive element) ->
+          element == Primitive.BYTE
+              ? type("string").put("contentEncoding", "base64")
+              : array(of(element));
+      case Shape.EnumOf(_, List<String> constants) -> {
+        ObjectNode choice = type("string");
+        constants.forEach(choice.putArray("enum")::add);
+        yield choice;
+      }
+      case Shape.Struct struct -> named(structs.of(struct));
+      case Shape.ListOf(Shape element) -> array(of(element));
+      case Shape.SetOf(Shape element) -> array(of(element));
+      case Shape.MapOf(Shape key, Shape value) when MapKeys.of(key) == MapKeys.PAIRED ->
+          array(tuple(List.of(of(key), of(value))));
+      case Shape.MapOf(_, Shape value) -> type("object").set("additionalProperties", of(value));
+      case Shape.OptionalOf(Shape value) -> orNull(of(value));
+      case Shape.OrNull(Shape value) -> orNull(of(value));
+    };
+  }
+
+  /** Adds the structs that have been mentioned to a description's schemas. */
+  void defineStructs(ObjectNode schemas) {
+    structs.defineAll(
+        (name, struct) -> {
+          ObjectNode schema = schemas.putObject(name).put("type", "object");
+          ObjectNode properties = schema.putObject("properties");
+          ArrayNode required = schema.putArray("required");
+          for (Field field : struct.fields().get()) {
+            properties.set(field.name(), of(field.shape()));
+            if (!(field.shape() instanceof Shape.OrNull
+                || field.shape() instanceof Shape.OptionalOf)) {
+              required.add(field.name());
+            }
+          }
+        });
+  }
+
+  static ObjectNode orNull(ObjectNode schema) {
+    ObjectNode either = object();
+    either.putArray("anyOf").add(schema).add(type("null"));
+    return either;
+  }
+
+  private static ObjectNode of(Primitive primitive) {
+    return switch (primitive) {
+      case VOID -> type("null");
+      case BOOLEAN -> type("boolean");
+      case CHAR -> type("string").put("minLength", 1).put("maxLength", 1);
+      case BYTE, SHORT, INT, LONG ->
+          type("integer").put("format", "int" + 8 * primitive.widthBytes());
+      case FLOAT -> type("number").put("format", "float");
+      case DOUBLE -> type("number").put("format", "double");
+    };
+  }
+
+  private static ObjectNode array(ObjectNode items) {
+    return type("array").set("items", items);
+  }
+
+  private static ObjectNode type(String name) {
+    return object().put("type", name);
+  }
+}

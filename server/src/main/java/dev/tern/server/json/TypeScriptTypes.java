@@ -1,0 +1,127 @@
+package dev.tern.server.json;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorMethod.Kind;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.Shape.Primitive;
+import dev.tern.core.Catalog;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Writes the TypeScript module with which the client in clients/typescript knows some actors. */
+public final class TypeScriptTypes {
+  private static final Map<Kind, String> GROUPS =
+      Map.of(Kind.UPDATE, "updates", Kind.QUERY, "queries", Kind.TASK, "tasks");
+
+  /** Words that Java allows as the name of a parameter, and TypeScript does not. */
+  private static final Set<String> RESERVED =
+      Set.of(
+          "arguments await debugger delete eval export function in let typeof var with yield"
+              .split(" ", -1));
+
+  private final StructNames structs = new StructNames();
+  private final StringBuilder out = new StringBuilder();
+
+  private TypeScriptTypes() {}
+
+  public static String of(Catalog catalog) {
+    TypeScriptTypes writer = new TypeScriptTypes();
+    writer.out.append(
+        """
+        // Written by `tern types`. Change the actors and run it again, instead of editing this file.
+        import type * as tern from "tern-client";
+        """);
+    catalog.types().forEach(writer::writeActor);
+    writer.structs.defineAll(writer::writeStruct);
+    return writer.out.toString();
+  }
+
+  private void writeActor(ActorType<?> type) {
+    StringBuilder signatures = new StringBuilder();
+    StringBuilder names = new StringBuilder();
+    for (Kind kind : List.of(Kind.UPDATE, Kind.QUERY, Kind.TASK)) {
+      List<? extends ActorMethod> methods =
+          type.methods().stream().filter(it -> it.kind() == kind).toList();
+      String body = methods.stream().map(this::signature).collect(joining("", "\n", "  "));
+      signatures.append("  %s: {%s};\n".formatted(GROUPS.get(kind), methods.isEmpty() ? "" : body));
+      String quoted = methods.stream().map(it -> quote(it.name())).collect(joining(", "));
+      names.append("    %s: [%s],\n".formatted(GROUPS.get(kind), quoted));
+    }
+    out.append(
+        """
+
+        export const %1$s: tern.ActorType<"%2$s", {
+        %3$s}> = {
+          name: "%1$s",
+          instances: "%2$s",
+          names: {
+        %4$s  },
+        };
+        """
+            .formatted(
+                type.name(), type.instances().name().toLowerCase(Locale.ROOT), signatures, names));
+  }
+
+  private String signature(ActorMethod method) {
+    String parameters =
+        method.parameters().stream()
+            .map(
+                it -> it.name() + (RESERVED.contains(it.name()) ? "_: " : ": ") + given(it.shape()))
+            .collect(joining(", "));
+    return "    %s(%s): %s;\n".formatted(method.name(), parameters, type(method.result()));
+  }
+
+  private void writeStruct(String name, Shape.Struct struct) {
+    out.append("\nexport interface ").append(name).append(" {\n");
+    for (Field field : struct.fields().get()) {
+      out.append("  %s: %s;\n".formatted(field.name(), type(field.shape())));
+    }
+    out.append("}\n");
+  }
+
+  private String given(Shape shape) {
+    return shape == Primitive.LONG ? "number | bigint" : type(shape);
+  }
+
+  private String type(Shape shape) {
+    return switch (shape) {
+      case Primitive.VOID -> "null";
+      case Primitive.BOOLEAN -> "boolean";
+      case Primitive.CHAR -> "string";
+      case Primitive _ -> "number";
+      case Shape.Scalar _ -> "string";
+      case Shape.Boxed(Primitive primitive) -> type(primitive);
+      case Shape.ArrayOf(Primitive element) ->
+          element == Primitive.BYTE ? "string" : array(element);
+      case Shape.EnumOf(_, List<String> constants) ->
+          constants.isEmpty()
+              ? "never"
+              : constants.stream().map(TypeScriptTypes::quote).collect(joining(" | "));
+      case Shape.Struct struct -> structs.of(struct);
+      case Shape.ListOf(Shape element) -> array(element);
+      case Shape.SetOf(Shape element) -> array(element);
+      case Shape.MapOf(Shape key, Shape value) when MapKeys.of(key) == MapKeys.PAIRED ->
+          "[%s, %s][]".formatted(type(key), type(value));
+      case Shape.MapOf(Shape.EnumOf key, Shape value) ->
+          "{ [key in %s]?: %s }".formatted(type(key), type(value));
+      case Shape.MapOf(_, Shape value) -> "{ [key: string]: %s }".formatted(type(value));
+      case Shape.OptionalOf(Shape value) -> type(value) + " | null";
+      case Shape.OrNull(Shape value) -> type(value) + " | null";
+    };
+  }
+
+  private String array(Shape element) {
+    String type = type(element);
+    return type.contains(" | ") ? "(" + type + ")[]" : type + "[]";
+  }
+
+  private static String quote(String name) {
+    return '"' + name + '"';
+  }
+}
