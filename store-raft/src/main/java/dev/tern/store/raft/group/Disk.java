@@ -27,7 +27,7 @@ final class Disk {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
-  private static final int MAX_SEGMENT_BYTES = 16 << 20;
+  private static final int MAX_SEGMENT_BYTES = 8 << 20;
 
   final Path snapshots;
   final Ballot ballot;

@@ -13,7 +13,6 @@ import org.slf4j.LoggerFactory;
 final class Member {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final int SNAPSHOT_RETRY_MS = 5_000;
-  private static final int HEAVY_BYTES_A_MS = 8 << 10;
 
   /** How many intervals of log are kept for a follower that lags, if half as much disk is free. */
   private static final int INTERVALS_FOR_LAGGARDS = 16;
@@ -36,8 +35,7 @@ final class Member {
   private final Callee callee;
   private long catchUpIndex = Long.MAX_VALUE;
   private boolean caughtUp;
-  private long snapshotAtBytes;
-  private long lastSnapshotMs;
+  private final SnapshotSchedule schedule;
   private long snapshotNotBeforeMs = Long.MIN_VALUE;
 
   Member(
@@ -62,8 +60,9 @@ final class Member {
     proposals = new Proposals(wire.loop(), engine.node, elections::leader);
     barriers = new Barriers(wire, engine, applier, leadership::roster, calls::announcedCommit);
     beat = new Beat(wire.loop(), wire.settings().batchGapUs() * 1000L, this::flush);
-    snapshotAtBytes = wire.settings().snapshotLogBytes();
-    lastSnapshotMs = wire.nowMs();
+    schedule =
+        new SnapshotSchedule(
+            wire.settings().snapshotLogBytes(), wire.loop().random(), wire.nowMs());
   }
 
   /** Blocks. Nothing else may be called before it returns. */
@@ -149,14 +148,9 @@ final class Member {
     }
   }
 
-  /**
-   * A snapshot forces a fold, so under heavy writing the log may grow further between two of them.
-   */
   private boolean snapshotDue() {
-    long intervalBytes = wire.settings().snapshotLogBytes();
-    long overdueBytes = disk.log.writtenBytes() - snapshotAtBytes;
-    boolean rested = wire.nowMs() - lastSnapshotMs >= intervalBytes / HEAVY_BYTES_A_MS;
-    return overdueBytes >= (rested ? 0 : intervalBytes);
+    Snapshot last = disk.snapshot();
+    return schedule.isDue(disk.log.writtenBytes(), last == null ? 0 : last.bytes(), wire.nowMs());
   }
 
   /** The next snapshot drops the log up to this one, so it waits a while for those behind that. */
@@ -184,8 +178,7 @@ final class Member {
    */
   private void snapshot() {
     snapshotNotBeforeMs = Long.MAX_VALUE;
-    lastSnapshotMs = wire.nowMs();
-    long dueAgainBytes = disk.log.writtenBytes() + wire.settings().snapshotLogBytes();
+    long writtenBytes = disk.log.writtenBytes();
     wire.background()
         .execute(
             () ->
@@ -197,12 +190,14 @@ final class Member {
                       } else if (written != null) {
                         disk.adopt(written);
                       }
-                      wire.loop().execute(() -> endSnapshot(status.isOk(), dueAgainBytes));
+                      wire.loop().execute(() -> endSnapshot(status.isOk(), writtenBytes));
                     }));
   }
 
-  private void endSnapshot(boolean saved, long dueAgainBytes) {
-    snapshotAtBytes = saved ? dueAgainBytes : snapshotAtBytes;
+  private void endSnapshot(boolean saved, long writtenBytes) {
+    if (saved) {
+      schedule.taken(writtenBytes, wire.nowMs());
+    }
     snapshotNotBeforeMs = wire.nowMs() + (saved ? 0 : SNAPSHOT_RETRY_MS);
   }
 

@@ -32,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  * A snapshot's manifest, which adds the checksums that JRaft's snapshots lack.
  *
  * @param checksums of the machine's files, by name
+ * @param bytes their size together
  */
-record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums) {
+record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
   private static final String PREFIX = "snapshot_";
   private static final String MANIFEST = "manifest";
   private static final String FILES = "machine";
@@ -79,6 +80,7 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums) {
     Path folder = Path.of(writer.getPath());
     machine.save(machineFiles(folder));
     Map<String, Integer> checksums = new HashMap<>();
+    long bytes = 0;
     for (Path file : Folders.list(machineFiles(folder))) {
       String name = file.getFileName().toString();
       Integer known = previous == null ? null : previous.checksumIfShared(folder, name);
@@ -86,10 +88,11 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums) {
         Folders.sync(file);
       }
       checksums.put(name, known == null ? checksum(file) : known);
+      bytes += Files.size(file);
       writer.addFile(FILES + "/" + name);
     }
     Folders.sync(machineFiles(folder));
-    Snapshot snapshot = new Snapshot(writer.getCurrentMeta(), checksums);
+    Snapshot snapshot = new Snapshot(writer.getCurrentMeta(), checksums, bytes);
     Path manifest = folder.resolve(MANIFEST);
     Folders.sync(Files.write(manifest, Sealed.write(new Output(), snapshot::write).toBytes()));
     writer.addFile(MANIFEST);
@@ -116,6 +119,7 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums) {
   private void write(Output out) {
     out.writeBytes(meta.toByteArray()).writeVarLong(checksums.size());
     checksums.forEach((name, checksum) -> out.writeString(name).writeInt(checksum));
+    out.writeVarLong(bytes);
   }
 
   /** Reads a manifest, and checks JRaft's own list against it. */
@@ -140,7 +144,7 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums) {
           || !names.equals(Set.copyOf(listedNames))) {
         throw new Malformed("its two lists of contents differ");
       }
-      return new Snapshot(meta, checksums);
+      return new Snapshot(meta, checksums, in.readVarLong());
     } catch (Malformed | InvalidProtocolBufferException | NoSuchFileException e) {
       throw new Corrupt("the snapshot in " + folder + " is damaged", e);
     }

@@ -1,22 +1,18 @@
 package dev.tern.store.raft.table;
 
+import dev.tern.core.store.Commit.Operation;
 import dev.tern.store.raft.group.Corrupt;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactionPriority;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
@@ -28,7 +24,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
-import org.rocksdb.SstFileWriter;
+import org.rocksdb.SstPartitionerFactory;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.Status;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteBatch;
@@ -36,23 +33,37 @@ import org.rocksdb.WriteOptions;
 
 /**
  * A RocksDB instance with no write-ahead log, since Raft's log is one. A row's key is its shard, in
- * two bytes, and then the caller's key. Every block read is checked against its checksum.
+ * two bytes of which the first is its part, and then the caller's key. Every block read is checked
+ * against its checksum.
  */
 final class Database implements AutoCloseable {
-  /** Fills a sorted file, in key order. */
-  interface Run {
-    void write(SstFileWriter file) throws RocksDBException;
+  /** Takes rows in the order of their keys. */
+  interface Rows {
+    void add(Operation operation, byte[] rowKey, byte[] value) throws RocksDBException;
   }
+
+  /** A sorted run of rows. */
+  interface Run {
+    void write(Rows rows) throws RocksDBException;
+  }
+
+  /**
+   * Shards are dealt into this many parts, which share no file. Each part is merged by itself, so
+   * merging is a steady trickle that needs room for a second copy of only one part.
+   */
+  static final int PARTS = 8;
 
   private static final int SHARD_BYTES = 2;
   private static final int TIERS = 8;
-  private static final long MERGE_BYTES_A_SECOND = 16 << 20;
-  private static final long FIRST_LEVEL_BYTES = 1 << 30;
-  private static final int MERGED_A_FOLDED_BYTE = 3;
+  private static final long MERGE_BYTES_A_SECOND = 4 << 20;
+  private static final long FIRST_LEVEL_BYTES = 4L << 30;
+  private static final int LEVEL_MULTIPLIER = 8;
+  private static final long MERGED_FILE_BYTES = 32 << 20;
+  private static final int MERGED_A_FOLDED_BYTE = 5;
   private static final long MERGE_REFILL_MICROS = 20_000;
 
   /** Trickling files out keeps their final fsync from holding up the log's. */
-  private static final long BYTES_PER_SYNC = 1 << 20;
+  static final long BYTES_PER_SYNC = 1 << 20;
 
   private final Path folder;
   private final BloomFilter filter = new BloomFilter(10);
@@ -60,6 +71,8 @@ final class Database implements AutoCloseable {
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final RateLimiter merging = new RateLimiter(MERGE_BYTES_A_SECOND, MERGE_REFILL_MICROS);
   private final View latest = new View(null);
+  private final SstPartitionerFactory byPart = new SstPartitionerFixedPrefixFactory(1);
+  private final int filesInRun;
   private final Options options;
   private final RocksDB rocks;
   private long lastFoldNanos = System.nanoTime();
@@ -67,7 +80,13 @@ final class Database implements AutoCloseable {
   Database(Path folder, BlockCache cache, long memtableBytes, Compaction compaction, boolean folded)
       throws IOException {
     this.folder = folder;
+    filesInRun = folded && compaction == Compaction.LEVELED ? PARTS : 1;
     options = options(cache, memtableBytes);
+    if (filesInRun > 1) {
+      // The part with the oldest file has the most runs. So the parts come to take turns.
+      options.setSstPartitionerFactory(byPart);
+      options.setCompactionPriority(CompactionPriority.OldestSmallestSeqFirst);
+    }
     if (folded) {
       options.setRateLimiter(merging);
     }
@@ -99,7 +118,11 @@ final class Database implements AutoCloseable {
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(2)
         .setLevelCompactionDynamicLevelBytes(true)
-        .setLevel0FileNumCompactionTrigger(TIERS)
+        .setLevel0FileNumCompactionTrigger(TIERS * filesInRun)
+        .setLevel0SlowdownWritesTrigger(3 * TIERS * filesInRun)
+        .setLevel0StopWritesTrigger(5 * TIERS * filesInRun)
+        .setMaxBytesForLevelMultiplier(LEVEL_MULTIPLIER)
+        .setTargetFileSizeBase(MERGED_FILE_BYTES)
         .setMaxBytesForLevelBase(FIRST_LEVEL_BYTES)
         .setMaxBackgroundJobs(4)
         .setMaxFileOpeningThreads(1)
@@ -117,8 +140,8 @@ final class Database implements AutoCloseable {
 
   static byte[] rowKey(int shard, byte[] bytes, int keyAt, int keyLength) {
     byte[] row = new byte[SHARD_BYTES + keyLength];
-    row[0] = (byte) (shard >> 8);
-    row[1] = (byte) shard;
+    row[0] = (byte) (shard % PARTS);
+    row[1] = (byte) (shard / PARTS);
     System.arraycopy(bytes, keyAt, row, SHARD_BYTES, keyLength);
     return row;
   }
@@ -167,20 +190,13 @@ final class Database implements AutoCloseable {
   }
 
   /** Adds a sorted run of rows, durably and all at once. */
-  void ingest(Run run, DoubleConsumer warmed) throws IOException {
-    String file = folder.resolveSibling("fold.sst").toString();
-    try (EnvOptions environment = new EnvOptions().setBytesPerSync(BYTES_PER_SYNC);
-        SstFileWriter writer = new SstFileWriter(environment, options);
+  void ingest(Run run) throws IOException {
+    try (RunFiles files = new RunFiles(folder, options, filesInRun > 1);
         IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
-      // After a crash this name may still be a link to a live file, which must not be overwritten.
-      Files.deleteIfExists(Path.of(file));
-      writer.open(file);
-      run.write(writer);
-      writer.finish();
-      warm(Path.of(file), warmed);
-      long bytes = Files.size(Path.of(file));
-      rocks.ingestExternalFile(List.of(file), moving);
-      paceMerging(bytes);
+      run.write(files);
+      List<String> written = files.finish();
+      rocks.ingestExternalFile(written, moving);
+      paceMerging(files.bytes());
     } catch (RocksDBException e) {
       throw failure(e);
     }
@@ -191,29 +207,14 @@ final class Database implements AutoCloseable {
    * behind.
    */
   private void paceMerging(long foldedBytes) throws RocksDBException {
-    long runs = Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0"));
+    long runs = Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0")) / filesInRun;
     long owedBytes = rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
-    long stepsBehind = Math.max((runs - TIERS) / 2, owedBytes / (8 * FIRST_LEVEL_BYTES));
+    long stepsBehind = Math.max(runs - TIERS - 1, owedBytes / (4 * FIRST_LEVEL_BYTES));
     long sinceMs = Math.max(1, (System.nanoTime() - lastFoldNanos) / 1_000_000);
     lastFoldNanos = System.nanoTime();
     long usual =
         Math.max(MERGE_BYTES_A_SECOND, MERGED_A_FOLDED_BYTE * foldedBytes * 1000 / sinceMs);
     merging.setBytesPerSecond(usual << Math.clamp(stepsBehind, 0, 6));
-  }
-
-  /**
-   * The writer evicts its file from the page cache, and the binding cannot ask it not to. These are
-   * the very rows that a failover reads first.
-   */
-  private static void warm(Path file, DoubleConsumer progress) throws IOException {
-    try (FileChannel channel = FileChannel.open(file);
-        Arena arena = Arena.ofConfined()) {
-      ByteBuffer ignored = arena.allocate(BYTES_PER_SYNC).asByteBuffer();
-      while (channel.read(ignored) >= 0) {
-        ignored.clear();
-        progress.accept((double) channel.position() / channel.size());
-      }
-    }
   }
 
   void checkpoint(Path target) throws IOException {
@@ -237,6 +238,7 @@ final class Database implements AutoCloseable {
     append.close();
     filter.close();
     merging.close();
+    byPart.close();
   }
 
   /** A moment to read at. */

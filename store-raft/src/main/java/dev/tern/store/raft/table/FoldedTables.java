@@ -20,11 +20,10 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileWriter;
 
 /**
  * Gathers writes in an {@link Overlay}. When that is full, or a checkpoint is due, it is frozen,
- * and a background thread folds it into RocksDB as one sorted file while a new one fills. A crash
+ * and a background thread folds it into RocksDB as one sorted run while a new one fills. A crash
  * loses both, and the log is replayed from the index that the last fold stored.
  *
  * <p>A writer waits only if the new overlay fills before the frozen one is folded. It sees its own
@@ -40,14 +39,8 @@ public final class FoldedTables implements Tables {
   private static final byte[] LOWEST_KEY = new byte[0];
   private static final long UNUSED_MEMTABLE_BYTES = 1 << 20;
 
-  /** A fold takes half the time that its overlay took to fill, but goes no slower than 16 MB/s. */
-  private static final long FOLD_NANOS_A_BYTE = 60;
-
-  /**
-   * The part of that time for writing the file. The rest is for reading it back into the page
-   * cache.
-   */
-  private static final double WRITING_SHARE = 0.75;
+  /** A fold takes half the time that its overlay took to fill, but goes no slower than 8 MB/s. */
+  private static final long FOLD_NANOS_A_BYTE = 125;
 
   private static final int KEYS_A_STEP = 256;
 
@@ -265,9 +258,7 @@ public final class FoldedTables implements Tables {
 
   private @Nullable IOException fold(Layers from, List<Entry> progressRows, Trickle trickle) {
     try {
-      database.ingest(
-          file -> writeRun(from.frozen(), progressRows, file, trickle),
-          read -> trickle.reach(WRITING_SHARE + read * (1 - WRITING_SHARE)));
+      database.ingest(rows -> writeRun(from.frozen(), progressRows, rows, trickle));
     } catch (IOException e) {
       return e;
     } catch (RuntimeException e) {
@@ -286,26 +277,23 @@ public final class FoldedTables implements Tables {
   }
 
   private void writeRun(
-      Overlay frozen, List<Entry> progressRows, SstFileWriter file, Trickle trickle)
+      Overlay frozen, List<Entry> progressRows, Database.Rows rows, Trickle trickle)
       throws RocksDBException {
     long keys = frozen.keyCount();
     long written = 0;
-    for (int shard = 0; shard < Progress.SHARDS; shard++) {
-      for (byte[] key : frozen.keys(shard, LOWEST_KEY, null)) {
-        if (++written % KEYS_A_STEP == 0) {
-          trickle.reach(WRITING_SHARE * written / keys);
-        }
-        Change change = Objects.requireNonNull(frozen.get(shard, key));
-        byte[] row = Database.rowKey(shard, key);
-        switch (change.operation()) {
-          case PUT -> file.put(row, change.value());
-          case APPEND -> file.merge(row, change.value());
-          case DELETE -> file.delete(row);
+    for (int part = 0; part < Database.PARTS; part++) {
+      for (int shard = part; shard < Progress.SHARDS; shard += Database.PARTS) {
+        for (byte[] key : frozen.keys(shard, LOWEST_KEY, null)) {
+          if (++written % KEYS_A_STEP == 0) {
+            trickle.reach((double) written / keys);
+          }
+          Change change = Objects.requireNonNull(frozen.get(shard, key));
+          rows.add(change.operation(), Database.rowKey(shard, key), change.value());
         }
       }
     }
     for (Entry row : progressRows) {
-      file.put(row.key(), row.value());
+      rows.add(Operation.PUT, row.key(), row.value());
     }
   }
 

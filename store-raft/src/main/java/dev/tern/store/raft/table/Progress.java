@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 final class Progress {
   static final int SHARDS = Store.SYSTEM_SHARD + 1;
 
-  private static final int TABLE = 0xFFFF;
+  private static final int TABLE = 256 * Database.PARTS - 1;
   private static final byte[] INDEX_KEY = key(SHARDS);
 
   private final AtomicReferenceArray<ShardState> states = new AtomicReferenceArray<>(SHARDS);

@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 final class Spares {
   private static final Logger LOG = LoggerFactory.getLogger(Spares.class);
   private static final String SUFFIX = ".spare";
-  private static final int KEPT_SPARES = 16;
 
   /**
    * Zeros must not delay the log. One that outruns them appends, until it has old segments to
@@ -39,6 +38,11 @@ final class Spares {
   private final Executor background;
   private final Queue<Path> ready = new ConcurrentLinkedQueue<>();
   private volatile boolean closing;
+
+  /** The log gives its old segments up in one go, and needs as many again before the next time. */
+  private int wanted = 1;
+
+  private int recycledTogether;
   private CompletableFuture<Void> filling = CompletableFuture.completedFuture(null);
 
   Spares(Path folder, int segmentBytes, Executor background) throws IOException {
@@ -55,12 +59,16 @@ final class Spares {
 
   /** Renames a spare to the path, if one is ready. The log never waits for one. */
   void moveTo(Path path) throws IOException {
+    if (recycledTogether > 0) {
+      wanted = recycledTogether + 1;
+      recycledTogether = 0;
+    }
     Path spare = ready.poll();
     if (spare != null) {
       Files.move(spare, path);
     }
     // One at a time, because freeing many files together stalls every fsync on the disk.
-    if (ready.size() > KEPT_SPARES && ready.poll() instanceof Path surplus) {
+    if (ready.size() > wanted && ready.poll() instanceof Path surplus) {
       background.execute(() -> discard(surplus));
     }
     replenish();
@@ -70,6 +78,7 @@ final class Spares {
     long size = Files.size(path);
     if (size >= segmentBytes && size <= 2L * segmentBytes) {
       ready.add(Files.move(path, freshName()));
+      recycledTogether++;
     } else {
       // A commit is waiting, and deleting a large file takes milliseconds.
       Path surplus = Files.move(path, freshName());
