@@ -34,16 +34,9 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 
 ## Known, and not fixed
 
-- A numbered receipt whose client has taken the verdict and moved on answers for 19 minutes from its
-  issue, not for 15 from its verdict. That falls short after a partition of over 4 minutes. The answer is
-  then "expired", never a wrong verdict. Receipts from HTTP or with an idempotency key are not affected.
 
 These were found by reading, and have no test:
 
-- A client that dies with millions of tentative updates on one actor leaves an outcome for each in the
-  copy's header. At roughly five million, the header no longer fits a batch and the shard cannot save it.
-- A sequencer's handover carries all its untaken verdicts in one message. With four or more regions each
-  a full 12 MiB behind, and a large state, that can pass the largest message.
 - A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks.
 - An actor's header has an entry for each client of the last 20 minutes, and each calling task's actor
   counts as a client. Every update encodes them all, so tens of thousands make the actor slow.

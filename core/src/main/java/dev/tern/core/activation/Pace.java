@@ -33,6 +33,16 @@ public final class Pace {
     request();
   }
 
+  /** Has the next save wait until then, if it has not begun. */
+  public void putOff(long untilMs) {
+    notBeforeMs = Math.max(notBeforeMs, untilMs);
+  }
+
+  /** Whether a save that was asked for now would have to wait. */
+  public boolean paused() {
+    return owner.site.loop().millis() < notBeforeMs;
+  }
+
   private void advance() {
     if (saving || !wanted) {
       return;
@@ -43,11 +53,11 @@ public final class Pace {
       owner.shard.beforeCommit(owner.pinned(this::save));
     } else if (!pausing) {
       pausing = true;
-      owner.shard.schedule(notBeforeMs - nowMs, owner.pinned(this::paused));
+      owner.shard.schedule(notBeforeMs - nowMs, owner.pinned(this::pauseEnded));
     }
   }
 
-  private void paused() {
+  private void pauseEnded() {
     pausing = false;
     advance();
   }

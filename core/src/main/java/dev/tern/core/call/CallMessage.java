@@ -89,6 +89,9 @@ public sealed interface CallMessage extends Message {
    */
   record Verdict(ActorId actor, CallId id, Answer answer) implements CallMessage {}
 
+  /** As {@link Verdict}, for the client that numbered the updates. */
+  record Verdicts(ActorId actor, VerdictRun run) implements CallMessage {}
+
   /**
    * Asks for the verdicts of a client's numbered updates {@code from} to {@code to}, now or as they
    * come. One that the copy has never heard of is rejected as lost. Not acknowledged, and one Track
@@ -164,6 +167,10 @@ public sealed interface CallMessage extends Message {
         it.mark().write(out);
       }
       case Inquiry it -> it.receipt().write(out.writeByte(4).writeVarLong(it.ticket()));
+      case Verdicts it -> {
+        it.actor().write(out.writeByte(5));
+        it.run().write(out);
+      }
     }
   }
 
@@ -181,6 +188,7 @@ public sealed interface CallMessage extends Message {
               in.readList(Input::readVarLong),
               in.readVarLong());
       case 4 -> new Inquiry(in.readVarLong(), UpdateReceipt.read(in));
+      case 5 -> new Verdicts(ActorId.read(in), VerdictRun.read(in));
       case 20 -> new Await(in.readLong(), Question.read(in), Mark.read(in));
       case 21 -> new Change(in.readLong(), Answers.read(in), Mark.read(in));
       default -> throw new Malformed("unknown kind of call message");

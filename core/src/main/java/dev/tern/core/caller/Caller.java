@@ -169,6 +169,9 @@ public final class Caller implements Tern {
       case CallMessage.Verdict verdict when numbered.issued(verdict.id()) ->
           numbered.receive(verdict);
       case CallMessage.Verdict verdict -> watched.receive(verdict);
+      case CallMessage.Verdicts it when numbered.issued(it.run().first()) -> numbered.receive(it);
+      case CallMessage.Verdicts it ->
+          it.run().forEach((id, end) -> watched.receive(new CallMessage.Verdict(it.actor(), id, end)));
       case CallMessage.Change change -> watches.receive(change);
       default -> {}
     }

@@ -88,6 +88,13 @@ final class NumberedUpdates {
     }
   }
 
+  void receive(CallMessage.Verdicts verdicts) {
+    Lane lane = lanes.get(verdicts.actor());
+    if (lane != null) {
+      verdicts.run().forEach((id, verdict) -> lane.decide(id.sequence(), verdict));
+    }
+  }
+
   /** Gives every tentative update this answer in place of its verdict. */
   void abandonAll(Answer answer) {
     for (Lane lane : new ArrayList<>(tracked)) {

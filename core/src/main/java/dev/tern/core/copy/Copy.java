@@ -7,7 +7,6 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Activations;
-import dev.tern.core.activation.Pace;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.directory.Location;
@@ -17,14 +16,16 @@ import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.link.ShardMessage.Submit;
 import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.Batch;
-import dev.tern.core.sequencer.Verdicts;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
-import java.util.List;
+import java.util.function.Consumer;
+import dev.tern.core.call.VerdictRun;
+import dev.tern.core.link.ShardMessage.Ahead;
+import dev.tern.core.link.ShardMessage.ToCopy;
 import org.jspecify.annotations.Nullable;
 
 /** This region's copy of one multi-instance actor. */
@@ -35,24 +36,23 @@ public final class Copy extends Activation {
   /** How long a copy with nothing queued goes on asking a sequencer that does not answer. */
   private static final long ASKS_FOR_S = 30;
 
-  /**
-   * The sequencer spaces its pushes by the state's size. Only outcomes, written whole, add a pause.
-   */
-  private static final int HEADER_BYTES_A_MS = 8 << 10;
-
-  private static final int LONGEST_PAUSE_MS = 250;
+  /** How often a copy that has an archive is saved, if nothing else saves it. */
+  private static final long TIDY_EVERY_S = 30;
 
   private final Prefix prefix;
   private final Journal journal;
   private final TentativeView view;
+  private final EarlyVerdicts early;
+  private final Deliveries deliveries;
+  private final Saves saves;
+  private final Bookkeeper numbered;
   private final Receipts receipts;
   private final Subscription subscription;
   private final Anteroom anteroom;
-  private final Pace pace = new Pace(this, this::persist);
 
   private long usedAtS;
   private long savedUsedAtS;
-  private boolean dirty;
+  private long tidyAtS;
 
   /** The subscription of the last push that has not yet been acknowledged, or 0. */
   private long owedAck;
@@ -68,7 +68,11 @@ public final class Copy extends Activation {
             this,
             batch -> subscription.send(new Submit(id, subscription.number(), batch.bytes())));
     view = new TentativeView(shard, this, journal, prefix::instantiate);
-    receipts = new Receipts(shard, id, journal.ids());
+    early = new EarlyVerdicts(journal);
+    deliveries = new Deliveries(shard, id);
+    saves = new Saves(shard, this, deliveries, this::persist);
+    numbered = new Bookkeeper(shard, id, this, journal.ids(), deliveries, saves::now);
+    receipts = new Receipts(shard, id, numbered, deliveries);
     anteroom = new Anteroom(shard, this, subscription, this::serve);
   }
 
@@ -76,33 +80,38 @@ public final class Copy extends Activation {
   public void call(Attempt attempt) {
     usedAtS = shard.clockS();
     if (usedAtS - savedUsedAtS > FOLLOWS_FOR_S / 2 && subscription.current()) {
-      saveSoon();
+      saves.soon();
     }
     subscription.begin(prefix.version());
     anteroom.enter(attempt);
   }
 
   public void track(CallMessage.Track track, Peer from) {
-    if (receipts.track(track, from)) {
-      saveSoon();
+    if (track.onlyFloor()) {
+      numbered.hear(track.client(), track.from(), from, shard.clockS());
+      saves.soon();
+    } else {
+      numbered.track(track, from);
     }
   }
 
   public void inquire(Attempt attempt, UpdateReceipt receipt) {
-    shard
-        .memories()
-        .recall(
-            receipts.key(receipt.id()),
-            this.<@Nullable Memory>pinned(
-                memory -> {
-                  Answer answer = standing(receipt, memory == null ? null : memory.answer());
-                  if (answer instanceof Answer.Tentative) {
-                    receipts.watch(receipt.id(), attempt.from());
-                    attempt.answer(answer, receipt.issuedAtS());
-                  } else {
-                    attempt.answerAfterCommit(answer);
-                  }
-                }));
+    CallId call = receipt.id();
+    if (call.named()) {
+      recall(
+          call,
+          memory -> tell(attempt, receipt, memory == null ? untraced(receipt) : memory.answer()));
+    } else {
+      numbered.lookUp(
+          call,
+          archived ->
+              tell(
+                  attempt,
+                  receipt,
+                  journal.ids().contains(call)
+                      ? stillQueued()
+                      : numbered.outcomeOf(receipt, archived, prefix.version())));
+    }
   }
 
   /** Takes a hint of where the sequencer is. */
@@ -116,29 +125,11 @@ public final class Copy extends Activation {
     }
   }
 
-  public void receive(Push push) {
-    boolean moved = subscription.learn(push.sequencer());
-    boolean unused = shard.clockS() - usedAtS > FOLLOWS_FOR_S && journal.isEmpty();
-    if (subscription.current() && unused) {
-      site.stats().add(Stats.Event.UNSUBSCRIBED);
-      subscription.end();
-      dirty = true;
+  public void receive(ToCopy news) {
+    switch (news) {
+      case Ahead it -> early.add(it.verdicts());
+      case Push it -> take(it);
     }
-    if (subscription.number() != 0
-        && push.version() >= prefix.version()
-        && push.position() >= journal.resolved()) {
-      if (!advance(push)) {
-        site.stats().add(Stats.Event.PUSH_GAP);
-        return;
-      }
-      dirty |= subscription.confirm(push.subscription()) || moved;
-    }
-    if (moved) {
-      journal.rewind();
-    }
-    owedAck = Math.max(owedAck, push.subscription());
-    pace.request();
-    anteroom.thaw();
   }
 
   /**
@@ -146,7 +137,7 @@ public final class Copy extends Activation {
    * one.
    */
   public boolean drained() {
-    return loaded() && journal.isEmpty() && !dirty;
+    return loaded() && journal.isEmpty() && saves.clean();
   }
 
   @Override
@@ -156,7 +147,7 @@ public final class Copy extends Activation {
     usedAtS = header.usedAtS();
     savedUsedAtS = usedAtS;
     journal.startAt(header.position());
-    receipts.restore(header.outcomes());
+    numbered.restore(header.accounts());
     subscription.restore(header);
   }
 
@@ -176,7 +167,7 @@ public final class Copy extends Activation {
 
   @Override
   protected boolean unfinished() {
-    return !journal.isEmpty() || subscription.awaited() || !anteroom.isEmpty();
+    return !journal.isEmpty() || subscription.awaited() || !anteroom.isEmpty() || numbered.hasArchive();
   }
 
   @Override
@@ -188,6 +179,9 @@ public final class Copy extends Activation {
     subscription.pursue(nowMs, prefix.version());
     journal.pursue(nowMs, subscription.reachable());
     view.pursue(nowMs);
+    if (numbered.hasArchive() && shard.clockS() >= tidyAtS) {
+      saves.soon();
+    }
   }
 
   @Override
@@ -204,26 +198,34 @@ public final class Copy extends Activation {
     if (attempt.isQuery()) {
       receipts.show(attempt, query(attempt.call()));
     } else if (call.named()) {
-      shard
-          .memories()
-          .recall(
-              receipts.key(call),
-              this.<@Nullable Memory>pinned(
-                  memory -> {
-                    if (memory == null) {
-                      update(attempt, null, shard.clockS());
-                    } else {
-                      update(attempt, memory.answerTo(attempt.call()), memory.keptAtS());
-                    }
-                  }));
+      recall(
+          call,
+          memory -> {
+            if (memory == null) {
+              update(attempt, null, shard.clockS());
+            } else {
+              update(attempt, memory.answerTo(attempt.call()), memory.keptAtS());
+            }
+          });
+    } else if (numbered.atHand(call)) {
+      updateNumbered(attempt, null);
     } else {
-      receipts.outcomes().raiseFloor(call.client(), attempt.call().floor(), usedAtS);
-      receipts.follow(call.client(), attempt.from());
-      update(
-          attempt,
-          journal.ids().contains(call) ? stillQueued() : receipts.outcomes().recall(call),
-          usedAtS);
+      numbered.lookUp(call, archived -> updateNumbered(attempt, archived));
     }
+  }
+
+  private void recall(CallId named, Consumer<@Nullable Memory> then) {
+    shard.memories().recall(receipts.key(named), pinned(then));
+  }
+
+  private void updateNumbered(Attempt attempt, @Nullable Runs archived) {
+    CallId call = attempt.call().id();
+    Account account = numbered.hear(call.client(), attempt.call().floor(), attempt.from(), usedAtS);
+    boolean queued = journal.ids().contains(call);
+    update(
+        attempt,
+        queued ? stillQueued() : Bookkeeper.recall(account, call.sequence(), archived),
+        usedAtS);
   }
 
   private Answer query(CallMessage.Call call) {
@@ -301,38 +303,63 @@ public final class Copy extends Activation {
         prefix.version(), null, null, shard.epoch(), 0, subscription.staleMs(), null);
   }
 
-  private Answer standing(UpdateReceipt receipt, @Nullable Answer remembered) {
-    CallId call = receipt.id();
-    if (remembered != null) {
-      return remembered;
+  private @Nullable Answer untraced(UpdateReceipt named) {
+    return Estate.recent(named.issuedAtS(), shard.clockS()) ? null : Estate.FORGOTTEN;
+  }
+
+  /** Answers an inquiry. {@code standing} is null if no epoch journaled the update. */
+  private void tell(Attempt attempt, UpdateReceipt receipt, @Nullable Answer standing) {
+    if (standing instanceof Answer.Tentative) {
+      deliveries.watch(receipt.id(), attempt.from());
+      attempt.answer(standing, receipt.issuedAtS());
+    } else if (standing != null && receipt.id().named()) {
+      attempt.answerAfterCommit(standing);
+    } else if (standing != null) {
+      saves.then(() -> attempt.answer(standing));
+    } else if (shard.backlog() instanceof Answer.Refused refusal) {
+      attempt.answer(refusal);
+    } else {
+      receipts.lose(receipt.id(), receipt.method());
+      // Not paced, because a late repeat of the update must find the rejection from now on.
+      saves.now();
+      attempt.answerAfterCommit(VerdictRun.LOST);
     }
-    if (!call.named() && journal.ids().contains(call)) {
-      return stillQueued();
+  }
+
+  private void take(Push push) {
+    boolean moved = subscription.learn(push.sequencer());
+    boolean unused = shard.clockS() - usedAtS > FOLLOWS_FOR_S && journal.isEmpty();
+    if (subscription.current() && unused) {
+      site.stats().add(Stats.Event.UNSUBSCRIBED);
+      subscription.end();
+      saves.soon();
     }
-    Answer outcome = receipts.outcomeOf(receipt, prefix.version());
-    if (outcome != null) {
-      return outcome;
+    if (subscription.number() != 0
+        && push.version() >= prefix.version()
+        && push.position() >= journal.resolved()) {
+      if (!advance(push)) {
+        site.stats().add(Stats.Event.PUSH_GAP);
+        return;
+      }
+      if (subscription.confirm(push.subscription()) || moved) {
+        saves.soon();
+      }
     }
-    if (!receipts.mayLose()) {
-      return new Answer.Refused(
-          Answer.Cause.OVERLOADED, "this actor has too many verdicts to record; ask again later");
+    if (moved) {
+      journal.rewind();
     }
-    receipts.lose(call, receipt.method());
-    // Not paced, because the answer leaves with this batch and the rejection must be in it.
-    dirty = true;
-    persist();
-    return Estate.LOST;
+    owedAck = Math.max(owedAck, push.subscription());
+    if (saves.clean()) {
+      acknowledge();
+    }
+    anteroom.thaw();
   }
 
   /** Takes a push's state and verdicts, both or neither. */
   private boolean advance(Push push) {
-    List<Verdicts> pages =
-        push.verdicts().stream()
-            .map(Verdicts::of)
-            .filter(page -> page.last() > journal.resolved())
-            .toList();
-    long versionBefore = prefix.version();
-    if (!journal.continuedBy(pages, push.position()) || !prefix.leadsTo(push)) {
+    early.add(push.verdicts());
+    boolean news = push.version() > prefix.version() || push.position() > journal.resolved();
+    if (early.reach() < push.position() || !prefix.leadsTo(push)) {
       subscription.reportGap(prefix.version());
       return false;
     }
@@ -341,57 +368,41 @@ public final class Copy extends Activation {
       subscription.reportGap(Step.NO_BASE);
       return false;
     }
-    if (prefix.version() == versionBefore && pages.isEmpty()) {
-      return true;
+    if (news) {
+      early.takeThrough(push.position()).forEach(receipts::decide);
+      journal.resolve(push.position(), push.creditBytes());
+      view.prefixChanged();
+      saves.afterPush(push.heavy());
     }
-    pages.forEach(receipts::decide);
-    journal.resolve(push.position(), push.creditBytes());
-    view.prefixChanged();
-    dirty = true;
     return true;
   }
 
-  private void saveSoon() {
-    dirty = true;
-    pace.request();
+  /** Caches the prefix and trims the journal in one batch. */
+  private void persist() {
+    savedUsedAtS = usedAtS;
+    tidyAtS = shard.clockS() + TIDY_EVERY_S;
+    CopyHeader header =
+        new CopyHeader(
+            prefix.version(),
+            journal.resolved(),
+            subscription.current() ? subscription.number() : 0,
+            subscription.currentAtWallS(),
+            usedAtS,
+            subscription.sequencer(),
+            numbered.prepareSave());
+    byte[] change = prefix.takeChange(image().state());
+    save(header.toBytes(site.scratch()), prefix.state(), change);
+    journal.trim();
+    acknowledge();
   }
 
-  /**
-   * Caches the prefix and trims the journal in one batch. Verdicts and the acknowledgement wait for
-   * it.
-   */
-  private int persist() {
-    int pauseMs = 0;
-    if (dirty) {
-      receipts.forgetExpired();
-      savedUsedAtS = usedAtS;
-      long following = subscription.current() ? subscription.number() : 0;
-      CopyHeader header =
-          new CopyHeader(
-              prefix.version(),
-              journal.resolved(),
-              following,
-              subscription.currentAtWallS(),
-              usedAtS,
-              subscription.sequencer(),
-              receipts.outcomes());
-      byte[] delta = prefix.takeChange();
-      if (delta == null) {
-        // Several pushes came since the last save. Together they may still have changed little.
-        delta = Image.change(image().state(), prefix.state());
-      }
-      save(header.toBytes(site.scratch()), prefix.state(), delta);
-      journal.trim();
-      pauseMs = Math.min(image().header().length / HEADER_BYTES_A_MS, LONGEST_PAUSE_MS);
-      dirty = false;
-    }
-    shard.afterCommit(receipts.takeUnsent());
+  /** Tells the sequencer what is saved, once it is. */
+  private void acknowledge() {
     if (owedAck != 0) {
       Cached ack =
           new Cached(id, owedAck, prefix.version(), journal.resolved(), subscription.number() != 0);
       owedAck = 0;
       shard.afterCommit(() -> subscription.send(ack));
     }
-    return pauseMs;
   }
 }

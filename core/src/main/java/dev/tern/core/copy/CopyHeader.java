@@ -3,7 +3,6 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.directory.Location;
-import dev.tern.core.state.Outcomes;
 
 /**
  * What a copy stores beside its cached state.
@@ -20,10 +19,10 @@ record CopyHeader(
     long currentAtWallS,
     long usedAtS,
     Location sequencer,
-    Outcomes outcomes) {
+    Accounts accounts) {
   static CopyHeader read(byte[] bytes) {
     if (bytes.length == 0) {
-      return new CopyHeader(0, 0, 0, 0, 0, Location.UNKNOWN, new Outcomes());
+      return new CopyHeader(0, 0, 0, 0, 0, Location.UNKNOWN, new Accounts(1));
     }
     Input in = new Input(bytes);
     return new CopyHeader(
@@ -33,7 +32,7 @@ record CopyHeader(
         in.readVarLong(),
         in.readVarLong(),
         Location.read(in),
-        Outcomes.read(in));
+        Accounts.read(in));
   }
 
   byte[] toBytes(Output scratch) {
@@ -45,7 +44,7 @@ record CopyHeader(
         .writeVarLong(currentAtWallS)
         .writeVarLong(usedAtS);
     sequencer.write(scratch);
-    outcomes.write(scratch);
+    accounts.write(scratch);
     return scratch.toBytes();
   }
 }

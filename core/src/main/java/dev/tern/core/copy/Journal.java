@@ -6,14 +6,12 @@ import dev.tern.core.activation.Activation;
 import dev.tern.core.call.Answers;
 import dev.tern.core.link.Retry;
 import dev.tern.core.sequencer.Batch;
-import dev.tern.core.sequencer.Verdicts;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Update;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +23,7 @@ final class Journal {
   /** Beyond this, new updates are refused. */
   private static final long MAX_BYTES = 2L << 30;
 
-  private static final int MAX_RESIDENT_BYTES = 24 << 20;
+  private static final int MAX_RESIDENT_BYTES = 32 << 20;
   private static final int BATCH_BYTES = 64 << 10;
 
   /** The sequencer orders a batch whole, so its verdicts, too, must not be many megabytes. */
@@ -162,11 +160,6 @@ final class Journal {
     if (open.sizeBytes() >= BATCH_BYTES || openVerdictBytes >= BATCH_VERDICT_BYTES) {
       closeBatch();
     }
-  }
-
-  /** Whether these new pages of verdicts lead from what is resolved to a position, with no gap. */
-  boolean continuedBy(List<Verdicts> pages, long position) {
-    return pages.isEmpty() ? position == resolved : pages.getFirst().first() <= resolved + 1;
   }
 
   /** Forgets the batches up to a position, whose ids the caller has taken out. */

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 /** As much of an actor's confirmed order as a copy has been told of, as one state. */
 final class Prefix {
   private static final Logger LOG = LoggerFactory.getLogger(Prefix.class);
+  private static final int CHEAP_SEARCH_BYTES = 64 << 10;
 
   private final ActorType<?> type;
   private final ActorId id;
@@ -24,10 +25,10 @@ final class Prefix {
   private long version;
   private byte[] state = Image.NO_BYTES;
 
-  /** What leads here from the saved state, in the form that {@link Image#change} gives. */
-  private byte @Nullable [] change = Image.NO_BYTES;
+  /** The steps taken since the last save: how many bytes they had, and the delta if it was one. */
+  private long changedBytes;
 
-  private boolean saved = true;
+  private byte @Nullable [] onlyDelta = Image.NO_BYTES;
   private @Nullable LiveState live;
 
   Prefix(ActorType<?> type, ActorId id, Output scratch) {
@@ -86,9 +87,11 @@ final class Prefix {
       return false;
     }
     if (!steps.isEmpty()) {
-      boolean oneDelta = steps.size() == 1 && steps.getFirst().baseVersion() == version && saved;
-      change = oneDelta ? steps.getFirst().bytes() : null;
-      saved = false;
+      boolean oneDelta = steps.size() == 1 && steps.getFirst().baseVersion() == version;
+      onlyDelta = oneDelta && changedBytes == 0 ? steps.getFirst().bytes() : null;
+      for (Step step : steps) {
+        changedBytes += step.bytes().length + 1;
+      }
       state = next;
       version = push.version();
       live = null;
@@ -96,12 +99,16 @@ final class Prefix {
     return true;
   }
 
-  /** The change since this was last called, which the caller must save. */
-  byte @Nullable [] takeChange() {
-    byte[] taken = change;
-    change = Image.NO_BYTES;
-    saved = true;
-    return taken;
+  /**
+   * The change from the saved state, which the caller must now save, as {@link Image#change} gives
+   * it. Several steps may together have changed little, but a long search is not made in vain.
+   */
+  byte @Nullable [] takeChange(byte[] saved) {
+    boolean worthSearching = changedBytes <= Math.max(state.length / 4, CHEAP_SEARCH_BYTES);
+    byte[] change = onlyDelta == null && worthSearching ? Image.change(saved, state) : onlyDelta;
+    onlyDelta = Image.NO_BYTES;
+    changedBytes = 0;
+    return change;
   }
 
   private List<Step> stepsOf(Push push) {

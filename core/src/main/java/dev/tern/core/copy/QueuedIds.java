@@ -14,10 +14,15 @@ final class QueuedIds {
     clients.computeIfAbsent(id.client(), _ -> new Ranges()).add(id.sequence());
   }
 
-  void remove(CallId id) {
-    Ranges ranges = clients.get(id.client());
-    if (ranges != null) {
-      ranges.remove(id.sequence());
+  /** Takes out an id and those that follow it, so many in all. */
+  void remove(CallId first, int count) {
+    Ranges ranges = clients.get(first.client());
+    long end = first.sequence() + count;
+    for (long number = first.sequence(); ranges != null && number < end; ) {
+      number = ranges.remove(number, end);
+    }
+    if (ranges != null && ranges.lowest() == Long.MAX_VALUE) {
+      clients.remove(first.client());
     }
   }
 
@@ -30,9 +35,10 @@ final class QueuedIds {
     return range == null ? id.sequence() : range.end;
   }
 
-  boolean hasAny(long client) {
+  /** A client's lowest queued number, or {@link Long#MAX_VALUE} if it has none. */
+  long lowest(long client) {
     Ranges ranges = clients.get(client);
-    return ranges != null && (ranges.top.start < ranges.top.end || !ranges.lowerByEnd.isEmpty());
+    return ranges == null ? Long.MAX_VALUE : ranges.lowest();
   }
 
   boolean contains(CallId id) {
@@ -67,18 +73,27 @@ final class QueuedIds {
       }
     }
 
-    void remove(long number) {
+    /** Removes numbers from one range, none from {@code end} on, and returns the next. */
+    long remove(long number, long end) {
       Range range = holding(number);
       if (range == null) {
-        return;
+        return number + 1;
       }
       if (number > range.start) {
         file(new Range(range.start, number));
       }
-      range.start = number + 1;
+      range.start = Math.min(end, range.end);
       if (range.start == range.end && range != top) {
         lowerByEnd.remove(range.end);
       }
+      return range.start;
+    }
+
+    long lowest() {
+      if (!lowerByEnd.isEmpty()) {
+        return lowerByEnd.firstEntry().getValue().start;
+      }
+      return top.start < top.end ? top.start : Long.MAX_VALUE;
     }
 
     @Nullable Range holding(long number) {

@@ -134,9 +134,9 @@ final class Tenancy {
         && !ownership.homes().inMemory(about.actor())) {
       return;
     }
-    if (message instanceof ShardMessage.Push push) {
+    if (message instanceof ShardMessage.ToCopy news) {
       if (!shard.batchFull()) {
-        visitCopy(push.actor(), copy -> copy.receive(push));
+        visitCopy(news.actor(), copy -> copy.receive(news));
       }
       return;
     }

@@ -8,6 +8,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Location;
+import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Bequeathed;
 import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.link.ShardMessage.Cached;
@@ -76,7 +77,9 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
         out.writeVarLong(it.subscription()).writeVarLong(it.version()).writeInt(it.checksum());
         out.writeList(it.steps(), Envelope::writeStep).writeVarLong(it.position());
         out.writeList(it.verdicts(), Envelope::writePage).writeVarLong(it.creditBytes());
+        out.writeBoolean(it.heavy());
       }
+      case Ahead it -> begin(14, it, out).writeList(it.verdicts(), Envelope::writePage);
     }
   }
 
@@ -134,8 +137,10 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
               in.readList(Envelope::readStep),
               in.readVarLong(),
               in.readList(Input::readBytes),
-              in.readVarInt());
+              in.readVarInt(),
+              in.readBoolean());
       case 13 -> new Unborn(ActorId.read(in));
+      case 14 -> new Ahead(ActorId.read(in), in.readList(Input::readBytes));
       case 20 -> new Watching(ActorId.read(in), CallMessage.read(in));
       default -> throw new Malformed("unknown kind of shard message");
     };

@@ -14,6 +14,11 @@ public final class Retry {
     dueMs = nowMs + waitMs;
   }
 
+  /** Lengthens the wait under way. */
+  public void delay(int byMs) {
+    dueMs += byMs;
+  }
+
   /** Makes the next repeat due at once, as when a link was down and may soon be back. */
   public void expedite() {
     waitMs = FIRST_WAIT_MS;

@@ -21,6 +21,9 @@ public sealed interface ShardMessage {
    */
   sealed interface ToSequencer extends AboutActor {}
 
+  /** A message from a sequencer to a copy. */
+  sealed interface ToCopy extends AboutActor {}
+
   /** A call on its way to the region where the sender believes its actor to be. */
   record Forward(CallMessage.Call call, Location believed) implements ShardMessage {}
 
@@ -94,12 +97,16 @@ public sealed interface ShardMessage {
     public static final long NO_BASE = -1;
   }
 
+  /** Confirmed pages of verdicts that are too many for one message. Their {@link Push} follows. */
+  record Ahead(ActorId actor, List<byte[]> verdicts) implements ToCopy {}
+
   /**
    * Confirmed news for one copy.
    *
    * @param checksum of the state at {@code version}
    * @param position of the last of the receiving region's updates that {@code version} reflects
    * @param creditBytes how much the copy may have submitted and not yet seen resolved
+   * @param heavy whether the news is so much that the copy may take its time to save it
    */
   record Push(
       ActorId actor,
@@ -110,8 +117,12 @@ public sealed interface ShardMessage {
       List<Step> steps,
       long position,
       List<byte[]> verdicts,
-      int creditBytes)
-      implements AboutActor {
+      int creditBytes,
+      boolean heavy)
+      implements ToCopy {
+    /** The longest that a copy puts off saving a heavy push. */
+    public static final int HEAVY_SAVED_WITHIN_MS = 600;
+
     public static int checksum(byte[] state) {
       CRC32C checksum = new CRC32C();
       checksum.update(state);

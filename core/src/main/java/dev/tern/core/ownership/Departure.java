@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -46,6 +47,11 @@ public final class Departure {
         waiting.remove().run();
       }
     }
+  }
+
+  /** The memory, if any, that stands at the heir for one of the shard's entries. */
+  private interface Legacy {
+    Optional<Store.Entry> of(Store.Entry entry);
   }
 
   private final Shard shard;
@@ -138,39 +144,36 @@ public final class Departure {
                   shard.heir(),
                   List.of(Estate.clock(shard)),
                   List.of(),
-                  () -> bequeathOutcomes(Keys.images(Keys.Role.COPY))));
+                  this::bequeathReceipts));
     } else {
       shard.schedule(LOOK_AGAIN_MS, this::awaitJournals);
     }
   }
 
-  private void bequeathOutcomes(byte[] from) {
-    shard.scan(
-        from,
-        Keys.beyond(Keys.images(Keys.Role.COPY)),
-        4 * PAGE_BYTES,
-        page -> {
-          List<Store.Entry> outcomes =
-              page.entries().stream()
-                  .flatMap(image -> Estate.outcomes(shard, image).stream())
-                  .toList();
-          bequeath(
-              outcomes,
-              List.of(),
-              page,
-              this::bequeathOutcomes,
-              () -> bequeathMemories(Keys.memories()));
-        });
+  private void bequeathReceipts() {
+    Runnable memories = () -> bequeathAll(Keys.memories(), Optional::of, () -> emptied = true);
+    Runnable archives =
+        () -> bequeathAll(Keys.archives(), page -> Estate.archived(shard, page), memories);
+    bequeathAll(Keys.images(Keys.Role.COPY), image -> Estate.accounts(shard, image), archives);
   }
 
-  private void bequeathMemories(byte[] from) {
+  /** Has the heir keep, as memories, what the entries under a prefix come to. */
+  private void bequeathAll(byte[] prefix, Legacy legacy, Runnable nextStep) {
+    bequeathRange(prefix, Keys.beyond(prefix), legacy, nextStep);
+  }
+
+  private void bequeathRange(byte[] from, byte[] to, Legacy legacy, Runnable nextStep) {
     shard.scan(
         from,
-        Keys.beyond(Keys.memories()),
-        PAGE_BYTES,
+        to,
+        4 * PAGE_BYTES,
         page ->
             bequeath(
-                page.entries(), List.of(), page, this::bequeathMemories, () -> emptied = true));
+                page.entries().stream().flatMap(entry -> legacy.of(entry).stream()).toList(),
+                List.of(),
+                page,
+                next -> bequeathRange(next, to, legacy, nextStep),
+                nextStep));
   }
 
   /** Has the heir keep what one page yielded, then goes on to the next page or the next step. */

@@ -125,6 +125,9 @@ public final class Home extends Activation {
     if (shard.sealed() && !(from == ownRegion() && standing == Standing.MOVING)) {
       return;
     }
+    if (shard.batchFull()) {
+      return;
+    }
     clearOutbox();
     settle(new Location(ownRegion(), generation));
     resident().readHeader(header, shard.clockS() - arrival.clockS());
@@ -178,9 +181,12 @@ public final class Home extends Activation {
     }
   }
 
-  /** Gives the actor up, if it is here. From this batch on, the region only forwards. */
+  /**
+   * Gives the actor up, if it is here and fit to go. From this batch on, the region only forwards.
+   */
   void moveTo(int region) {
-    if (standing != Standing.RESIDENT) {
+    if (standing != Standing.RESIDENT
+        || (resident().sequencer() instanceof Sequencer it && !it.fitToHandOver())) {
       return;
     }
     site.stats().add(Stats.Event.HANDOVER_STARTED);

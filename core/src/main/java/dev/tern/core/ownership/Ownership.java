@@ -93,7 +93,7 @@ public final class Ownership {
           then.run();
         }
       }
-      case ShardMessage.Watching _, ShardMessage.Forward _, ShardMessage.Push _ ->
+      case ShardMessage.Watching _, ShardMessage.Forward _, ShardMessage.ToCopy _ ->
           throw new IllegalArgumentException("not for a home: " + message);
     }
   }

@@ -5,6 +5,9 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.activation.Pace;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.link.Conveyor;
+import dev.tern.core.link.ShardMessage.Ahead;
+import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.link.ShardMessage.Cached;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Step;
@@ -24,10 +27,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Feed {
   /** Shared evenly among the regions, so that one that is catching up cannot crowd out the rest. */
-  private static final int CREDIT_BYTES = 60 << 20;
+  private static final int CREDIT_BYTES = 100 << 20;
 
-  /** The pushes of a state this large leave a millisecond apart, so that calls get in between. */
-  private static final int LARGE_PUSH_BYTES = 256 << 10;
+  /** A push is heavy if it has more verdicts than this, or more bytes than the next. */
+  private static final int LIGHT_VERDICTS = 64;
+
+  private static final int LIGHT_BYTES = 64 << 10;
+
+  /** Verdicts beyond this go ahead of their push, in messages of about this size. */
+  private static final int MESSAGE_BYTES = 60 << 10;
+
+  private static final int SENT_BYTES_A_MS = 64 << 10;
 
   private final Shard shard;
   private final ActorId id;
@@ -35,6 +45,7 @@ public final class Feed {
   private final Pace pace;
   private final List<Follower> followers = new ArrayList<>(4);
   private final Tail tail = new Tail();
+  private final Conveyor conveyor;
   private boolean headerChanged;
 
   /** Whether the outbox holds the mark that makes the shard's next owner resume this feed. */
@@ -45,6 +56,7 @@ public final class Feed {
     this.id = id;
     this.seat = seat;
     this.pace = pace;
+    this.conveyor = new Conveyor(shard, SENT_BYTES_A_MS);
   }
 
   public void readHeader(Input in) {
@@ -85,7 +97,7 @@ public final class Feed {
       follower.cachedVersion = Follower.UNKNOWN;
       follower.baseVersion = Follower.UNKNOWN;
       follower.catchingUp = true;
-      follower.retry.restart(shard.site().loop().millis());
+      follower.awaitFrom(shard.site().loop().millis());
     }
     pace.request();
   }
@@ -151,7 +163,7 @@ public final class Feed {
     enrol(follower, message.subscription());
     follower.cachedVersion = Math.min(follower.cachedVersion, message.version());
     follower.baseVersion = message.version();
-    follower.retry.restart(shard.site().loop().millis());
+    follower.awaitFrom(shard.site().loop().millis());
     follower.catchingUp = true;
     pace.request();
   }
@@ -171,7 +183,7 @@ public final class Feed {
     take(follower, message.position());
     if (message.version() > follower.cachedVersion || follower.untakenBytes < untakenBefore) {
       follower.cachedVersion = Math.max(follower.cachedVersion, message.version());
-      follower.retry.restart(shard.site().loop().millis());
+      follower.awaitFrom(shard.site().loop().millis());
     }
     if (!message.following()
         && follower.following
@@ -187,7 +199,7 @@ public final class Feed {
   void restartWaits() {
     for (Follower follower : followers) {
       if (!marked || !follower.behind(seat.savedVersion())) {
-        follower.retry.restart(shard.site().loop().millis());
+        follower.awaitFrom(shard.site().loop().millis());
       }
     }
   }
@@ -199,6 +211,7 @@ public final class Feed {
   void closePage(Follower follower) {
     if (follower.filling != null) {
       Verdicts page = follower.filling.build();
+      follower.unsavedRuns += follower.filling.runs();
       follower.filling = null;
       follower.unsaved.add(page);
       follower.unsavedBytes += page.weightBytes();
@@ -210,8 +223,7 @@ public final class Feed {
   void revertVerdicts() {
     for (Follower follower : followers) {
       follower.unsaved.forEach(page -> shard.delete(key(page)));
-      follower.unsaved.clear();
-      follower.unsavedBytes = 0;
+      follower.clearUnsaved();
       follower.filling = null;
     }
   }
@@ -224,8 +236,7 @@ public final class Feed {
         follower.position = follower.unsaved.getLast().last();
         follower.unpushed = List.copyOf(follower.unsaved);
         follower.unsaved.forEach(follower::keep);
-        follower.unsaved.clear();
-        follower.unsavedBytes = 0;
+        follower.clearUnsaved();
       }
     }
   }
@@ -262,6 +273,25 @@ public final class Feed {
     }
     Collection<Verdicts> pages = follower.catchingUp ? follower.untaken : fresh;
     List<Step> steps = follower.baseVersion == version ? List.of() : stepsSince(follower);
+    long verdicts = 0;
+    int stepBytes = 0;
+    List<byte[]> lastPages = new ArrayList<>(1);
+    int lastBytes = 0;
+    for (Verdicts page : pages) {
+      if (lastBytes >= MESSAGE_BYTES) {
+        send(follower, new Ahead(id, lastPages), lastBytes);
+        lastPages = new ArrayList<>(2);
+        lastBytes = 0;
+      }
+      lastPages.add(page.bytes());
+      lastBytes += page.bytes().length;
+      verdicts += page.count();
+    }
+    for (Step step : steps) {
+      stepBytes += step.bytes().length;
+    }
+    boolean heavy = verdicts > LIGHT_VERDICTS || stepBytes > LIGHT_BYTES;
+    shard.site().stats().add(Stats.Event.PUSH_HEAVY, heavy ? 1 : 0);
     Push push =
         new Push(
             id,
@@ -271,14 +301,17 @@ public final class Feed {
             checksum,
             steps,
             follower.position,
-            pages.stream().map(Verdicts::bytes).toList(),
-            CREDIT_BYTES / Math.max(4, followers.size()));
-    follower.baseVersion = version;
-    follower.catchingUp = false;
-    Runnable send = () -> shard.send(follower.region, push);
-    int delayMs = followers.indexOf(follower);
-    shard.afterCommit(
-        seat.savedState().length < LARGE_PUSH_BYTES ? send : () -> shard.schedule(delayMs, send));
+            lastPages,
+            CREDIT_BYTES / Math.max(5, followers.size()),
+            heavy);
+    follower.pushing(version, heavy);
+    send(follower, push, lastBytes + stepBytes);
+  }
+
+  private void send(Follower follower, ToCopy message, int bytes) {
+    Runnable send = () -> shard.send(follower.region, message);
+    boolean here = follower.region == shard.site().cluster().region();
+    shard.afterCommit(here ? send : () -> conveyor.add(bytes, send));
   }
 
   private List<Step> stepsSince(Follower follower) {

@@ -3,6 +3,7 @@ package dev.tern.core.sequencer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.link.Retry;
+import dev.tern.core.link.ShardMessage.Push;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** What a sequencer knows of one region's copy. The position and the subscription are durable. */
 final class Follower {
   static final long UNKNOWN = -1;
+
+  /** A heavy push takes a while to leave, and the copy is in no hurry to save it. */
+  private static final int HEAVY_PATIENCE_MS = Push.HEAVY_SAVED_WITHIN_MS + 300;
 
   final int region;
 
@@ -33,6 +37,7 @@ final class Follower {
   final List<Verdicts> unsaved = new ArrayList<>(1);
 
   long unsavedBytes;
+  int unsavedRuns;
   Verdicts.@Nullable Builder filling;
 
   /** Saved verdicts that the region has yet to take. */
@@ -50,6 +55,9 @@ final class Follower {
 
   /** Whether the next push must bring all that is untaken, and not just what is new. */
   boolean catchingUp;
+
+  /** Whether the last push was heavy, so that its acknowledgement may be slow to come. */
+  boolean heavy;
 
   final Retry retry = new Retry();
 
@@ -78,6 +86,32 @@ final class Follower {
   /** Whether the copy has yet to acknowledge something. */
   boolean behind(long version) {
     return !untaken.isEmpty() || (following && cachedVersion < version);
+  }
+
+  /** The weight of all the verdicts that it has been given and has yet to take. */
+  long owedBytes() {
+    return untakenBytes + unsavedBytes + (filling == null ? 0 : filling.weightBytes());
+  }
+
+  /** Gives the copy its full time to answer. */
+  void awaitFrom(long nowMs) {
+    retry.restart(nowMs + (heavy ? HEAVY_PATIENCE_MS : 0));
+  }
+
+  /** Notes a push that is about to leave. */
+  void pushing(long version, boolean heavyPush) {
+    if (heavyPush && (catchingUp || !heavy)) {
+      retry.delay(HEAVY_PATIENCE_MS);
+    }
+    heavy = heavyPush;
+    baseVersion = version;
+    catchingUp = false;
+  }
+
+  void clearUnsaved() {
+    unsaved.clear();
+    unsavedBytes = 0;
+    unsavedRuns = 0;
   }
 
   void keep(Verdicts page) {

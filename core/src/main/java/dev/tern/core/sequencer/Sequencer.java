@@ -42,7 +42,14 @@ public final class Sequencer {
     void published();
   }
 
-  private static final int MAX_UNTAKEN_BYTES = 12 << 20;
+  /** A region that has yet to take this much of its verdicts gets no more. */
+  private static final int MAX_UNTAKEN_BYTES = 24 << 20;
+
+  /** Less in a region that is leaving, so that the verdicts soon fit a handover. */
+  private static final int MAX_UNTAKEN_BYTES_WHEN_LEAVING = 512 << 10;
+
+  /** All that is untaken moves in one message and one batch, beside the state and the header. */
+  private static final int MAX_HANDED_OVER_BYTES = 24 << 20;
 
   /** A copy ends a batch well before this, unless the results that it foresaw were far smaller. */
   private static final int MAX_BATCH_VERDICT_BYTES = 8 << 20;
@@ -51,7 +58,9 @@ public final class Sequencer {
       new Answer.Rejected("the updates before this one returned too much; submit it again", false);
 
   /** One region's verdicts in one save. It bounds the turn in which that region takes the push. */
-  private static final int MAX_UNSAVED_BYTES = 768 << 10;
+  private static final int MAX_UNSAVED_BYTES = 4 << 20;
+
+  private static final int MAX_UNSAVED_RUNS = 8192;
 
   private static final int PAGE_BYTES = 32 << 10;
 
@@ -122,6 +131,14 @@ public final class Sequencer {
     feed.push();
   }
 
+  /**
+   * Whether a handover could carry the verdicts. That waits only for regions that are cut off with
+   * a great many of them.
+   */
+  public boolean fitToHandOver() {
+    return feed.followers().stream().mapToLong(Follower::owedBytes).sum() <= MAX_HANDED_OVER_BYTES;
+  }
+
   /** Saves what has been ordered and stops, because the actor is being handed over. */
   public void retire() {
     publish();
@@ -156,13 +173,14 @@ public final class Sequencer {
     }
     long endNanos = shard.site().loop().nanos() + SLICE_NANOS;
     List<Follower> followers = feed.followers();
+    int mostOwedBytes = shard.sealed() ? MAX_UNTAKEN_BYTES_WHEN_LEAVING : MAX_UNTAKEN_BYTES;
     int ordered = 0;
     for (int idle = 0; idle < followers.size(); ) {
       Follower follower = followers.get(nextFollower);
       nextFollower = (nextFollower + 1) % followers.size();
       if (follower.inbox.isEmpty()
-          || follower.unsavedBytes >= MAX_UNSAVED_BYTES
-          || follower.untakenBytes > MAX_UNTAKEN_BYTES) {
+          || saveIsDue(follower)
+          || follower.owedBytes() > mostOwedBytes) {
         idle++;
         continue;
       }
@@ -174,7 +192,7 @@ public final class Sequencer {
       Ordered next = new Ordered(follower, follower.inbox.remove());
       unsaved.add(next);
       order(next, false);
-      if (follower.unsavedBytes >= MAX_UNSAVED_BYTES) {
+      if (saveIsDue(follower)) {
         pace.hurry();
       } else {
         pace.request();
@@ -184,6 +202,10 @@ public final class Sequencer {
         return;
       }
     }
+  }
+
+  private static boolean saveIsDue(Follower follower) {
+    return follower.unsavedBytes >= MAX_UNSAVED_BYTES || follower.unsavedRuns >= MAX_UNSAVED_RUNS;
   }
 
   private void order(Ordered next, boolean checkingSize) {

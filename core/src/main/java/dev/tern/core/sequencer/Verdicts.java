@@ -5,20 +5,22 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
-import dev.tern.core.call.Answers;
+import dev.tern.core.call.VerdictRun;
+import dev.tern.core.call.VerdictRun.Kind;
 import dev.tern.core.state.Update;
+import java.util.Objects;
 
 /**
- * A page of the sequencer's verdicts on consecutive updates from one region.
+ * A page of the sequencer's verdicts on consecutive updates from one region, in runs.
  *
  * @param weightBytes about what the region must write to take the page
  */
 public record Verdicts(int region, long first, int count, int weightBytes, byte[] bytes) {
   private static final int COUNT_AT = Integer.BYTES + Long.BYTES;
 
-  /** Takes one verdict, which is {@code Confirmed} or {@code Rejected}. */
+  /** Takes one run. The method is given only for a named update. */
   public interface Visitor {
-    void verdict(long position, CallId id, int method, Answer answer);
+    void run(VerdictRun run, int method);
   }
 
   public static Verdicts of(byte[] bytes) {
@@ -33,10 +35,9 @@ public record Verdicts(int region, long first, int count, int weightBytes, byte[
   public void forEach(Visitor visitor) {
     Input in = new Input(bytes);
     in.skip(COUNT_AT + 2 * Integer.BYTES);
-    Packing entry = new Packing();
-    for (int i = 0; i < count; i++) {
-      entry.read(in);
-      visitor.verdict(first + i, entry.id, entry.method, Answers.read(in));
+    while (in.remaining() > 0) {
+      VerdictRun run = VerdictRun.read(in);
+      visitor.run(run, run.first().named() ? in.readInt() : 0);
     }
   }
 
@@ -47,9 +48,10 @@ public record Verdicts(int region, long first, int count, int weightBytes, byte[
     private final int region;
     private final long first;
     private final Output out = new Output(128);
-    private final Packing entry = new Packing();
+    private final VerdictRun.Builder run = new VerdictRun.Builder();
     private final int memoryKeyBytes;
     private int count;
+    private int runs;
     private int memories;
 
     Builder(ActorId actor, int region, long first) {
@@ -59,21 +61,49 @@ public record Verdicts(int region, long first, int count, int weightBytes, byte[
       out.writeInt(region).writeLong(first).writeInt(0).writeInt(0);
     }
 
-    void add(Update update, Answer answer) {
-      entry.write(update.id(), update.method(), 0, out);
-      Answers.write(answer, out);
-      count++;
-      memories += update.id().named() || answer instanceof Answer.Rejected ? 1 : 0;
+    /** The verdict is {@code Confirmed}, with its result, or {@code Rejected}. */
+    void add(Update update, Answer verdict) {
+      CallId id = update.id();
+      if (verdict instanceof Answer.Confirmed it) {
+        join(Kind.CONFIRMED, id, it.version()).writeBytes(Objects.requireNonNull(it.result()));
+      } else {
+        join(Kind.REJECTED, id, 0).writeString(((Answer.Rejected) verdict).reason());
+      }
+      if (id.named()) {
+        endRun();
+        out.writeInt(update.method());
+        memories++;
+      }
+    }
+
+    int runs() {
+      return runs;
     }
 
     int weightBytes() {
-      return out.size() + memories * memoryKeyBytes;
+      return out.size() + run.sizeBytes() + memories * memoryKeyBytes;
     }
 
     Verdicts build() {
+      endRun();
       out.setInt(COUNT_AT, count);
       out.setInt(COUNT_AT + Integer.BYTES, weightBytes());
       return new Verdicts(region, first, count, weightBytes(), out.toBytes());
+    }
+
+    private Output join(Kind kind, CallId id, long version) {
+      if (!run.continuedBy(kind, id, version)) {
+        endRun();
+      }
+      count++;
+      return run.add(kind, id, version);
+    }
+
+    private void endRun() {
+      if (!run.isEmpty()) {
+        run.flushTo(out);
+        runs++;
+      }
     }
   }
 }

@@ -25,6 +25,7 @@ public final class Keys {
 
   private static final char MEMORY = 'o';
   private static final char ALARM = 'r';
+  private static final char ARCHIVE = 'v';
   private static final char OUTBOX = 'x';
 
   /** Sorts just before the outbox, so that opening a shard takes one scan. */
@@ -65,6 +66,24 @@ public final class Keys {
   /** The key of what an heir knows of a region that left. It sorts before every other memory. */
   public static byte[] memoryOfRegion(int region) {
     return new Output().writeByte(MEMORY).writeByte(0).writeVarLong(region).toBytes();
+  }
+
+  public static byte[] archives() {
+    return new byte[] {ARCHIVE};
+  }
+
+  /** The key of a page of a copy's verdicts on one client's updates, from a number on. */
+  public static byte[] archive(ActorId actor, long client, boolean confirmations, long span) {
+    return start(ARCHIVE, actor)
+        .writeLong(client)
+        .writeBoolean(confirmations)
+        .writeLong(span)
+        .toBytes();
+  }
+
+  /** The number at which such a page begins. */
+  public static long archivedSpan(byte[] key) {
+    return new Input(key, key.length - Long.BYTES, Long.BYTES).readLong();
   }
 
   /** The key that marks an actor as having something undelivered, and the prefix of its entries. */

@@ -20,9 +20,19 @@ class QueuedIdsTest {
       if (model.add(id)) {
         ids.add(id);
       } else {
-        model.remove(id);
-        ids.remove(id);
+        int count = 1 + random.nextInt(3);
+        for (int i = 0; i < count; i++) {
+          model.remove(CallId.numbered(id.client(), id.sequence() + i));
+        }
+        ids.remove(id, count);
       }
+      assertThat(ids.lowest(id.client()))
+          .isEqualTo(
+              model.stream()
+                  .filter(it -> it.client() == id.client())
+                  .mapToLong(CallId::sequence)
+                  .min()
+                  .orElse(Long.MAX_VALUE));
       for (int number = 0; number < 64; number++) {
         CallId probe = CallId.numbered(id.client(), number);
         assertThat(ids.contains(probe)).isEqualTo(model.contains(probe));

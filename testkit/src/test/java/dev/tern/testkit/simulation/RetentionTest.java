@@ -78,6 +78,36 @@ final class RetentionTest {
   }
 
   @Test
+  void receiptsAnswerForFifteenMinutesAfterALongPartitionThoughTheirClientHasMovedOn() {
+    useInBothRegions();
+    scenario.partition();
+    List<Answer> confirmed = scenario.call(scenario.inEast, append(2));
+    List<Answer> doomed = scenario.call(scenario.inEast, append(3).withIfVersion(0));
+    scenario.world.runForMs(100);
+    SimNode node = scenario.east.nodes().getFirst();
+    SimProcess dying = node.process();
+    scenario.cluster.links().add((from, to) -> from == dying && to.role() == SimProcess.Role.STORE);
+    List<Answer> lost = scenario.call(scenario.inEast, append(4));
+    restart(node);
+    scenario.world.runForMs(60 * MINUTE_MS);
+    scenario.heal();
+
+    for (int minute = 0; minute < 60; minute += 5) {
+      scenario.world.runForMs(5 * MINUTE_MS);
+      scenario.call(scenario.inEast, append(10 + minute));
+      scenario.world.runForMs(2000);
+      Class<?> orLater = minute < 15 ? Void.class : Answer.Invalid.class;
+      assertThat(scenario.inquire(scenario.inEast, confirmed))
+          .isInstanceOfAny(Answer.Confirmed.class, orLater);
+      assertThat(scenario.inquire(scenario.inEast, doomed))
+          .isInstanceOfAny(Answer.Rejected.class, orLater);
+      assertThat(scenario.inquire(scenario.inEast, lost))
+          .isInstanceOfAny(Answer.Rejected.class, orLater);
+    }
+    assertThat(scenario.inquire(scenario.inEast, doomed)).isInstanceOf(Answer.Invalid.class);
+  }
+
+  @Test
   void anUpdateLostLateInALongPartitionIsStillRejectedOutright() {
     useInBothRegions();
     scenario.partition();

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Instances;
 import dev.tern.api.View;
-import dev.tern.api.spi.ActorMethod;
-import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
@@ -31,7 +29,7 @@ final class WaywardActorTest {
   private static final int MIB = 1 << 20;
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
-  private ActorType<?> type = WaywardType.INSTANCE;
+  private Build type = new Build(Instances.SINGLE);
   private String key = "w";
 
   @AfterEach
@@ -186,17 +184,8 @@ final class WaywardActorTest {
     sum();
   }
 
-  /** The same call, as a client of the deployed build makes it. */
-  private Request built(Request it) {
-    ActorMethod method = Objects.requireNonNull(type.method(it.method().id()));
-    return new Request(
-        method,
-        it.key(),
-        it.arguments(),
-        it.view(),
-        it.idempotencyKey(),
-        it.ifVersion(),
-        it.moveHere());
+  private Request built(Request request) {
+    return type.rebuild(request);
   }
 
   /** Makes calls in one turn, and returns how each ended. */

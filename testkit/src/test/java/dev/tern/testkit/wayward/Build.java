@@ -7,7 +7,9 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,18 @@ public record Build(Instances instances) implements ActorType<Wayward> {
 
   private record Method(ActorType<?> type, String name, int id, Kind kind, boolean rejectsCleanly)
       implements ActorMethod {}
+
+  /** The same call, as a client of this build makes it. */
+  public Request rebuild(Request it) {
+    return new Request(
+        Objects.requireNonNull(method(it.method().id())),
+        it.key(),
+        it.arguments(),
+        it.view(),
+        it.idempotencyKey(),
+        it.ifVersion(),
+        it.moveHere());
+  }
 
   @Override
   public String name() {

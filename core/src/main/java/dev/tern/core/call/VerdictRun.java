@@ -1,0 +1,166 @@
+package dev.tern.core.call;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.CallId;
+import java.util.function.BiConsumer;
+
+/**
+ * Verdicts of one kind on consecutively numbered updates of one client. The sequencer packs a run
+ * once, and it is stored, pushed, kept and delivered as it is, so only the client looks at each.
+ *
+ * @param first a named id is a run of one
+ * @param firstVersion of the first update if they are confirmed; the rest follow on
+ * @param payloads each update's result or reason, with its length; empty if they were not kept
+ */
+public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, byte[] payloads) {
+  /** No run reaches across a multiple of this, so each lies within one page of a copy's archive. */
+  public static final int SPAN = 1024;
+
+  public static final Answer LOST =
+      new Answer.Rejected(
+          "the update's host failed before journaling it; submit it again under a new id", true);
+
+  private static final Answer UNKNOWN =
+      new Answer.InDoubt("the client was away for longer than outcomes are kept");
+
+  private static final byte[] NO_PAYLOADS = {};
+
+  /** Ordinals are on disk. */
+  public enum Kind {
+    CONFIRMED,
+    REJECTED,
+    /** No epoch journaled the updates. */
+    LOST,
+    /** Whatever became of them has been forgotten. */
+    UNKNOWN;
+
+    private static final Kind[] ALL = values();
+  }
+
+  /** A run of a kind that needs no payloads. */
+  public static VerdictRun bare(Kind kind, CallId first, int count) {
+    return new VerdictRun(kind, first, count, 0, NO_PAYLOADS);
+  }
+
+  /** The first number of the span that holds this one. */
+  public static long spanOf(long number) {
+    return number - number % SPAN;
+  }
+
+  public long start() {
+    return first.sequence();
+  }
+
+  /** The number after the last. */
+  public long end() {
+    return first.sequence() + count;
+  }
+
+  public boolean confirmed() {
+    return kind == Kind.CONFIRMED;
+  }
+
+  public VerdictRun withoutPayloads() {
+    return new VerdictRun(kind, first, count, firstVersion, NO_PAYLOADS);
+  }
+
+  /** The verdict on one of the run's numbers. */
+  public Answer verdictOn(long number) {
+    Input in = new Input(payloads);
+    int index = (int) (number - start());
+    for (int i = 0; i < index && in.remaining() > 0; i++) {
+      in.skip(in.readCount());
+    }
+    return next(in, index);
+  }
+
+  public void forEach(BiConsumer<CallId, Answer> action) {
+    Input in = new Input(payloads);
+    for (int i = 0; i < count; i++) {
+      action.accept(new CallId(first.named(), first.client(), start() + i), next(in, i));
+    }
+  }
+
+  public static VerdictRun read(Input in) {
+    VerdictRun run =
+        new VerdictRun(
+            in.readEnum(Kind.ALL),
+            CallId.read(in),
+            in.readVarInt(),
+            in.readVarLong(),
+            in.readBytes());
+    if (run.count < 1 || run.count > SPAN) {
+      throw new Malformed("a run holds " + run.count + " verdicts");
+    }
+    return run;
+  }
+
+  public void write(Output out) {
+    writeHead(kind, first, count, firstVersion, out).writeBytes(payloads);
+  }
+
+  private static Output writeHead(
+      Kind kind, CallId first, int count, long firstVersion, Output out) {
+    first.write(out.writeByte(kind.ordinal()));
+    return out.writeVarLong(count).writeVarLong(firstVersion);
+  }
+
+  private Answer next(Input in, int index) {
+    boolean kept = payloads.length > 0;
+    return switch (kind) {
+      case CONFIRMED -> new Answer.Confirmed(firstVersion + index, kept ? in.readBytes() : null);
+      case REJECTED -> new Answer.Rejected(kept ? in.readString() : "not kept", false);
+      case LOST -> LOST;
+      case UNKNOWN -> UNKNOWN;
+    };
+  }
+
+  /** A run being filled. It can be used again once it has been written. */
+  public static final class Builder {
+    private final Output payloads = new Output();
+    private Kind kind = Kind.CONFIRMED;
+    private CallId first = CallId.NONE;
+    private int count;
+    private long firstVersion;
+
+    public boolean isEmpty() {
+      return count == 0;
+    }
+
+    public int sizeBytes() {
+      return payloads.size();
+    }
+
+    /** Whether a verdict may join those already here. The version is 0 unless it is confirmed. */
+    public boolean continuedBy(Kind nextKind, CallId id, long version) {
+      return nextKind == kind
+          && !first.named()
+          && !id.named()
+          && id.client() == first.client()
+          && id.sequence() == first.sequence() + count
+          && id.sequence() % SPAN != 0
+          && (kind != Kind.CONFIRMED || version == firstVersion + count);
+    }
+
+    /** Adds a verdict, and returns where its payload is to be written. */
+    public Output add(Kind nextKind, CallId id, long version) {
+      if (count++ == 0) {
+        kind = nextKind;
+        first = id;
+        firstVersion = version;
+      }
+      return payloads;
+    }
+
+    /** Writes what {@link VerdictRun#read} reads, and starts afresh. */
+    public void flushTo(Output out) {
+      writeHead(kind, first, count, firstVersion, out)
+          .writeBytes(payloads.array(), 0, payloads.size());
+      payloads.truncate(0);
+      count = 0;
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.activation.Activation;
+import dev.tern.core.call.VerdictRun;
+import dev.tern.core.copy.Account.Extent;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The verdicts that are too many for a copy's header. Each is written once, to the page of its
+ * client and its span of numbers, and takes no memory until somebody asks for it. Confirmations
+ * have pages of their own, because they can be deleted sooner than the rest.
+ */
+final class Archive {
+  private static final int READ_BYTES = 1 << 20;
+
+  /** What the archive holds of one client's numbers from {@code start} up to {@code end}. */
+  static final class Excerpt {
+    final Runs runs = new Runs();
+    final long start;
+    long end;
+    private final long client;
+    private final long wantedEnd;
+    private final List<Consumer<Excerpt>> waiting = new ArrayList<>(1);
+    private int readsLeft;
+
+    private Excerpt(long client, long start, long end) {
+      this.client = client;
+      this.start = start;
+      this.end = end;
+      this.wantedEnd = end;
+    }
+  }
+
+  private final Shard shard;
+  private final ActorId id;
+  private final Activation activation;
+  private final List<Excerpt> reading = new ArrayList<>(0);
+
+  Archive(Shard shard, ActorId id, Activation activation) {
+    this.shard = shard;
+    this.id = id;
+    this.activation = activation;
+  }
+
+  static void readPage(byte[] page, Runs into) {
+    for (Input in = new Input(page); in.remaining() > 0; ) {
+      into.add(VerdictRun.read(in));
+    }
+  }
+
+  /** Adds one client's sorted runs to the open batch, which must also get the copy's header. */
+  void add(List<VerdictRun> runs) {
+    shard.site().stats().add(Stats.Event.VERDICTS_ARCHIVED, runs.size());
+    append(runs, true);
+    append(runs, false);
+    // A read that began before now will not find these.
+    for (Excerpt excerpt : reading) {
+      if (excerpt.client == runs.getFirst().first().client()) {
+        runs.stream()
+            .filter(run -> run.start() >= excerpt.start && run.start() < excerpt.end)
+            .forEach(excerpt.runs::add);
+      }
+    }
+  }
+
+  /** Reads the page of a number, and up to so many in all. The excerpt is good for that turn. */
+  void read(Account account, long number, int pages, Consumer<Excerpt> then) {
+    long start = VerdictRun.spanOf(number);
+    long end = spansAfter(start, pages);
+    for (Excerpt excerpt : reading) {
+      if (excerpt.client == account.client && excerpt.start == start && excerpt.wantedEnd == end) {
+        excerpt.waiting.add(then);
+        return;
+      }
+    }
+    shard.site().stats().add(Stats.Event.ARCHIVE_READ);
+    Excerpt excerpt = new Excerpt(account.client, start, end);
+    excerpt.waiting.add(then);
+    reading.add(excerpt);
+    for (Extent extent : account.extents()) {
+      if (extent.overlaps(start, end)) {
+        excerpt.readsLeft++;
+        scan(account, extent, start, end, page -> take(excerpt, page));
+      }
+    }
+  }
+
+  /** Deletes some of the pages that are obsolete by the header that is in the open batch. */
+  void sweep(Account account) {
+    for (Extent extent : account.extents()) {
+      long obsoleteBelow = account.obsoleteBelow(extent.confirmations);
+      long endBefore = extent.end;
+      boolean whole = obsoleteBelow >= endBefore;
+      long wholePagesEnd = VerdictRun.spanOf(Math.min(obsoleteBelow, endBefore));
+      if (!extent.sweeping && !extent.isEmpty() && (whole || wholePagesEnd > extent.start)) {
+        long startBefore = extent.start;
+        extent.sweeping = true;
+        scan(
+            account,
+            extent,
+            startBefore,
+            whole ? endBefore : wholePagesEnd,
+            page -> {
+              extent.sweeping = false;
+              // Runs that were added meanwhile are not obsolete, and may share the last page.
+              long end = whole && extent.end == endBefore ? endBefore : wholePagesEnd;
+              long reached = delete(page, end);
+              extent.start = extent.start == startBefore ? reached : extent.start;
+            });
+      }
+    }
+  }
+
+  /** Deletes the scanned pages that begin below a number, and returns below which none is left. */
+  private long delete(Store.Page page, long end) {
+    for (Store.Entry entry : page.entries()) {
+      if (Keys.archivedSpan(entry.key()) < end) {
+        shard.delete(entry.key());
+      }
+    }
+    return Math.min(end, reachOf(page));
+  }
+
+  private void take(Excerpt excerpt, Store.Page page) {
+    page.entries().forEach(entry -> readPage(entry.value(), excerpt.runs));
+    excerpt.end = Math.min(excerpt.end, reachOf(page));
+    if (--excerpt.readsLeft == 0) {
+      // One waiter may archive what the next must see, so the excerpt stays open meanwhile.
+      for (int i = 0; i < excerpt.waiting.size(); i++) {
+        excerpt.waiting.get(i).accept(excerpt);
+      }
+      reading.remove(excerpt);
+    }
+  }
+
+  /** A scan sees only what is confirmed, so it waits for all that has been written. */
+  private void scan(Account account, Extent extent, long from, long to, Consumer<Store.Page> then) {
+    Consumer<Store.Page> pinned = activation.pinned(then);
+    byte[] first = Keys.archive(id, account.client, extent.confirmations, from);
+    byte[] beyond = Keys.archive(id, account.client, extent.confirmations, to);
+    shard.afterCommit(() -> shard.scan(first, beyond, READ_BYTES, pinned));
+  }
+
+  private void append(List<VerdictRun> runs, boolean confirmations) {
+    List<VerdictRun> alike = runs.stream().filter(it -> it.confirmed() == confirmations).toList();
+    Output page = shard.site().scratch().truncate(0);
+    for (int i = 0; i < alike.size(); i++) {
+      VerdictRun run = alike.get(i);
+      long span = VerdictRun.spanOf(run.start());
+      run.write(page);
+      if (i + 1 == alike.size() || VerdictRun.spanOf(alike.get(i + 1).start()) != span) {
+        byte[] key = Keys.archive(id, run.first().client(), confirmations, span);
+        shard.write(Commit.Operation.APPEND, key, page.array(), page.size());
+        page.truncate(0);
+      }
+    }
+  }
+
+  private static long reachOf(Store.Page page) {
+    return page.more()
+        ? spansAfter(Keys.archivedSpan(page.entries().getLast().key()), 1)
+        : Long.MAX_VALUE;
+  }
+
+  private static long spansAfter(long start, int spans) {
+    return start + Math.min((long) spans * VerdictRun.SPAN, Long.MAX_VALUE - start);
+  }
+}

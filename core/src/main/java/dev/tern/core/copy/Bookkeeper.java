@@ -1,0 +1,233 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.activation.Activation;
+import dev.tern.core.call.CallMessage.Track;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.call.VerdictRun;
+import dev.tern.core.call.VerdictRun.Kind;
+import dev.tern.core.copy.Archive.Excerpt;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Image;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the verdicts on a region's numbered updates of one actor, and finds them again. */
+final class Bookkeeper {
+  /** Bounds the work that one {@link Track} makes. The client asks again for the rest. */
+  private static final int PAGES_A_TRACK = 32;
+
+  private static final int VERDICTS_A_TRACK = PAGES_A_TRACK * VerdictRun.SPAN;
+
+  private static final Answer LATE_REPEAT =
+      new Answer.InDoubt("this is a late repeat of a call that its client has finished with");
+
+  private final Shard shard;
+  private final ActorId id;
+  private final QueuedIds queued;
+  private final Deliveries deliveries;
+  private final Archive archive;
+  private final Runnable saveNow;
+  private Accounts accounts = new Accounts(1);
+
+  /** Whether the outbox holds the mark that keeps the copy awake until its archive is swept. */
+  private boolean marked;
+
+  /** {@code saveNow} adds the copy's header to the open batch. */
+  Bookkeeper(
+      Shard shard,
+      ActorId id,
+      Activation activation,
+      QueuedIds queued,
+      Deliveries deliveries,
+      Runnable saveNow) {
+    this.shard = shard;
+    this.id = id;
+    this.queued = queued;
+    this.deliveries = deliveries;
+    this.archive = new Archive(shard, id, activation);
+    this.saveNow = saveNow;
+  }
+
+  void restore(Accounts stored) {
+    accounts = stored;
+    marked = stored.anyArchived();
+  }
+
+  /** Whether the copy must be saved now and then, so that what has expired is deleted. */
+  boolean hasArchive() {
+    return marked;
+  }
+
+  /** Notes a client's floor, and the connection that its verdicts go to. */
+  Account hear(long client, long floor, Peer from, long nowS) {
+    Account account = accounts.touch(client, nowS);
+    account.raiseFloor(floor);
+    account.peer = from;
+    return account;
+  }
+
+  /** Whether all that is known of an update is in memory, so that it needs no {@link #lookUp}. */
+  boolean atHand(CallId call) {
+    return !marked
+        || !(accounts.find(call.client()) instanceof Account account)
+        || !account.mayHaveArchived(call.sequence());
+  }
+
+  /** Gives what the archive holds around an update, at once if that is nothing. */
+  void lookUp(CallId call, Consumer<@Nullable Runs> then) {
+    if (!atHand(call) && accounts.find(call.client()) instanceof Account account) {
+      archive.read(account, call.sequence(), 1, excerpt -> then.accept(excerpt.runs));
+    } else {
+      then.accept(null);
+    }
+  }
+
+  /** What a call that is not queued is told if it has been seen before, or null if it should run. */
+  static @Nullable Answer recall(Account account, long number, @Nullable Runs archived) {
+    return number < account.floor() ? LATE_REPEAT : account.verdictOn(number, archived);
+  }
+
+  /** What became of an update that is not queued, or null if it was lost. */
+  @Nullable Answer outcomeOf(UpdateReceipt receipt, @Nullable Runs archived, long version) {
+    long client = receipt.id().client();
+    return Estate.outcomeOf(
+        receipt, accounts.find(client), archived, queued.lowest(client), version, shard.clockS());
+  }
+
+  /** Records a run and queues it for its client. The copy must be saved afterwards. */
+  void decide(VerdictRun run) {
+    Account account = accounts.touch(run.first().client(), shard.clockS());
+    queued.remove(run.first(), run.count());
+    account.add(run);
+    deliveries.add(run, account);
+  }
+
+  /** Sends a client the verdicts that it asks for, as far as there are any. */
+  void track(Track track, Peer from) {
+    Account account = hear(track.client(), 0, from, shard.clockS());
+    if (account.tracking) {
+      return;
+    }
+    long start = Math.max(0, track.from());
+    if (start < account.forgottenBelow()) {
+      long count = Math.min(account.forgottenBelow() - start, VerdictRun.SPAN);
+      CallId first = CallId.numbered(track.client(), start);
+      deliveries.add(VerdictRun.bare(Kind.UNKNOWN, first, (int) count), account);
+    }
+    replay(track, account, start, null);
+  }
+
+  /** The accounts as they are to be saved, once what they need not hold has gone elsewhere. */
+  Accounts prepareSave() {
+    long nowS = shard.clockS();
+    // A sealed shard keeps everything, so that its heir can tell what it would have known.
+    boolean forgets = !shard.sealed();
+    accounts.all().removeIf(it -> forgets && it.tidy(nowS, queued.lowest(it.client)));
+    accounts.shedResults();
+    int mostInHeader = shard.site().queued().exceeded() ? 0 : Account.MOST_IN_HEADER;
+    for (Account account : accounts.all()) {
+      List<VerdictRun> overflow = account.takeOverflow(mostInHeader);
+      if (!overflow.isEmpty()) {
+        archive.add(overflow);
+      }
+      if (forgets && account.hasArchived()) {
+        archive.sweep(account);
+      }
+    }
+    mark(accounts.anyArchived());
+    return accounts;
+  }
+
+  private void replay(Track track, Account account, long start, @Nullable Excerpt excerpt) {
+    Runs archived = excerpt == null ? null : excerpt.runs;
+    long last = Math.min(track.to(), Long.MAX_VALUE - 1);
+    long number = Math.max(start, account.floor());
+    boolean decidedAny = false;
+    for (int steps = 0; number <= last && steps < VERDICTS_A_TRACK; steps++) {
+      long endOfQueued = queued.endOfRun(CallId.numbered(account.client, number));
+      if (endOfQueued > number || retried(track, number)) {
+        number = Math.max(endOfQueued, number + 1);
+        continue;
+      }
+      VerdictRun run = account.holding(number, archived);
+      if (run != null) {
+        deliveries.add(run, account);
+      } else if (account.mayHaveArchived(number) && (excerpt == null || number >= excerpt.end)) {
+        if (excerpt == null) {
+          replayFromArchive(track, account, number);
+        }
+        break;
+      } else if (shard.backlog() != null) {
+        break;
+      } else {
+        run = missing(track, account, archived, number, last);
+        decide(run);
+        decidedAny = true;
+      }
+      steps += run.count() - 1;
+      number = run.end();
+    }
+    // These verdicts leave with this batch, and a late repeat must find them there.
+    if (decidedAny) {
+      saveNow.run();
+    }
+    deliveries.release();
+  }
+
+  private void replayFromArchive(Track track, Account account, long start) {
+    account.tracking = true;
+    archive.read(
+        account,
+        start,
+        PAGES_A_TRACK,
+        excerpt -> {
+          account.tracking = false;
+          if (accounts.find(account.client) == account) {
+            replay(track, account, start, excerpt);
+          }
+        });
+  }
+
+  /** The verdict on a number that left no trace, and on the like that follow it in its span. */
+  private VerdictRun missing(
+      Track track, Account account, @Nullable Runs archived, long start, long last) {
+    long end = start + 1;
+    while (end <= last
+        && end % VerdictRun.SPAN != 0
+        && !queued.contains(CallId.numbered(account.client, end))
+        && account.holding(end, archived) == null
+        && !retried(track, end)) {
+      end++;
+    }
+    boolean lost =
+        Estate.recent(track.issuedAtS(), shard.clockS())
+            || account.vouchesFor(start, queued.lowest(account.client));
+    shard.site().stats().add(Stats.Event.UPDATE_LOST, lost ? end - start : 0);
+    // Unknown is kept too, or once the floor had passed them they would read as confirmed.
+    return VerdictRun.bare(
+        lost ? Kind.LOST : Kind.UNKNOWN,
+        CallId.numbered(account.client, start),
+        (int) (end - start));
+  }
+
+  private static boolean retried(Track track, long number) {
+    return Collections.binarySearch(track.except(), number) >= 0;
+  }
+
+  private void mark(boolean archived) {
+    if (archived && !marked) {
+      shard.put(Keys.outbox(Keys.Role.COPY, id), Image.NO_BYTES);
+    } else if (marked && !archived) {
+      shard.delete(Keys.outbox(Keys.Role.COPY, id));
+    }
+    marked = archived;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.VerdictRun;
+import dev.tern.core.link.Conveyor;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Shard;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a copy's verdicts to the clients that made the updates, and to whoever else has asked. */
+final class Deliveries {
+  /** Slow enough that no client is kept long from its new calls. */
+  static final int BYTES_A_MS = 32 << 10;
+
+  /** What a verdict weighs beyond its payload, by the work that it is for a client. */
+  private static final int VERDICT_BYTES = 8;
+
+  private static final int MAX_WATCHERS = 16;
+
+  private record Unsent(VerdictRun run, @Nullable Account account) {}
+
+  private final Shard shard;
+  private final ActorId id;
+  private final Conveyor conveyor;
+  private final Map<CallId, List<Peer>> watchers = new HashMap<>();
+  private int numberedWatchers;
+  private List<Unsent> unsent = new ArrayList<>();
+
+  Deliveries(Shard shard, ActorId id) {
+    this.shard = shard;
+    this.id = id;
+    this.conveyor = new Conveyor(shard, BYTES_A_MS);
+  }
+
+  /** Sends one update's verdict to a peer, when it comes. */
+  void watch(CallId call, Peer peer) {
+    List<Peer> peers = watchers.computeIfAbsent(call, _ -> new ArrayList<>(1));
+    numberedWatchers += peers.isEmpty() && !call.named() ? 1 : 0;
+    if (!peers.contains(peer)) {
+      peers.add(peer);
+    }
+    if (peers.size() > MAX_WATCHERS) {
+      peers.removeFirst();
+    }
+  }
+
+  /** Queues a run until the next {@link #release}. A named update has no account. */
+  void add(VerdictRun run, @Nullable Account account) {
+    unsent.add(new Unsent(run, account));
+  }
+
+  /** Sends what is queued once the open batch is confirmed, and returns about how long it takes. */
+  int release() {
+    if (unsent.isEmpty()) {
+      return 0;
+    }
+    List<Unsent> released = unsent;
+    unsent = new ArrayList<>();
+    shard.afterCommit(
+        () -> released.forEach(it -> conveyor.add(weightBytes(it.run()), () -> deliver(it))));
+    long bytes = 0;
+    for (Unsent it : released) {
+      bytes += weightBytes(it.run());
+    }
+    return (int) (bytes / BYTES_A_MS);
+  }
+
+  private void deliver(Unsent it) {
+    if (it.account() instanceof Account account && account.peer != null) {
+      account.peer.send(new CallMessage.Verdicts(id, it.run()));
+    }
+    if (it.account() == null || numberedWatchers > 0) {
+      it.run().forEach(this::tellWatchers);
+    }
+  }
+
+  private void tellWatchers(CallId call, Answer verdict) {
+    List<Peer> peers = watchers.remove(call);
+    if (peers != null) {
+      numberedWatchers -= call.named() ? 0 : 1;
+      peers.forEach(peer -> peer.send(new CallMessage.Verdict(id, call, verdict)));
+    }
+  }
+
+  private static int weightBytes(VerdictRun run) {
+    return run.payloads().length + VERDICT_BYTES * (run.count() + 4);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.tern.core.copy;
+
+import dev.tern.core.activation.Activation;
+import dev.tern.core.activation.Pace;
+import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.shard.Shard;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * When a copy is saved, and what waits for that.
+ *
+ * <p>Light news is saved at once, and its verdicts leave with the save. Heavy news is confirmed all
+ * the same, and its sequencer keeps it until it is saved here. So its verdicts leave first, and by
+ * the time of the save their clients' floors have passed them, and they need never be written.
+ */
+final class Saves {
+  private static final int PAUSE_AFTER_HEAVY_MS = 400;
+
+  /** For a commit, and for the clients' next calls to bring their floors. */
+  private static final int FLOORS_WAIT_MS = 30;
+
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  private final Shard shard;
+  private final Deliveries deliveries;
+  private final Runnable write;
+  private final Pace pace;
+  private final List<Runnable> waiting = new ArrayList<>(1);
+  private boolean dirty;
+  private long deadlineMs = NO_DEADLINE;
+
+  /** {@code write} adds the copy as it stands to the open batch. */
+  Saves(Shard shard, Activation activation, Deliveries deliveries, Runnable write) {
+    this.shard = shard;
+    this.deliveries = deliveries;
+    this.write = write;
+    this.pace = new Pace(activation, this::paced);
+  }
+
+  /** Whether all that has changed is in the open batch or an earlier one. */
+  boolean clean() {
+    return !dirty;
+  }
+
+  void soon() {
+    dirty = true;
+    pace.request();
+  }
+
+  void now() {
+    dirty = false;
+    deadlineMs = NO_DEADLINE;
+    write.run();
+    deliveries.release();
+    waiting.forEach(shard::afterCommit);
+    waiting.clear();
+  }
+
+  /** As {@link #soon}, for what a push has changed. */
+  void afterPush(boolean heavy) {
+    if (heavy) {
+      long nowMs = shard.site().loop().millis();
+      deadlineMs = Math.min(deadlineMs, nowMs + Push.HEAVY_SAVED_WITHIN_MS);
+      pace.putOff(Math.min(deadlineMs, nowMs + deliveries.release() + FLOORS_WAIT_MS));
+    } else if (pace.paused()) {
+      deliveries.release();
+    }
+    soon();
+  }
+
+  /** Holds an output until all that has changed so far is confirmed. */
+  void then(Runnable output) {
+    if (dirty) {
+      waiting.add(output);
+    } else {
+      shard.afterCommit(output);
+    }
+  }
+
+  private int paced() {
+    boolean heavy = deadlineMs != NO_DEADLINE;
+    if (dirty) {
+      now();
+    }
+    return heavy ? PAUSE_AFTER_HEAVY_MS : 0;
+  }
+}

@@ -1,0 +1,308 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Instances;
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.CallId;
+import dev.tern.core.Catalog;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.wayward.Build;
+import dev.tern.testkit.wayward.WaywardRef.Requests;
+import dev.tern.testkit.wayward.WaywardType;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A copy's verdicts, when they are far too many to keep in its header. */
+final class ManyVerdictsTest {
+  private static final long MINUTE_MS = 60_000;
+  private static final int RESULT_BYTES = 40;
+  private static final Build TYPE = new Build(Instances.MULTI);
+
+  private final Set<ByteBuffer> archivedPages = new HashSet<>();
+  private long archivedBytes;
+  private int largestCopyBytes;
+
+  private final Scenario scenario =
+      new Scenario(
+          new Wiring() {
+            @Override
+            public Store store(Store store, Loop loop) {
+              return new ForwardingStore(store) {
+                @Override
+                public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
+                  commit.accept(new Meter());
+                  store.commit(group, commit, done);
+                }
+              };
+            }
+          });
+
+  private final Request update = built(Requests.addOne("w", RESULT_BYTES));
+  private final Request doomed = update.withIfVersion(Long.MAX_VALUE - 1);
+
+  @BeforeEach
+  void theWestHasTheSequencerAndTheEastACopy() {
+    scenario.deploy(new Catalog(List.of(TYPE)));
+    assertThat(sum(scenario.inWest)).isZero();
+    scenario.call(scenario.inEast, built(Requests.sum("w")));
+    scenario.world.runForMs(2000);
+  }
+
+  @AfterEach
+  void noShardHasCrashed() {
+    assertThat(scenario.cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+  }
+
+  @Test
+  void theVerdictsOfADeadClientAreWrittenOnceAnswerForFifteenMinutesAndAreThenDeleted() {
+    scenario.partition();
+    List<List<Answer>> calls = send(scenario.inEast, 200_000, i -> i % 1000 == 7 ? doomed : update);
+    scenario.inEast.process().kill();
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+    restart(scenario.east);
+    scenario.world.runForMs(15 * MINUTE_MS);
+
+    SimClient asker = connect(scenario.east);
+    assertThat(largestCopyBytes).isLessThan(8 << 10);
+    assertThat(archivedBytes).isBetween(190_000L * RESULT_BYTES, 220_000L * RESULT_BYTES);
+    assertThat(scenario.inquire(asker, calls.get(150_007))).isInstanceOf(Answer.Rejected.class);
+    assertConfirmed(scenario.inquire(asker, calls.get(150_008)), 150_009 - 151);
+
+    scenario.world.runForMs(10 * MINUTE_MS);
+    assertThat(archivedPages).isEmpty();
+    assertThat(scenario.inquire(asker, calls.get(150_007))).isInstanceOf(Answer.Invalid.class);
+    assertThat(scenario.inquire(asker, calls.get(150_008))).isInstanceOf(Answer.Invalid.class);
+  }
+
+  @Test
+  void aRepeatOfAnArchivedUpdateGetsItsFirstOutcome() {
+    scenario.partition();
+    List<List<Answer>> calls = send(scenario.inEast, 5000, _ -> update);
+    scenario.inEast.process().kill();
+    scenario.heal();
+    scenario.world.runForMs(5000);
+
+    List<Answer> again = new ArrayList<>();
+    connect(scenario.east).caller().call(update, idOf(calls.get(2500)), 0, again::add);
+    scenario.world.runForMs(2000);
+
+    assertThat(scenario.cluster.count(Stats.Event.ARCHIVE_READ)).isPositive();
+    assertConfirmed(again.getLast(), 2501);
+    assertThat(sum(scenario.inWest)).isEqualTo(5000);
+  }
+
+  @Test
+  void aClientThatWasAwayGetsEveryResultFromTheArchiveWhichIsThenSwept() {
+    scenario.partition();
+    List<List<Answer>> calls = send(scenario.inEast, 100_000, _ -> update);
+    SimProcess client = scenario.inEast.process();
+    Links.Cut away = (from, to) -> from == client || to == client;
+    scenario.cluster.links().add(away);
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+    restart(scenario.east);
+    assertThat(archivedPages).isNotEmpty();
+    scenario.cluster.links().remove(away);
+    scenario.world.runForMs(15_000);
+
+    for (int i = 0; i < calls.size(); i++) {
+      assertConfirmed(calls.get(i).getLast(), i + 1);
+    }
+    scenario.call(scenario.inEast, update);
+    scenario.world.runForMs(5000);
+    assertThat(archivedPages).isEmpty();
+  }
+
+  @Test
+  void verdictsThatTheirClientTakesAtOnceAreHardlyWrittenInItsRegion() {
+    List<Answer> heard = new ArrayList<>();
+    for (int ms = 0; ms < 5000; ms++) {
+      for (int i = 0; i < 20; i++) {
+        scenario.inEast.caller().call(update, heard::add);
+      }
+      scenario.world.runForMs(1);
+    }
+    scenario.world.runForMs(3000);
+
+    assertThat(heard).filteredOn(Answer.Confirmed.class::isInstance).hasSize(100_000);
+    assertThat(archivedBytes).isLessThan(100_000L * RESULT_BYTES / 5);
+  }
+
+  @Test
+  void verdictsThatLeftBeforeTheirCopyWasSavedStandThoughItsHostDies() {
+    scenario.partition();
+    List<List<Answer>> calls = send(scenario.inEast, 1000, i -> i % 2 == 0 ? update : doomed);
+    scenario.heal();
+    scenario.world.runUntil(() -> calls.getLast().size() == 2, 10_000);
+    scenario.partition();
+    restart(scenario.east);
+    scenario.call(scenario.inEast, update);
+
+    // The client's floor has passed them, and the copy has yet to hear their verdicts again.
+    assertThat(scenario.inquire(scenario.inEast, calls.get(1)))
+        .isInstanceOf(Answer.Tentative.class);
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+    assertThat(scenario.inquire(scenario.inEast, calls.get(0)))
+        .isInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.inquire(scenario.inEast, calls.get(1))).isInstanceOf(Answer.Rejected.class);
+    assertThat(sum(scenario.inWest)).isEqualTo(501);
+  }
+
+  @Test
+  void anHeirAnswersFromTheArchive() {
+    scenario.partition();
+    List<List<Answer>> calls = send(scenario.inEast, 5000, i -> i % 1000 == 7 ? doomed : update);
+    scenario.inEast.process().kill();
+    scenario.heal();
+    leave(scenario.east, "west");
+
+    assertThat(scenario.inquire(scenario.inWest, calls.get(3007)))
+        .isInstanceOf(Answer.Rejected.class);
+    assertConfirmed(scenario.inquire(scenario.inWest, calls.get(3008)), 3009 - 4);
+  }
+
+  @Test
+  void aSequencerThatOwesMoreVerdictsThanAMessageHoldsIsStillHandedOver() {
+    List<SimRegion> far = new ArrayList<>();
+    for (String name : List.of("a", "b", "c", "d", "e", "f")) {
+      far.add(scenario.cluster.start(new RegionShape(name, 1, 1, 1, 1 << 20)));
+    }
+    scenario.world.runForMs(10_000);
+    List<SimClient> clients = far.stream().map(this::connect).toList();
+    clients.forEach(client -> scenario.call(client, built(Requests.sum("w"))));
+    scenario.world.runForMs(2000);
+    Set<String> near = Set.of("west", "east");
+    Links.Cut deaf = (from, to) -> from.region().equals("west") && !near.contains(to.region());
+    scenario.cluster.links().add(deaf);
+    List<Long> versions = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      for (SimClient client : clients) {
+        client
+            .caller()
+            .call(
+                built(Requests.addOne("w", 1 << 20)),
+                answer -> {
+                  if (answer instanceof Answer.Confirmed it) {
+                    versions.add(it.version());
+                  }
+                });
+      }
+    }
+    scenario.world.runForMs(3000);
+    assertThat(scenario.cluster.count(Stats.Event.UPDATE_SEQUENCED)).isEqualTo(72);
+
+    scenario.west.nodes().getFirst().requestLeave("east");
+    scenario.world.runForMs(5000);
+    scenario.cluster.links().remove(deaf);
+    leave(scenario.west, "east");
+    scenario.world.runForMs(10_000);
+
+    assertThat(versions)
+        .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(1, 72).boxed().toList());
+  }
+
+  /** Makes the calls, and returns what each has heard and will hear. */
+  private List<List<Answer>> send(SimClient client, int count, IntFunction<Request> request) {
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      calls.add(new ArrayList<>(2));
+      client.caller().call(request.apply(i), calls.getLast()::add);
+      if (i % 1000 == 0) {
+        scenario.world.runForMs(10);
+      }
+    }
+    scenario.world.runForMs(1000);
+    assertThat(calls).allMatch(it -> it.getFirst() instanceof Answer.Tentative);
+    return calls;
+  }
+
+  private long sum(SimClient client) {
+    Answer answer = scenario.call(client, built(Requests.sum("w").withView(View.LATEST))).getLast();
+    return WaywardType.SUM.decode(Objects.requireNonNull(((Answer.Confirmed) answer).result()));
+  }
+
+  private SimClient connect(SimRegion region) {
+    SimClient client = region.connect(CallerSettings.defaults());
+    scenario.world.runForMs(1000);
+    return client;
+  }
+
+  private void restart(SimRegion region) {
+    region.nodes().forEach(SimNode::crash);
+    region.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(5000);
+  }
+
+  private void leave(SimRegion region, String heir) {
+    region.nodes().getFirst().requestLeave(heir);
+    assertThat(scenario.world.runUntil(() -> region.is(Standing.LEFT), 30_000)).isTrue();
+    region.destroy();
+    scenario.world.runForMs(3000);
+  }
+
+  private static void assertConfirmed(Answer answer, long version) {
+    Answer.Confirmed confirmed = (Answer.Confirmed) answer;
+    assertThat(confirmed.version()).isEqualTo(version);
+    assertThat(confirmed.result()).hasSizeGreaterThan(RESULT_BYTES);
+  }
+
+  private static CallId idOf(List<Answer> call) {
+    Answer.Tentative first = (Answer.Tentative) call.getFirst();
+    return ((UpdateReceipt) Objects.requireNonNull(first.receipt())).id();
+  }
+
+  private static Request built(Request request) {
+    return TYPE.rebuild(request);
+  }
+
+  /** Counts what copies write. */
+  private final class Meter implements Commit.Visitor {
+    @Override
+    public boolean batch(int shard, long epoch, long sequence) {
+      return true;
+    }
+
+    @Override
+    public void write(
+        Commit.Operation operation, byte[] bytes, int keyAt, int keyLength, int at, int length) {
+      if (bytes[keyAt] == Keys.images(Keys.Role.COPY)[0]) {
+        largestCopyBytes = Math.max(largestCopyBytes, length);
+      } else if (bytes[keyAt] == Keys.archives()[0] && operation == Commit.Operation.DELETE) {
+        archivedPages.remove(ByteBuffer.wrap(bytes, keyAt, keyLength));
+      } else if (bytes[keyAt] == Keys.archives()[0]) {
+        archivedPages.add(ByteBuffer.wrap(bytes, keyAt, keyLength));
+        archivedBytes += length;
+      }
+    }
+  }
+}
