@@ -213,7 +213,18 @@ public final class Visit implements Peer {
     }
     // A call that was let in gets its answer, but nothing more is pushed once the token has lapsed.
     return !lapsed()
-        && (message instanceof CallMessage.Verdict it ? push(it) : client.send(message));
+        && switch (message) {
+          case CallMessage.Verdict it -> push(it);
+          case CallMessage.Verdicts it -> push(it);
+          default -> client.send(message);
+        };
+  }
+
+  private boolean push(CallMessage.Verdicts verdicts) {
+    long inward = verdicts.run().first().client();
+    return picked.containsKey(inward)
+        && client.send(
+            new CallMessage.Verdicts(verdicts.actor(), verdicts.run().withClient(picked.get(inward))));
   }
 
   private boolean push(CallMessage.Verdict verdict) {

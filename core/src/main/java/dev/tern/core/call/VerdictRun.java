@@ -63,6 +63,10 @@ public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, 
     return kind == Kind.CONFIRMED;
   }
 
+  public VerdictRun withClient(long client) {
+    return new VerdictRun(kind, first.withClient(client), count, firstVersion, payloads);
+  }
+
   public VerdictRun withoutPayloads() {
     return new VerdictRun(kind, first, count, firstVersion, NO_PAYLOADS);
   }
