@@ -224,7 +224,8 @@ public final class Visit implements Peer {
     long inward = verdicts.run().first().client();
     return picked.containsKey(inward)
         && client.send(
-            new CallMessage.Verdicts(verdicts.actor(), verdicts.run().withClient(picked.get(inward))));
+            new CallMessage.Verdicts(
+                verdicts.actor(), verdicts.run().withClient(picked.get(inward))));
   }
 
   private boolean push(CallMessage.Verdict verdict) {

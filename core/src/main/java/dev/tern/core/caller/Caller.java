@@ -171,7 +171,8 @@ public final class Caller implements Tern {
       case CallMessage.Verdict verdict -> watched.receive(verdict);
       case CallMessage.Verdicts it when numbered.issued(it.run().first()) -> numbered.receive(it);
       case CallMessage.Verdicts it ->
-          it.run().forEach((id, end) -> watched.receive(new CallMessage.Verdict(it.actor(), id, end)));
+          it.run()
+              .forEach((id, end) -> watched.receive(new CallMessage.Verdict(it.actor(), id, end)));
       case CallMessage.Change change -> watches.receive(change);
       default -> {}
     }

@@ -142,7 +142,8 @@ final class Account {
   /** Drops what need no longer be kept, and returns whether the whole account can go. */
   boolean tidy(long nowS, long lowestQueued) {
     if (expiresAtS < nowS && lowestQueued == NONE) {
-      // The floor rises so that the archive is swept. Its client has long given up on those numbers.
+      // The floor rises so that the archive is swept. Its client has long given up on those
+      // numbers.
       runs.list().forEach(run -> raiseFloor(run.end()));
       raiseFloor(Math.max(archivedConfirmations.end, archivedOthers.end));
       forgottenBelow = floor;

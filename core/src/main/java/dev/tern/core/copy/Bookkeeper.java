@@ -90,7 +90,9 @@ final class Bookkeeper {
     }
   }
 
-  /** What a call that is not queued is told if it has been seen before, or null if it should run. */
+  /**
+   * What a call that is not queued is told if it has been seen before, or null if it should run.
+   */
   static @Nullable Answer recall(Account account, long number, @Nullable Runs archived) {
     return number < account.floor() ? LATE_REPEAT : account.verdictOn(number, archived);
   }

@@ -9,11 +9,14 @@ import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.call.VerdictRun;
 import dev.tern.core.directory.Location;
+import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Cached;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.link.ShardMessage.Submit;
+import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.Batch;
 import dev.tern.core.shard.Attempt;
@@ -23,9 +26,6 @@ import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
 import java.util.function.Consumer;
-import dev.tern.core.call.VerdictRun;
-import dev.tern.core.link.ShardMessage.Ahead;
-import dev.tern.core.link.ShardMessage.ToCopy;
 import org.jspecify.annotations.Nullable;
 
 /** This region's copy of one multi-instance actor. */
@@ -167,7 +167,10 @@ public final class Copy extends Activation {
 
   @Override
   protected boolean unfinished() {
-    return !journal.isEmpty() || subscription.awaited() || !anteroom.isEmpty() || numbered.hasArchive();
+    return !journal.isEmpty()
+        || subscription.awaited()
+        || !anteroom.isEmpty()
+        || numbered.hasArchive();
   }
 
   @Override

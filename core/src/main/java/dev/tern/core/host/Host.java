@@ -207,7 +207,10 @@ public final class Host implements Tenant {
       case CallMessage.Track track ->
           deliver(track.actor().shard(), tenancy -> tenancy.track(track, from));
       case CallMessage.Await await -> await(from, await);
-      case CallMessage.Change _, CallMessage.Reply _, CallMessage.Verdict _, CallMessage.Verdicts _ ->
+      case CallMessage.Change _,
+          CallMessage.Reply _,
+          CallMessage.Verdict _,
+          CallMessage.Verdicts _ ->
           caller.receive(message);
     }
   }

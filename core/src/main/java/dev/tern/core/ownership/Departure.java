@@ -141,10 +141,7 @@ public final class Departure {
       shard.afterCommit(
           () ->
               ownership.bequeath(
-                  shard.heir(),
-                  List.of(Estate.clock(shard)),
-                  List.of(),
-                  this::bequeathReceipts));
+                  shard.heir(), List.of(Estate.clock(shard)), List.of(), this::bequeathReceipts));
     } else {
       shard.schedule(LOOK_AGAIN_MS, this::awaitJournals);
     }

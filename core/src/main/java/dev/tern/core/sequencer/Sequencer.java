@@ -178,9 +178,7 @@ public final class Sequencer {
     for (int idle = 0; idle < followers.size(); ) {
       Follower follower = followers.get(nextFollower);
       nextFollower = (nextFollower + 1) % followers.size();
-      if (follower.inbox.isEmpty()
-          || saveIsDue(follower)
-          || follower.owedBytes() > mostOwedBytes) {
+      if (follower.inbox.isEmpty() || saveIsDue(follower) || follower.owedBytes() > mostOwedBytes) {
         idle++;
         continue;
       }
