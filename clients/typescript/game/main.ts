@@ -8,6 +8,7 @@ const folder = resolve(process.env["INIT_CWD"] ?? ".", dir);
 if (existsSync(resolve(folder, "cluster.json"))) {
   console.log(`Lanternfall is at ${(await serve(folder, Number(port))).url}. Ctrl-C ends it.`);
 } else {
-  console.error("Start a cluster with `./tern up --dir D`, and then run `npm run game -- D [PORT]`.");
+  console.error(`Start a cluster with: ./tern up --dir D --allow-origin http://127.0.0.1:${port}`);
+  console.error("Then run: npm run game -- D [PORT]");
   process.exitCode = 2;
 }

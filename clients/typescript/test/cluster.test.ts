@@ -14,7 +14,7 @@ const EAST = 1;
 
 describe("on two regions of three nodes", () => {
   let cluster: Cluster;
-  before(async () => void (cluster = await Cluster.up(2, 3)));
+  before(async () => void (cluster = await Cluster.up(2, 3, "--allow-origin", "http://127.0.0.1:*")));
   after(() => cluster?.down());
 
   const nodesOf = (region: number) => cluster.region(region).nodes.map((node) => node.http);

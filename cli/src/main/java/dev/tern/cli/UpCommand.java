@@ -7,6 +7,7 @@ import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,12 @@ final class UpCommand extends ClusterCommand implements Runnable {
       description =
           "Host this jar's actors instead of the Lanternfall sample. A Maven project's folder is built first. May be repeated.")
   List<Path> apps = new ArrayList<>();
+
+  @Option(
+      names = "--allow-origin",
+      paramLabel = "URL",
+      description = "Let web pages from here call, as in http://127.0.0.1:8080. May be repeated.")
+  List<String> origins = new ArrayList<>();
 
   @Option(
       names = "--loops",
@@ -99,12 +106,17 @@ final class UpCommand extends ClusterCommand implements Runnable {
     }
     Machine machine = Machine.here();
     int heap = heapMib != null ? heapMib : machine.heapMibForEachOf(regions * nodes);
+    Map<String, Object> settings = new HashMap<>();
+    settings.put("store.memory_mib", Math.max(64, heap / 4));
+    if (!origins.isEmpty()) {
+      settings.put("network.allowed_origins", origins);
+    }
     return ClusterSpec.builder()
         .regions(
             regions, nodes, loops != null ? loops : machine.loopsForEachOf(regions * nodes), heap)
         .basePort(basePort)
         .apps(apps.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : apps)
-        .settings(Map.of("store.memory_mib", Math.max(64, heap / 4)))
+        .settings(settings)
         .faultShim(faultShim)
         .build();
   }

@@ -31,8 +31,6 @@ final class NodeConfigFile {
     settings.put("network.http_port", ports.httpOf(seat.ordinal));
     settings.put("network.seeds", neighbours);
     settings.put("network.region_proxy", Ports.HOST + ":" + ports.emulatorProxy());
-    // So that a game under development, served from any port of this machine, can call.
-    settings.put("network.allowed_origins", List.of("http://localhost:*", "http://127.0.0.1:*"));
     settings.put("host.loops", ledger.spec.region(seat.region).loops());
     settings.put(
         "store.founders",

@@ -36,6 +36,10 @@ final class Topic {
   private static final long FORGET_AFTER_MS = 3 * Await.RENEW_MS;
   private static final int TOPIC_BYTES = 600;
   private static final int WATCHER_BYTES = 150;
+  private static final Answer RESTORED =
+      new Answer.Invalid(
+          Answer.Flaw.NOT_FOUND,
+          "the actor was restored from a backup, and is older than it was; start a new watch");
 
   /** {@code waiting} is null from a change being sent until the watcher asks for the next. */
   private static final class Watcher {
@@ -109,7 +113,9 @@ final class Topic {
       return;
     }
     if (Value.of(change.answer()) instanceof Value relayed) {
-      publish(relayed);
+      if (relayed.version() >= mark.version()) {
+        publish(relayed);
+      }
       awaitRelay();
     } else {
       // Whatever went wrong there, a query of our own finds the actor or meets the same failure.
@@ -155,10 +161,18 @@ final class Topic {
     evaluation.spentNanos = loop.nanos() - beganNanos;
   }
 
-  private void evaluated(Answer answer, long spentNanos) {
+  private void evaluated(Answer answer, long versionBefore, long spentNanos) {
     long restMs = RETRY_MS;
     if (Value.of(answer) instanceof Value fresh) {
-      publish(fresh);
+      if (ofHome && fresh.version() < versionBefore) {
+        // The query is linearizable, so only a restore does this.
+        end(RESTORED);
+        return;
+      }
+      // A query sent abroad may return after a later value was relayed.
+      if (!ofHome || fresh.version() >= mark.version()) {
+        publish(fresh);
+      }
       long costMs =
           REST_FACTOR * spentNanos * topics.count(question.actor()) / 1_000_000
               + Answers.payloadBytes(answer) / RESULT_BYTES_A_MS;
@@ -180,13 +194,10 @@ final class Topic {
   }
 
   private void publish(Value fresh) {
-    // A query sent abroad may return after a later value was relayed.
-    if (fresh.version() >= mark.version()) {
-      value = fresh;
-      mark = topics.mark(fresh.version(), fresh.digest());
-      charge();
-      watchers.forEach(this::offer);
-    }
+    value = fresh;
+    mark = topics.mark(fresh.version(), fresh.digest());
+    charge();
+    watchers.forEach(this::offer);
   }
 
   private void offer(long watch, Watcher watcher) {
@@ -259,12 +270,13 @@ final class Topic {
 
   /** Stands in for the caller of one query. */
   private final class Evaluation implements Peer {
+    final long versionBefore = mark.version();
     long spentNanos;
 
     @Override
     public boolean send(Message message) {
       if (message instanceof CallMessage.Reply reply) {
-        inNextTurn(() -> evaluated(reply.answer(), spentNanos));
+        inNextTurn(() -> evaluated(reply.answer(), versionBefore, spentNanos));
       }
       return true;
     }

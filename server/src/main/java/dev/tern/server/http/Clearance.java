@@ -20,7 +20,8 @@ record Clearance(Doorman doorman) {
       Set.of(List.of("healthz"), List.of("readyz"), List.of("v1", "socket"));
 
   /** The rules judge each call under these. */
-  private static final Set<String> FOR_PLAYERS = Set.of("actors", "receipts", "keys");
+  private static final Set<String> FOR_PLAYERS =
+      Set.of("actors", "receipts", "keys", "openapi.json");
 
   /** What a request to a public path holds, whatever it sent. It opens nothing else. */
   private static final Pass NONE = Pass.until(Long.MIN_VALUE, Pass.OPEN.identity());
