@@ -16,8 +16,11 @@ import java.util.List;
  * region.
  */
 public sealed interface CallMessage extends Message {
-  /** A running host replies to every {@link Call} and {@link Inquiry} within this time. */
-  long REPLY_WITHIN_MS = 1700;
+  /**
+   * A running host replies to every {@link Call} and {@link Inquiry} within this time. It outlasts
+   * a failover, and leaves a quarter of the promised 2 s for queues and stalls on the way.
+   */
+  long REPLY_WITHIN_MS = 1450;
 
   /**
    * One attempt at a call.

@@ -46,13 +46,13 @@ public record CallerSettings(
   /** For a client: every call is answered within 2 s. */
   public static CallerSettings defaults() {
     return new CallerSettings(
-        1900, new Retries(1900, 3, 100, true, true), 1 << 20, 1 << 24, false, AttemptObserver.NONE);
+        1700, new Retries(1700, 3, 100, true, true), 1 << 20, 1 << 24, false, AttemptObserver.NONE);
   }
 
   /** For the HTTP gateway and tasks, which must leave time to pass the answer on. */
   public static CallerSettings withinHost() {
     return new CallerSettings(
-        1800, new Retries(1800, 2, 50, true, true), 1 << 17, 1 << 20, false, AttemptObserver.NONE);
+        1500, new Retries(1500, 2, 50, true, true), 1 << 17, 1 << 20, false, AttemptObserver.NONE);
   }
 
   public CallerSettings withDeadlineMs(long ms) {

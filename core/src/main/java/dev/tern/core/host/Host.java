@@ -33,6 +33,7 @@ import dev.tern.core.shard.Outbox;
 import dev.tern.core.shard.Reads;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Shelf;
+import dev.tern.core.shard.Silence;
 import dev.tern.core.shard.Site;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
@@ -48,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 /** The shards of one loop, and the door through which calls and other regions reach them. */
 public final class Host implements Tenant {
   /** A forwarded call is answered early enough for the answer to cross the slowest link in time. */
-  private static final long FORWARDED_PATIENCE_MS = 1350;
+  private static final long FORWARDED_PATIENCE_MS = 1100;
 
   private static final int TIDY_EVERY_MS = 1000;
 
@@ -100,6 +101,8 @@ public final class Host implements Tenant {
             links,
             chores,
             new Reads(loop),
+            new Silence(loop),
+            new Silence(loop),
             stats,
             new Shelf(memory * 3 / 4),
             new Budget(memory / 16),

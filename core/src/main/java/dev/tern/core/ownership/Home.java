@@ -66,7 +66,7 @@ public final class Home extends Activation {
     learn(attempt.believed());
     int region = region();
     if (standing == Standing.RESIDENT || region == 0 || region == ownRegion()) {
-      search.await(() -> call(attempt));
+      search.await(attempt);
     } else if (attempt.forwarded()) {
       Location known = location;
       shard.afterCommit(() -> attempt.redirect(known));

@@ -7,6 +7,7 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Silence;
 import dev.tern.core.shard.Stats;
 
 /** Finds an actor that is not here, or claims it if it is nowhere, for those who wait on it. */
@@ -31,6 +32,22 @@ final class Search {
 
   boolean awaited() {
     return !waiting.isEmpty();
+  }
+
+  /** Holds a call until more is known, unless that needs a directory which is out of reach. */
+  void await(Attempt attempt) {
+    await(() -> home.call(attempt));
+    if (home.region() == 0) {
+      refuseIfSilent(lookedUp ? shard.site().ofClaims() : shard.site().ofLookUps(), attempt);
+    }
+  }
+
+  private static void refuseIfSilent(Silence directory, Attempt attempt) {
+    if (directory.isLong()) {
+      attempt.refuse(
+          Answer.Cause.REGION_UNREACHABLE,
+          "the directory, which a name's first use needs, cannot be reached; try again later");
+    }
   }
 
   /** Holds something until more is known, and sets about finding out. */
@@ -64,6 +81,7 @@ final class Search {
     } else {
       lookUp();
       await(() -> home.call(attempt));
+      refuseIfSilent(shard.site().ofLookUps(), attempt);
     }
   }
 
@@ -98,7 +116,7 @@ final class Search {
       return;
     }
     asking = true;
-    shard.site().directory().lookUp(id, home.<Result<Location>>pinned(this::lookedUp));
+    shard.site().directory().lookUp(id, shard.site().ofLookUps().watch(home.<Result<Location>>pinned(this::lookedUp)));
   }
 
   private void lookedUp(Result<Location> result) {
@@ -117,7 +135,7 @@ final class Search {
     asking = true;
     shard.site().stats().add(Stats.Event.CLAIM);
     int claimant = shard.sealed() ? shard.heir() : shard.site().cluster().region();
-    shard.site().directory().claim(id, claimant, home.<Result<Location>>pinned(this::claimed));
+    shard.site().directory().claim(id, claimant, shard.site().ofClaims().watch(home.<Result<Location>>pinned(this::claimed)));
   }
 
   private void claimed(Result<Location> result) {

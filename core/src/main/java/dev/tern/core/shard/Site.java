@@ -10,6 +10,7 @@ import dev.tern.core.store.Store;
 /**
  * What all the shards of one host share.
  *
+ * @param ofLookUps and {@code ofClaims} tell whether the directory has stopped answering them
  * @param resting holds the actors that are idle in memory
  * @param lingering bounds the large actors that stay decoded between calls
  * @param queued bounds the tentative updates held in memory; beyond it they spill to the journal
@@ -25,6 +26,8 @@ public record Site(
     Links links,
     Chores chores,
     Reads reads,
+    Silence ofLookUps,
+    Silence ofClaims,
     Stats stats,
     Shelf resting,
     Budget lingering,

@@ -87,6 +87,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void handlerAdded(ChannelHandlerContext context) {
     share = loop.hoard().join(channel, () -> reading == null ? 0 : reading.partialBytes());
     active = true;
+    router.expect();
     checkIdle();
   }
 

@@ -15,7 +15,7 @@ import java.util.function.Function;
 
 /** The paths that an operator uses. Each future completes, normally, on any thread, within 2 s. */
 final class OperatorRoutes {
-  private static final long DEADLINE_MS = 1800;
+  private static final long DEADLINE_MS = 1500;
   private static final String TEXT = "text/plain; charset=utf-8";
 
   static final Response HEALTHY = Response.text(200, TEXT, "ok\n");

@@ -18,6 +18,7 @@ final class Router {
   private final Origins origins;
   private final Clearance clearance;
   private final SocketDoor sockets;
+  private final Punctuality punctuality;
 
   Router(
       Gateway gateway,
@@ -32,10 +33,16 @@ final class Router {
     this.operator = operator;
     this.origins = origins;
     this.clearance = clearance;
+    this.punctuality = new Punctuality(gateway.endpoint(), gateway.routes());
+  }
+
+  /** Says that a client has connected. */
+  void expect() {
+    punctuality.expect();
   }
 
   /**
-   * Responds exactly once, on this loop, now or later.
+   * Responds on this loop, now or later. If it responds twice, the first must stand.
    *
    * @param admitted hears whose request it is, unless it is turned away
    */
@@ -79,11 +86,15 @@ final class Router {
       HttpRequest request, Target target, Pass pass, byte[] body, Consumer<Response> respond) {
     if (target.isUnder("actors", 3)) {
       require(HttpMethod.POST, request);
-      actors.call(pass, target, request.headers().getAll("Idempotency-Key"), body, respond);
+      if (punctuality.admits(respond)) {
+        actors.call(pass, target, request.headers().getAll("Idempotency-Key"), body, respond);
+      }
     } else if (target.isUnder("receipts", 1)) {
       require(HttpMethod.GET, request);
       target.allowOnly(List.of());
-      actors.inquire(pass, target.path().get(2), respond);
+      if (punctuality.admits(respond)) {
+        actors.inquire(pass, target.path().get(2), respond);
+      }
     } else {
       String path = "/" + String.join("/", target.path());
       var _ =

@@ -208,6 +208,36 @@ class HttpServerTest {
   }
 
   @Test
+  void aNodeThatKnowsNoRegionRefusesWithoutTrying() throws Exception {
+    node.region = 0;
+
+    assertThat(post(APPEND, ENTRY).outcome()).isEqualTo("503 refused");
+    assertThat(node.calls).isEmpty();
+  }
+
+  @Test
+  void aCallThatLayLongInItsSocketIsRefusedWithoutTrying() throws Exception {
+    Socket socket = send(append("k"));
+    node.calls.take();
+    CompletableFuture<Void> busy = new CompletableFuture<>();
+    CompletableFuture<Void> free = new CompletableFuture<>();
+    node.loop.execute(
+        () -> {
+          busy.complete(null);
+          free.join();
+        });
+    busy.join();
+
+    socket.getOutputStream().write(append("k").getBytes(ISO_8859_1));
+    socket.shutdownOutput();
+    Thread.sleep(900);
+    free.complete(null);
+
+    assertThat(codesUntilClosed(socket)).containsExactly("409", "429");
+    assertThat(node.calls).isEmpty();
+  }
+
+  @Test
   void aClientThatAsksFirstIsToldToContinue() throws Exception {
     var request =
         Loopback.to(node.port, APPEND).expectContinue(true).POST(BodyPublishers.ofString(ENTRY));

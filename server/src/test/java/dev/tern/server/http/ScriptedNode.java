@@ -34,12 +34,15 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   /** Given to every call, except that the key "silent" is never answered. */
   volatile Answer answer = new Answer.Rejected("as scripted", false);
 
+  volatile int region = 1;
+  final Endpoint loop;
+
   private final Transport transport =
       Transport.listening(TransportSettings.of("test", "east"), "127.0.0.1", 0);
 
   ScriptedNode() {
     transport.endpoint(0).listen(Protocol.CALL, (from, in) -> host(from, CallMessage.read(in)));
-    Endpoint loop = transport.endpoint(1);
+    loop = transport.endpoint(1);
     Caller caller =
         loop.submit(() -> new Caller(loop, loop, this, CallerSettings.withinHost())).join();
     loop.listen(Protocol.CALL, (_, in) -> caller.receive(CallMessage.read(in)));
@@ -78,7 +81,7 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
 
   @Override
   public int region() {
-    return 1;
+    return region;
   }
 
   @Override

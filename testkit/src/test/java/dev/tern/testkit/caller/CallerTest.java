@@ -189,7 +189,7 @@ final class CallerTest {
     stage.first.alwaysAnswer(TENTATIVE);
     List<Answer> answers = new ArrayList<>();
     stage.caller.callOnce(MULTI_UPDATE, true, answers::add);
-    stage.world.runForMs(1800);
+    stage.world.runForMs(CallerSettings.defaults().deadlineMs() - 100);
     assertThat(answers).isEmpty();
 
     stage.world.runForMs(200);
