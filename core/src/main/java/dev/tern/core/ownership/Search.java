@@ -116,7 +116,10 @@ final class Search {
       return;
     }
     asking = true;
-    shard.site().directory().lookUp(id, shard.site().ofLookUps().watch(home.<Result<Location>>pinned(this::lookedUp)));
+    shard
+        .site()
+        .directory()
+        .lookUp(id, shard.site().ofLookUps().watch(home.<Result<Location>>pinned(this::lookedUp)));
   }
 
   private void lookedUp(Result<Location> result) {
@@ -135,7 +138,13 @@ final class Search {
     asking = true;
     shard.site().stats().add(Stats.Event.CLAIM);
     int claimant = shard.sealed() ? shard.heir() : shard.site().cluster().region();
-    shard.site().directory().claim(id, claimant, shard.site().ofClaims().watch(home.<Result<Location>>pinned(this::claimed)));
+    shard
+        .site()
+        .directory()
+        .claim(
+            id,
+            claimant,
+            shard.site().ofClaims().watch(home.<Result<Location>>pinned(this::claimed)));
   }
 
   private void claimed(Result<Location> result) {

@@ -67,7 +67,7 @@ Connection: close\r
                       gateway, actors, operator, origins, new Clearance(access), sockets);
                 })
             .toList();
-    Rehearsal.run(catalog);
+    Rehearsal.run(access.policy().catalog());
     var bind = new InetSocketAddress(config.network().bind(), config.network().httpPort());
     this.port = transport.accept(bind, this::deal);
   }

@@ -27,7 +27,9 @@ final class Punctuality {
       Response.overloaded("this node is too far behind to answer in time; retry shortly");
   private static final Response OUT_OF_TIME =
       Response.failure(
-          504, "in_doubt", "this node is behind, and time ran out; retry with the same Idempotency-Key");
+          504,
+          "in_doubt",
+          "this node is behind, and time ran out; retry with the same Idempotency-Key");
 
   private final Loop loop;
   private final Routes routes;

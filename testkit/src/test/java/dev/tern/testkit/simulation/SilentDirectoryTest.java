@@ -42,7 +42,10 @@ final class SilentDirectoryTest {
   private List<Answer> callNewNamesFor(int ms) {
     List<Answer> answers = new ArrayList<>();
     for (int i = 0; i < ms / 100; i++) {
-      scenario.inWest.caller().call(SingleProbeRef.Requests.append("a" + names++, 1, 0), answers::add);
+      scenario
+          .inWest
+          .caller()
+          .call(SingleProbeRef.Requests.append("a" + names++, 1, 0), answers::add);
       scenario.world.runForMs(100);
     }
     return List.copyOf(answers);
