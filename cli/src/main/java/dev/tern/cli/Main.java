@@ -27,6 +27,8 @@ import picocli.CommandLine.ScopeType;
       RegionCommand.class,
       BenchCommand.class,
       NodeCommand.class,
+      CertsCommand.class,
+      TokenCommand.class,
       SimCommand.class,
       TypesCommand.class,
     })

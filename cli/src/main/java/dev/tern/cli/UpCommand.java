@@ -3,6 +3,7 @@ package dev.tern.cli;
 import dev.tern.cli.project.Project;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.ClusterSpec;
+import dev.tern.local.Credentials;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -71,6 +73,8 @@ final class UpCommand extends ClusterCommand implements Runnable {
       description = "Allow faults of power, disk, clock and isolation. Needs Linux and gcc.")
   boolean faultShim;
 
+  @Mixin SecureOptions security = new SecureOptions();
+
   @Override
   public void run() {
     apps = apps.stream().map(Project::jarOf).toList();
@@ -86,11 +90,19 @@ final class UpCommand extends ClusterCommand implements Runnable {
       throw e;
     }
     StatusCommand.describe(cluster).forEach(this::say);
+    if (cluster.credentials() instanceof Credentials credentials) {
+      say("Clients trust " + credentials.authority());
+      say("Make a token with: ./tern token --dir " + dir + " ana");
+    }
     say("Stop it with: ./tern down --dir " + dir);
   }
 
   private LocalCluster reopen() {
     LocalCluster cluster = cluster();
+    if (security.wanted() && !cluster.spec().secured()) {
+      throw new LocalClusterException(
+          dir + " holds a cluster that is not secured. Use a new folder for --secure.");
+    }
     if (!apps.isEmpty()) {
       cluster.replaceApps(apps);
     }
@@ -116,8 +128,10 @@ final class UpCommand extends ClusterCommand implements Runnable {
             regions, nodes, loops != null ? loops : machine.loopsForEachOf(regions * nodes), heap)
         .basePort(basePort)
         .apps(apps.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : apps)
-        .settings(settings)
+        .settings(
+            security.addTo(settings, apps.isEmpty()))
         .faultShim(faultShim)
+        .secured(security.wanted())
         .build();
   }
 }

@@ -4,6 +4,8 @@ import com.palantir.javapoet.AnnotationSpec;
 import com.palantir.javapoet.JavaFile;
 import com.palantir.javapoet.TypeSpec;
 import dev.tern.api.Actor;
+import dev.tern.api.Interceptor;
+import dev.tern.api.Intercepts;
 import dev.tern.api.OnCreate;
 import dev.tern.api.OnDelete;
 import dev.tern.api.OnLoad;
@@ -12,36 +14,29 @@ import dev.tern.api.Task;
 import dev.tern.api.Update;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.codec.Names;
-import java.io.BufferedReader;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.Writer;
-import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import javax.annotation.processing.AbstractProcessor;
-import javax.annotation.processing.Filer;
 import javax.annotation.processing.Generated;
 import javax.annotation.processing.RoundEnvironment;
 import javax.annotation.processing.SupportedAnnotationTypes;
 import javax.lang.model.SourceVersion;
 import javax.lang.model.element.Element;
+import javax.lang.model.element.Modifier;
 import javax.lang.model.element.TypeElement;
 import javax.lang.model.util.ElementFilter;
-import javax.tools.StandardLocation;
 
-/** Writes a type and a reference for each {@link Actor}, and registers the types as services. */
+/** Writes a type and a reference for each {@link Actor}, and registers actors and interceptors. */
 @SupportedAnnotationTypes("dev.tern.api.*")
 public final class ActorProcessor extends AbstractProcessor {
-  private static final String SERVICES = "META-INF/services/" + ActorType.class.getName();
 
   private final Map<Integer, String> actorsById = new HashMap<>();
-  private final SortedSet<String> services = new TreeSet<>();
+  private final ServiceFile actors = new ServiceFile(ActorType.class);
+  private final ServiceFile interceptors = new ServiceFile(Interceptor.class);
 
   @Override
   public SourceVersion getSupportedSourceVersion() {
@@ -58,8 +53,11 @@ public final class ActorProcessor extends AbstractProcessor {
           generate(model.get());
         }
       }
-      if (round.processingOver() && !services.isEmpty()) {
-        register();
+      ElementFilter.typesIn(round.getElementsAnnotatedWith(Intercepts.class))
+          .forEach(this::register);
+      if (round.processingOver()) {
+        actors.write(processingEnv);
+        interceptors.write(processingEnv);
       }
     } catch (IOException e) {
       processingEnv.getMessager().printError("Tern could not write generated code: " + e);
@@ -116,28 +114,38 @@ public final class ActorProcessor extends AbstractProcessor {
           .build()
           .writeTo(processingEnv.getFiler());
     }
-    services.add(model.type().canonicalName());
+    actors.add(model.type().canonicalName());
   }
 
-  private void register() throws IOException {
-    Filer filer = processingEnv.getFiler();
-    services.addAll(registeredEarlier(filer));
-    try (Writer out =
-        filer.createResource(StandardLocation.CLASS_OUTPUT, "", SERVICES).openWriter()) {
-      out.write(String.join("\n", services) + "\n");
-    }
-  }
-
-  /** An incremental build compiles only some actors, and must not unregister the others. */
-  private List<String> registeredEarlier(Filer filer) throws IOException {
-    try (BufferedReader in =
-        new BufferedReader(
-            filer.getResource(StandardLocation.CLASS_OUTPUT, "", SERVICES).openReader(true))) {
-      return in.lines()
-          .filter(name -> processingEnv.getElementUtils().getTypeElement(name) != null)
-          .toList();
-    } catch (FileNotFoundException | NoSuchFileException firstBuild) {
-      return List.of();
+  private void register(TypeElement type) {
+    boolean implemented =
+        processingEnv
+            .getTypeUtils()
+            .isAssignable(
+                type.asType(),
+                processingEnv
+                    .getElementUtils()
+                    .getTypeElement(Interceptor.class.getName())
+                    .asType());
+    boolean constructible =
+        type.getModifiers().contains(Modifier.PUBLIC)
+            && !type.getModifiers().contains(Modifier.ABSTRACT)
+            && (!type.getNestingKind().isNested() || type.getModifiers().contains(Modifier.STATIC))
+            && ElementFilter.constructorsIn(type.getEnclosedElements()).stream()
+                .anyMatch(
+                    it ->
+                        it.getParameters().isEmpty()
+                            && it.getModifiers().contains(Modifier.PUBLIC));
+    if (!implemented) {
+      report(
+          type, type.getSimpleName() + " is not an interceptor", "Make it implement Interceptor");
+    } else if (!constructible) {
+      report(
+          type,
+          "A node cannot create " + type.getSimpleName(),
+          "Make it a public class, static if nested, with a public constructor without parameters");
+    } else {
+      interceptors.add(processingEnv.getElementUtils().getBinaryName(type).toString());
     }
   }
 

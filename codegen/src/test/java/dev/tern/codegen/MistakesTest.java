@@ -35,6 +35,8 @@ class MistakesTest {
           Map<String, Long> scores = new HashMap<>();         | = new LinkedHashMap<>()
           Map<String, Long> scores = new TreeMap<>();         | give it a sorted type
           Instant born = Instant.now();                       | Set it in an update
+          @Intercepts public static class Guard {}            | Make it implement Interceptor
+          @Intercepts static class Guard implements Interceptor { public void intercept(Invocation c) {} } | Make it a public class
           Hero(int level) {}                                  | no constructor without parameters
           interface Shop {} Shop shop; Hero(Shop shop) {}     | Make it transient
           @Query void a(UpdateContext c) {}                   | Make it an @Update, or take a Context

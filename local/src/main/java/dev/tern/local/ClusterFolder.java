@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Where everything lies in a cluster's folder, and the one way to change its ledger. */
 record ClusterFolder(Path root) {
@@ -71,6 +72,13 @@ record ClusterFolder(Path root) {
     return Files.exists(ledger());
   }
 
+  @Nullable Credentials credentials(Ledger ledger) {
+    Object cluster = ledger.spec.settings().getOrDefault("cluster", "tern");
+    return ledger.spec.secured()
+        ? new Credentials(root.resolve("security"), cluster.toString())
+        : null;
+  }
+
   LocalNode describe(Ledger ledger, Seat seat) {
     Ports ports = ledger.ports();
     return new LocalNode(
@@ -82,7 +90,8 @@ record ClusterFolder(Path root) {
         data(seat),
         log(seat),
         seat.process.pid(),
-        seat.state());
+        seat.state(),
+        credentials(ledger));
   }
 
   /** Needs no lock, since the file is only ever replaced whole. */

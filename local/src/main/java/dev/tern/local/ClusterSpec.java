@@ -21,6 +21,7 @@ import java.util.Optional;
  * @param faultShim whether nodes run under the shim that disk, clock and isolation faults need
  * @param attached whether the processes stay in the session of whoever starts them. Linux shares
  *     the processors by session, so only then does one node's compiler yield to another's calls.
+ * @param secured whether nodes use TLS and ask for tokens
  */
 public record ClusterSpec(
     List<RegionSpec> regions,
@@ -35,7 +36,8 @@ public record ClusterSpec(
     Map<String, Object> settings,
     boolean faultShim,
     SyncDelay syncDelay,
-    boolean attached) {
+    boolean attached,
+    boolean secured) {
 
   public static final int DEFAULT_BASE_PORT = 7101;
 
@@ -107,7 +109,8 @@ public record ClusterSpec(
         settings,
         faultShim,
         syncDelay,
-        attached);
+        attached,
+        secured);
   }
 
   /** Starts from good long-distance links, three zones and no shim. */
@@ -125,6 +128,7 @@ public record ClusterSpec(
     private boolean faultShim;
     private SyncDelay syncDelay = SyncDelay.NONE;
     private boolean attached;
+    private boolean secured;
 
     private Builder() {}
 
@@ -201,6 +205,11 @@ public record ClusterSpec(
       return this;
     }
 
+    public Builder secured(boolean secured) {
+      this.secured = secured;
+      return this;
+    }
+
     public ClusterSpec build() {
       return new ClusterSpec(
           regions,
@@ -215,7 +224,8 @@ public record ClusterSpec(
           settings,
           faultShim,
           syncDelay,
-          attached);
+          attached,
+          secured);
     }
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster on this machine, one process a node, kept in a folder.
@@ -220,6 +221,11 @@ public final class LocalCluster {
 
   public ClusterSpec spec() {
     return folder.read().spec;
+  }
+
+  /** Null unless the cluster is secured. */
+  public @Nullable Credentials credentials() {
+    return folder.credentials(folder.read());
   }
 
   /** The regions that have nodes, oldest first. */

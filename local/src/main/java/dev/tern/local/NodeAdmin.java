@@ -2,11 +2,13 @@ package dev.tern.local;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tern.core.access.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /** A node's probes and administration, over HTTP. A node that is silent or busy gives no answer. */
@@ -71,6 +73,14 @@ record NodeAdmin(LocalNode node) {
   private HttpURLConnection open(String method, String path) throws IOException {
     var request =
         (HttpURLConnection) node.http().resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    if (request instanceof HttpsURLConnection secured
+        && node.credentials() instanceof Credentials credentials) {
+      secured.setSSLSocketFactory(credentials.trust().getSocketFactory());
+      if (path.startsWith("/v1/")) {
+        secured.setRequestProperty(
+            "Authorization", "Bearer " + credentials.token("tern", Role.ADMIN));
+      }
+    }
     request.setRequestMethod(method);
     request.setConnectTimeout(TIMEOUT_MS);
     request.setReadTimeout(TIMEOUT_MS);

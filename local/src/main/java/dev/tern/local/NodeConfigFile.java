@@ -52,6 +52,16 @@ final class NodeConfigFile {
             .map(member -> member.region + "/" + address(ports, member))
             .distinct()
             .toList());
+    // A page that one node served may fail over to the others.
+    settings.put(
+        "network.allowed_origins",
+        ledger.seats.stream()
+            .map(other -> folder.describe(ledger, other).http().toString())
+            .flatMap(origin -> Stream.of(origin, origin.replace(Ports.HOST, "localhost")))
+            .toList());
+    if (folder.credentials(ledger) instanceof Credentials credentials) {
+      settings.putAll(credentials.issue(seat.name));
+    }
     settings.putAll(ledger.spec.settings());
     try {
       ConfigFile.write(folder.config(seat), settings);

@@ -8,21 +8,27 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * The way into a cluster.
  *
  * @param seeds a region's nodes, or none while it has none
  * @param linger the least time between two rounds of a client's sending
+ * @param credentials gives a client whatever the cluster asks of it
  */
-public record Site(IntFunction<List<Address>> seeds, Duration linger) {
+public record Site(
+    IntFunction<List<Address>> seeds,
+    Duration linger,
+    UnaryOperator<TernClient.Builder> credentials) {
   /** Throws {@link UncheckedIOException} if the region does not answer in time. */
   TernClient connect(int region, CallerSettings settings, Duration patience) {
     List<Address> nodes = seeds.apply(region);
     if (nodes.isEmpty()) {
       throw new UncheckedIOException(new IOException("region number " + region + " has no nodes"));
     }
-    return TernClient.builder()
+    return credentials
+        .apply(TernClient.builder())
         .seeds(nodes)
         .settings(settings)
         .linger(linger)

@@ -96,6 +96,7 @@ final class Layout {
         .jvmOptions(jvmOptions())
         .apps(List.of(ClusterSpec.appOf(Ledger.class)))
         .settings(options.settings())
+        .secured(options.secured())
         .faultShim(true)
         .attached(true)
         .syncDelay(Saboteur.delay(workload.storage().syncMs()))

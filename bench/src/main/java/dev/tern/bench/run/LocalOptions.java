@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param logs where to keep the nodes' logs
  * @param measureHeap whether to measure the heap that the stored actors take, before the run
  * @param force whether to run what does not seem to fit the machine
+ * @param secured whether nodes and clients use TLS and tokens
  */
 public record LocalOptions(
     int nodes,
@@ -30,4 +31,5 @@ public record LocalOptions(
     Duration linger,
     Optional<Path> logs,
     boolean measureHeap,
-    boolean force) {}
+    boolean force,
+    boolean secured) {}

@@ -16,8 +16,10 @@ import dev.tern.bench.score.Totals;
 import dev.tern.bench.workload.Scale;
 import dev.tern.bench.workload.Workload;
 import dev.tern.bench.world.World;
+import dev.tern.client.TernClient;
 import dev.tern.core.port.Address;
 import dev.tern.local.ClusterSpec;
+import dev.tern.local.Credentials;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import dev.tern.local.LocalNode;
@@ -98,7 +100,7 @@ public final class LocalRun {
   private Report run() throws IOException, InterruptedException {
     Roll roll = new Roll(world);
     Part part = Part.whole(world.workload().regions().size());
-    Site site = new Site(this::seeds, options.linger());
+    Site site = new Site(this::seeds, options.linger(), this::authorize);
     Meter meter = new Meter(this::watchNodes);
     try (Checker checker = Drive.checker(world.workload(), roll, true);
         Drive drive = new Drive(world, roll, part, site, checker, say)) {
@@ -127,6 +129,10 @@ public final class LocalRun {
               wan,
               notes));
     }
+  }
+
+  private TernClient.Builder authorize(TernClient.Builder client) {
+    return cluster.credentials() instanceof Credentials it ? it.authorize("bench", client) : client;
   }
 
   private void load(Census census) throws IOException, InterruptedException {

@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** One generator's steps in a run on servers that something else starts, and does the faults to. */
 public final class RemoteRun {
@@ -36,7 +37,7 @@ public final class RemoteRun {
       Workload workload, Scale scale, Fleet fleet, Duration linger, Consumer<String> say) {
     this.world = new World(workload, scale);
     this.roll = new Roll(world);
-    this.site = new Site(fleet::seeds, linger);
+    this.site = new Site(fleet::seeds, linger, UnaryOperator.identity());
     this.say = say;
   }
 

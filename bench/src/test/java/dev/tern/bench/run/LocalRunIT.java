@@ -31,7 +31,8 @@ class LocalRunIT {
             Duration.ZERO,
             Optional.empty(),
             false,
-            true);
+            true,
+            false);
 
     Report report = LocalRun.run(Samples.small(), new Scale(1), options, System.out::println);
 

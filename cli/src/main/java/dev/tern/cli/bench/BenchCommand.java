@@ -90,6 +90,9 @@ public final class BenchCommand extends BenchStep {
       description = "Measure the live heap for each actor, by full collections before the run.")
   boolean measureHeap;
 
+  @Option(names = "--secure", description = "Use TLS everywhere, and signed tokens.")
+  boolean secure;
+
   @Override
   boolean run() throws IOException, InterruptedException {
     LocalOptions options =
@@ -105,7 +108,8 @@ public final class BenchCommand extends BenchStep {
             clients.linger(),
             Optional.ofNullable(logs),
             measureHeap,
-            force);
+            force,
+            secure);
     return publish(
         LocalRun.run(given.workload(), given.scaleOnOneMachine(), options, this::say), report);
   }

@@ -173,7 +173,7 @@ public final class Visit implements Peer {
       return true;
     }
     if (weights.containsKey(ticket)) {
-      throw new Malformed("a ticket is used twice");
+      return false;
     }
     int weight = allowances.take(pass.identity().subject(), argumentBytes);
     if (weight > 0) {

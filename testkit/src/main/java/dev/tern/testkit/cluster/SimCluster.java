@@ -1,6 +1,8 @@
 package dev.tern.testkit.cluster;
 
 import dev.tern.core.Catalog;
+import dev.tern.core.access.Pass;
+import dev.tern.core.access.Rule;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.world.Internet;
 import dev.tern.testkit.world.Links;
@@ -23,6 +25,8 @@ public final class SimCluster {
   private final List<SimRegion> regions = new ArrayList<>();
 
   Catalog catalog;
+  List<Rule> rules = List.of();
+  Pass pass = Pass.OPEN;
 
   public SimCluster(World world, Catalog catalog, Wiring wiring) {
     this.world = world;
@@ -52,6 +56,16 @@ public final class SimCluster {
   /** Gives these actor types to every node that starts from now on. */
   public void deploy(Catalog build) {
     catalog = build;
+  }
+
+  /**
+   * Gives these rules to every node that starts from now on.
+   *
+   * @param usual the pass of the clients that are given none
+   */
+  public void secure(List<Rule> allowing, Pass usual) {
+    rules = allowing;
+    pass = usual;
   }
 
   /** Starts a region's nodes, which then ask to join. */

@@ -1,5 +1,6 @@
 package dev.tern.testkit.cluster;
 
+import dev.tern.core.access.Policy;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipSettings;
 import dev.tern.core.directory.Directory;
@@ -63,6 +64,7 @@ public final class SimNode {
     for (int i = 0; i < region.shape.loops(); i++) {
       Loop loop = process.newLoop();
       Internet.Endpoint network = cluster.internet.bind(process, address(i));
+      network.guard(loop, new Policy(cluster.catalog, cluster.rules));
       Store store = region.store().connect(process);
       Directory directory = cluster.directory.connect(process, region.store());
       Membership membership =

@@ -1,5 +1,6 @@
 package dev.tern.testkit.cluster;
 
+import dev.tern.core.access.Pass;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -44,7 +45,13 @@ public final class SimRegion {
   }
 
   public SimClient connect(CallerSettings settings) {
-    SimClient client = new SimClient(this, name() + "-client-" + (clients.size() + 1), settings);
+    return connect(settings, cluster.pass);
+  }
+
+  /** A client that holds a token, already verified. */
+  public SimClient connect(CallerSettings settings, Pass pass) {
+    SimClient client =
+        new SimClient(this, name() + "-client-" + (clients.size() + 1), settings, pass);
     clients.add(client);
     return client;
   }

@@ -2,9 +2,11 @@ package dev.tern.testkit.simulation;
 
 import static java.util.function.UnaryOperator.identity;
 
+import dev.tern.api.Identity;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Catalog;
+import dev.tern.core.access.Pass;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -81,6 +83,10 @@ public final class Simulation {
     this.world = new World(seed);
     this.shape = resize.apply(Shape.draw(world.random()));
     this.cluster = new SimCluster(world, hasMarket(seed) ? PROBES_AND_TRADERS : PROBES, wiring);
+    if (seed % 2 != 0) {
+      // One subject for all, because the clients repeat each other's keys and ask after receipts.
+      cluster.secure(List.of(), Pass.until(Long.MAX_VALUE, Identity.of("game", "service")));
+    }
     this.recorder = new Recorder(world);
     this.workload = new Workload(world, recorder, shape.magnitude());
     this.audience = new Audience(world, recorder, workload::clients);

@@ -3,7 +3,12 @@ package dev.tern.testkit.world;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
+import dev.tern.core.access.Allowances;
+import dev.tern.core.access.Pass;
+import dev.tern.core.access.Policy;
+import dev.tern.core.access.Visit;
 import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
@@ -20,6 +25,7 @@ import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +86,8 @@ public final class Internet {
     private final Map<Address, Peer> dialers = new HashMap<>();
     private final List<Connection> accepted = new ArrayList<>();
     private final Set<Address> sentTo = new HashSet<>();
+    private @Nullable Pass pass;
+    private @Nullable BiFunction<Pass, Peer, Visit> door;
     private boolean declining;
     private long messagesSent;
     private long bytesSent;
@@ -102,6 +110,17 @@ public final class Internet {
     @Override
     public void onDisconnect(Consumer<Address> listener) {
       disconnectListeners.add(listener);
+    }
+
+    /** Makes this a client's loop, whose later connections pass a node's door with this pass. */
+    public void present(Pass shown) {
+      pass = shown;
+    }
+
+    /** Screens the connections of clients that present a pass, as a real node's port does. */
+    public void guard(Loop loop, Policy policy) {
+      Allowances allowances = new Allowances();
+      door = (shown, client) -> new Visit(loop, policy, allowances, shown, client);
     }
 
     /** What this loop has sent since it was last asked. */
@@ -156,6 +175,7 @@ public final class Internet {
     final Endpoint target;
     final Direction outward;
     final Direction inward;
+    final @Nullable Visit visit;
     final long distanceNanos;
     final boolean holdsBehindCuts = world.random().nextBoolean();
     boolean broken;
@@ -165,6 +185,10 @@ public final class Internet {
       this.target = target;
       this.outward = new Direction(this, dialer.from, target);
       this.inward = new Direction(this, target, dialer.from);
+      this.visit =
+          dialer.from.pass == null || target.door == null
+              ? null
+              : target.door.apply(dialer.from.pass, inward);
       this.distanceNanos = links.distanceNanos(dialer.from.process, target.process);
       target.accepted.add(this);
     }
@@ -293,8 +317,13 @@ public final class Internet {
       Network.Receiver receiver = to.receivers.get(packet.protocol);
       if (receiver != null) {
         byte[] lent = packet.bytes.clone();
-        receiver.receive(
-            this == connection.outward ? connection.inward : connection.outward, new Input(lent));
+        if (this != connection.outward || connection.visit == null) {
+          receiver.receive(
+              this == connection.outward ? connection.inward : connection.outward, new Input(lent));
+        } else if (connection.visit.screen(packet.protocol, new Input(lent))
+            instanceof Input screened) {
+          receiver.receive(connection.visit, screened);
+        }
         // The bytes are valid only during the call. A receiver that kept them now holds rubbish.
         Arrays.fill(lent, (byte) 0xDB);
       }

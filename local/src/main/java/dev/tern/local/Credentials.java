@@ -1,0 +1,78 @@
+package dev.tern.local;
+
+import dev.tern.api.Identity;
+import dev.tern.client.TernClient;
+import dev.tern.core.access.Role;
+import dev.tern.server.security.Authority;
+import dev.tern.server.security.Mint;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * The certificates and the token key of a secured local cluster, as {@code tern certs} makes them.
+ */
+public record Credentials(Path folder, String cluster) {
+  private static final Duration CERTIFICATE_LIFE = Duration.ofDays(365);
+
+  /** The file that clients trust. */
+  public Path authority() {
+    return new Authority(folder, cluster).certificate();
+  }
+
+  public String token(Identity identity, Duration life) {
+    return new Mint(folder).token(identity, cluster, life);
+  }
+
+  /** A token for one of Tern's own tools. */
+  public String token(String tool, Role role) {
+    return token(Identity.of(tool, role.claim()), Duration.ofDays(1));
+  }
+
+  /** Lets a client call any actor. */
+  public TernClient.Builder authorize(String tool, TernClient.Builder client) {
+    return client.credentials(authority(), token(tool, Role.SERVICE));
+  }
+
+  /** For HTTP clients. It trusts this cluster's nodes, and no one else. */
+  public SSLContext trust() {
+    try (InputStream in = Files.newInputStream(authority())) {
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      trusted.setCertificateEntry(
+          cluster, CertificateFactory.getInstance("X.509").generateCertificate(in));
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(trusted);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new LocalClusterException(
+          "Cannot read " + authority() + ". Has the cluster been up?", e);
+    }
+  }
+
+  /** Gives a node that is about to start a fresh certificate, and returns its settings. */
+  Map<String, Object> issue(String node) {
+    Authority authority = new Authority(folder, cluster);
+    authority.issue(node, List.of(Ports.HOST, "localhost"), CERTIFICATE_LIFE);
+    Mint mint = new Mint(folder);
+    if (!mint.hasKey()) {
+      mint.rotate();
+    }
+    return Map.of(
+        "security.authority", authority.certificate().toString(),
+        "security.certificate", authority.certificateOf(node).toString(),
+        "security.key", authority.keyOf(node).toString(),
+        "security.token_keys", mint.publicKeys().toString());
+  }
+}

@@ -1,0 +1,205 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Forbidden;
+import dev.tern.api.Identity;
+import dev.tern.api.Invocation;
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Answer.Flaw;
+import dev.tern.api.spi.Request;
+import dev.tern.core.CallId;
+import dev.tern.core.Catalog;
+import dev.tern.core.access.KeyPattern;
+import dev.tern.core.access.Pass;
+import dev.tern.core.access.Rule;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.world.Links;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Rules, interceptors and scopes, on the simulator. A tag of 13 is one that nobody may append. */
+final class AccessTest {
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final Set<String> intercepted = new HashSet<>();
+  private boolean keysTrusted = true;
+
+  AccessTest() {
+    scenario.cluster.secure(
+        List.of(
+            new Rule(Rule.ANY, "SingleProbe", KeyPattern.parse("{sub}"), Set.of(Rule.ANY)),
+            new Rule(Rule.ANY, "MultiProbe", KeyPattern.parse("guild-*"), Set.of(Rule.ANY))),
+        Pass.OPEN);
+    scenario.deploy(new Catalog(Simulation.PROBES.types(), List.of(this::intercept)));
+  }
+
+  private void intercept(Invocation call) {
+    intercepted.add(call.caller() + " " + call.key() + "." + call.method());
+    if (call.arguments().get("tag") instanceof Long tag && tag % 100 == 13) {
+      throw new Forbidden("unlucky");
+    }
+    if (call.arguments().get("tag") instanceof Long tag && tag < 0) {
+      throw new IllegalStateException("a bug in the interceptor");
+    }
+  }
+
+  private SimClient player(SimRegion region, String name) {
+    Pass pass = new Pass(Identity.of(name), Long.MAX_VALUE, () -> keysTrusted);
+    SimClient client = region.connect(CallerSettings.defaults(), pass);
+    scenario.world.runForMs(1000);
+    return client;
+  }
+
+  private Answer outcome(SimClient client, Request request) {
+    List<Answer> answers = scenario.call(client, request);
+    scenario.world.runForMs(2000);
+    return answers.getLast();
+  }
+
+  private long version(Request look) {
+    return ((Answer.Confirmed) outcome(scenario.inWest, look.withView(View.LATEST))).version();
+  }
+
+  private static boolean is(Flaw flaw, Answer answer) {
+    return answer instanceof Answer.Invalid it && it.flaw() == flaw;
+  }
+
+  private static Request append(String key, long tag) {
+    return SingleProbeRef.Requests.append(key, tag, 0);
+  }
+
+  @Test
+  void aPlayerCallsOnlyTheirOwnActorButItsTasksMayCallAny() {
+    SimClient ana = player(scenario.west, "ana");
+
+    assertThat(outcome(ana, append("bo", 1))).matches(it -> is(Flaw.FORBIDDEN, it));
+    assertThat(outcome(ana, append("ana", -1))).matches(it -> is(Flaw.FORBIDDEN, it));
+    assertThat(outcome(ana, SingleProbeRef.Requests.relay("ana", 12, "bo", "hall")))
+        .isInstanceOf(Answer.Confirmed.class);
+
+    assertThat(intercepted).containsExactlyInAnyOrder("ana ana.append", "ana ana.relay");
+    assertThat(version(SingleProbeRef.Requests.look("ana"))).isEqualTo(1);
+    assertThat(version(SingleProbeRef.Requests.look("bo"))).isEqualTo(1);
+  }
+
+  @Test
+  void whatAnInterceptorStopsIsNeverAppliedThroughCrashesAndAPartition() {
+    List<SimClient> players = List.of(player(scenario.west, "ana"), player(scenario.east, "bo"));
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int tag = 0; tag < 1000; tag++) {
+      List<Answer> answers = new ArrayList<>();
+      calls.add(answers);
+      Request request = MultiProbeRef.Requests.append("guild-1", tag, 0);
+      players.get(tag / 100 % 2).caller().call(request, answers::add);
+      scenario.world.runForMs(10);
+      switch (tag) {
+        case 250, 750 -> {
+          SimNode node = (tag == 250 ? scenario.west : scenario.east).nodes().getFirst();
+          node.crash();
+          node.start();
+        }
+        case 400 -> scenario.partition();
+        case 600 -> scenario.heal();
+        default -> {}
+      }
+    }
+    scenario.world.runForMs(20_000);
+
+    List<Answer> ends = calls.stream().map(List::getLast).toList();
+    for (int tag = 13; tag < 1000; tag += 100) {
+      assertThat(calls.get(tag))
+          .noneMatch(it -> it instanceof Answer.Confirmed || it instanceof Answer.Tentative);
+    }
+    long confirmed = ends.stream().filter(Answer.Confirmed.class::isInstance).count();
+    long doubtful = ends.stream().filter(Answer.InDoubt.class::isInstance).count();
+    assertThat(ends)
+        .noneMatch(Answer.Tentative.class::isInstance)
+        .anyMatch(it -> is(Flaw.FORBIDDEN, it));
+    assertThat(confirmed).isGreaterThan(500);
+    assertThat(version(MultiProbeRef.Requests.look("guild-1")))
+        .isBetween(confirmed, confirmed + doubtful);
+  }
+
+  @Test
+  void anIdOrAKeyMeansOneCallForOneSubjectAndAnotherForAnother() {
+    SimClient ana = player(scenario.west, "ana");
+    SimClient anaAgain = player(scenario.west, "ana");
+    SimClient bo = player(scenario.west, "bo");
+    Request request = MultiProbeRef.Requests.append("guild-1", 1, 0);
+
+    for (SimClient client : List.of(ana, anaAgain, bo)) {
+      assertThat(outcome(client, request.withIdempotencyKey("k")))
+          .isInstanceOf(Answer.Confirmed.class);
+      client.caller().call(request, CallId.numbered(7, 1), 1, _ -> {});
+      scenario.world.runForMs(2000);
+    }
+
+    assertThat(version(MultiProbeRef.Requests.look("guild-1"))).isEqualTo(4);
+  }
+
+  @Test
+  void aStolenReceiptShowsNothingAndHarmsNothing() {
+    SimClient ana = player(scenario.west, "ana");
+    SimClient thief = player(scenario.west, "thief");
+    List<Answer> answers =
+        scenario.call(ana, MultiProbeRef.Requests.append("guild-1", 1, 0).withIdempotencyKey("k"));
+    scenario.world.runForMs(2000);
+
+    assertThat(scenario.inquire(thief, answers)).isNotInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.inquire(ana, answers)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aRetryThatFindsTheTokenLapsedIsInDoubtBecauseTheFirstAttemptRan() {
+    CallerSettings impatient = CallerSettings.defaults().withRetries(500, 3, 0, false);
+    SimClient ana =
+        scenario.west.connect(
+            impatient, new Pass(Identity.of("ana"), Long.MAX_VALUE, () -> keysTrusted));
+    scenario.world.runForMs(1000);
+    outcome(ana, append("ana", 1));
+    Links.Cut deaf = (_, to) -> to == ana.process();
+    scenario.cluster.links().add(deaf);
+    List<Answer> answers = new ArrayList<>();
+    ana.caller().call(append("ana", 2), answers::add);
+    scenario.world.runForMs(100);
+    // The answer dies with the node, so only the retry can tell the client anything.
+    scenario.west.nodes().getFirst().crash();
+    scenario.west.nodes().getFirst().start();
+    keysTrusted = false;
+    scenario.cluster.links().remove(deaf);
+    scenario.world.runForMs(3000);
+
+    assertThat(version(SingleProbeRef.Requests.look("ana"))).isEqualTo(2);
+    assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
+    assertThat(outcome(ana, append("ana", 3))).matches(it -> is(Flaw.UNAUTHENTICATED, it));
+  }
+
+  @Test
+  void onePlayersFloodIsRefusedWhileOthersAreServed() {
+    SimClient ana = player(scenario.west, "ana");
+    SimClient bo = player(scenario.west, "bo");
+    outcome(ana, append("ana", 1));
+    outcome(bo, append("bo", 1));
+    scenario.west.store().process().pause(500);
+    List<Answer> flood = new ArrayList<>();
+    for (int i = 0; i < 120_000; i++) {
+      ana.caller().call(SingleProbeRef.Requests.look("ana"), flood::add);
+    }
+    scenario.world.runForMs(20);
+
+    assertThat(outcome(bo, append("bo", 2))).isInstanceOf(Answer.Confirmed.class);
+    assertThat(flood)
+        .anyMatch(it -> it instanceof Answer.Refused no && no.reason().contains("this subject"));
+    assertThat(outcome(ana, append("ana", 2))).isInstanceOf(Answer.Confirmed.class);
+  }
+}
