@@ -7,6 +7,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.tern.api.Identity;
+import dev.tern.core.access.Role;
+import dev.tern.local.Credentials;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import dev.tern.local.LocalNode;
@@ -44,7 +47,10 @@ final class CallCommand implements Callable<Integer> {
     @Option(names = "--dir", paramLabel = "D", description = "A local cluster's folder.")
     @Nullable Path dir;
 
-    @Option(names = "--url", paramLabel = "URL", description = "Any node's HTTP address.")
+    @Option(
+        names = "--url",
+        paramLabel = "URL",
+        description = "Any node's HTTP address. A token is taken from $TERN_TOKEN.")
     @Nullable URI url;
   }
 
@@ -66,6 +72,12 @@ final class CallCommand implements Callable<Integer> {
   @Option(names = "--idempotency-key", paramLabel = "K", description = "Makes a repeat harmless.")
   @Nullable String idempotencyKey;
 
+  @Option(
+      names = "--as",
+      paramLabel = "SUBJECT",
+      description = "On a secured local cluster, call as this player (default: as a service).")
+  @Nullable String subject;
+
   @Parameters(index = "0", paramLabel = "TYPE/KEY/METHOD", description = "As in Player/ana/spend.")
   String target;
 
@@ -80,9 +92,20 @@ final class CallCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     boolean succeeded = true;
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+    HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    // From the environment, because others on the machine can read a command's arguments.
+    String token = System.getenv("TERN_TOKEN");
+    if (where.dir != null
+        && LocalCluster.open(where.dir).credentials() instanceof Credentials local) {
+      client.sslContext(local.trust());
+      token =
+          subject == null
+              ? local.token("tern", Role.SERVICE)
+              : local.token(Identity.of(subject), Duration.ofMinutes(1));
+    }
+    try (HttpClient http = client.build()) {
       for (var entrance : entrances().entrySet()) {
-        HttpResponse<String> response = send(http, entrance.getValue());
+        HttpResponse<String> response = send(http, entrance.getValue(), token);
         String label = everywhere ? "%-10s ".formatted(entrance.getKey()) : "";
         command.commandLine().getOut().println(label + response.body().strip());
         succeeded &= response.statusCode() / 100 == 2;
@@ -113,12 +136,16 @@ final class CallCommand implements Callable<Integer> {
     return entrances;
   }
 
-  private HttpResponse<String> send(HttpClient http, URI node) throws InterruptedException {
+  private HttpResponse<String> send(HttpClient http, URI node, @Nullable String token)
+      throws InterruptedException {
     String body = arguments.stream().map(CallCommand::json).collect(joining(",", "[", "]"));
     var request =
         HttpRequest.newBuilder(node.resolve(path()))
             .timeout(PATIENCE)
             .POST(HttpRequest.BodyPublishers.ofString(body));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
     if (idempotencyKey != null) {
       request.header("Idempotency-Key", idempotencyKey);
     }

@@ -128,8 +128,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
             regions, nodes, loops != null ? loops : machine.loopsForEachOf(regions * nodes), heap)
         .basePort(basePort)
         .apps(apps.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : apps)
-        .settings(
-            security.addTo(settings, apps.isEmpty()))
+        .settings(security.addTo(settings, apps.isEmpty()))
         .faultShim(faultShim)
         .secured(security.wanted())
         .build();

@@ -32,6 +32,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -101,10 +102,15 @@ public final class TernClient implements Tern, AutoCloseable {
 
   @Override
   public void inquire(String receipt, Consumer<Answer> listener) {
+    askAfter(receipt, listener, caller::inquire);
+  }
+
+  private void askAfter(
+      String receipt, Consumer<Answer> listener, BiConsumer<String, Consumer<Answer>> asking) {
     handOver(
         () -> {
           try {
-            caller.inquire(scope.own(receipt).token(), labelling(listener));
+            asking.accept(scope.own(receipt).token(), labelling(listener));
           } catch (Invalid e) {
             listener.accept(e.answer());
           }
@@ -123,7 +129,7 @@ public final class TernClient implements Tern, AutoCloseable {
 
   /** As {@link #inquire}, except that a tentative answer is followed by the verdict. */
   public void follow(String receipt, Consumer<Answer> listener) {
-    handOver(() -> caller.follow(receipt, listener), listener);
+    askAfter(receipt, listener, caller::follow);
   }
 
   @Override

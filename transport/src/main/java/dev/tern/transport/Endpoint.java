@@ -219,7 +219,7 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     return hoard;
   }
 
-  Allowances allowances() {
+  public Allowances allowances() {
     return allowances;
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.core.access;
 
+import dev.tern.api.spi.Answer;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -8,6 +9,10 @@ import java.util.Map;
  * holds too much, so one player must not be able to bring it there.
  */
 public final class Allowances {
+  static final Answer USED_UP =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED, "this subject has too many calls open; let some end first");
+
   private static final long MOST_BYTES = 4 << 20;
   private static final int CALL_OVERHEAD_BYTES = 2048;
 

@@ -13,6 +13,7 @@ import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.port.Loop;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's {@link Caller}, as one client may use it. Use it only on that caller's loop.
@@ -22,10 +23,12 @@ public final class GuardedCaller implements Tern {
   private final Caller caller;
   private final Loop loop;
   private final Policy policy;
+  private final Allowances allowances;
   private final Pass pass;
   private final Scope scope;
 
-  public GuardedCaller(Caller caller, Loop loop, Policy policy, Pass pass) {
+  public GuardedCaller(Caller caller, Loop loop, Policy policy, Allowances allowances, Pass pass) {
+    this.allowances = allowances;
     this.caller = caller;
     this.loop = loop;
     this.policy = policy;
@@ -34,8 +37,9 @@ public final class GuardedCaller implements Tern {
   }
 
   @Override
-  public void call(Request request, Consumer<Answer> listener) {
-    if (!admits(request, listener)) {
+  public void call(Request request, Consumer<Answer> given) {
+    Consumer<Answer> listener = admits(request, given) ? charging(request, given) : null;
+    if (listener == null) {
       return;
     }
     if (needsScope(request)) {
@@ -47,8 +51,9 @@ public final class GuardedCaller implements Tern {
   }
 
   /** See {@link Caller#callOnce(Request, boolean, Consumer)}. */
-  public void callOnce(Request request, boolean awaitVerdict, Consumer<Answer> listener) {
-    if (!admits(request, listener)) {
+  public void callOnce(Request request, boolean awaitVerdict, Consumer<Answer> given) {
+    Consumer<Answer> listener = admits(request, given) ? charging(request, given) : null;
+    if (listener == null) {
       return;
     }
     if (needsScope(request)) {
@@ -124,6 +129,24 @@ public final class GuardedCaller implements Tern {
       decline(listener, objection);
     }
     return objection == null;
+  }
+
+  /** Holds a player's allowance until the first answer. Null if it is used up. */
+  private @Nullable Consumer<Answer> charging(Request request, Consumer<Answer> listener) {
+    if (Role.SERVICE.isHeldBy(pass.identity())) {
+      return listener;
+    }
+    String subject = pass.identity().subject();
+    int[] weight = {allowances.take(subject, request.arguments().length)};
+    if (weight[0] == 0) {
+      decline(listener, Allowances.USED_UP);
+      return null;
+    }
+    return answer -> {
+      allowances.giveBack(subject, weight[0]);
+      weight[0] = 0;
+      listener.accept(answer);
+    };
   }
 
   /** The gateway's own numbers serve all its clients, so none of them may appear in a receipt. */

@@ -31,10 +31,6 @@ public final class Visit implements Peer {
           Answer.Flaw.NOT_FOUND,
           "this node hosts no such actor type or method; check the name, and that its jar is deployed");
 
-  private static final Answer TOO_MANY =
-      new Answer.Refused(
-          Answer.Cause.OVERLOADED, "this subject has too many calls open; let some end first");
-
   private final Loop loop;
   private final Policy policy;
   private final Peer client;
@@ -123,7 +119,7 @@ public final class Visit implements Peer {
     Answer objection =
         policy.objection(pass, method, call.actor().key(), call.arguments(), loop.wallMs());
     if (objection != null || !charge(call.ticket(), call.arguments().length)) {
-      return decline(call.ticket(), objection != null ? objection : TOO_MANY);
+      return decline(call.ticket(), objection != null ? objection : Allowances.USED_UP);
     }
     return scope.isShared() || method.kind() == ActorMethod.Kind.QUERY
         ? call
@@ -138,7 +134,7 @@ public final class Visit implements Peer {
             ? UNKNOWN_METHOD
             : policy.objectionOfRules(pass, method, receipt.actor().key(), loop.wallMs());
     if (objection != null || !charge(inquiry.ticket(), 0)) {
-      return decline(inquiry.ticket(), objection != null ? objection : TOO_MANY);
+      return decline(inquiry.ticket(), objection != null ? objection : Allowances.USED_UP);
     }
     return new CallMessage.Inquiry(inquiry.ticket(), receipt.withId(inward(receipt.id())));
   }

@@ -82,7 +82,8 @@ final class ActorRoutes {
   }
 
   GuardedCaller callerFor(Pass pass) {
-    return new GuardedCaller(gateway.caller(), gateway.endpoint(), policy, pass);
+    return new GuardedCaller(
+        gateway.caller(), gateway.endpoint(), policy, gateway.endpoint().allowances(), pass);
   }
 
   /** {@code /v1/keys} */

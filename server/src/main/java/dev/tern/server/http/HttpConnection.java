@@ -136,7 +136,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** A proxy's connection carries many subjects, and counts as its first one's. */
   private void identify(Pass pass) {
-    if (subject == null && share != null) {
+    if (share != null
+        && (subject == null || (subject.isEmpty() && !pass.identity().isAnonymous()))) {
       subject = pass.identity().subject();
       Crowd.Client client = Crowd.Client.servedAs(subject, channel);
       crowd.identify(channel, client);
