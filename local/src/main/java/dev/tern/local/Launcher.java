@@ -130,6 +130,10 @@ final class Launcher {
     options.add("-Xmx" + ledger.spec.region(seat.region).heapMib() + "m");
     // Each JVM would otherwise size its collector and compilers as if the machine were its alone.
     options.add("-XX:ActiveProcessorCount=" + (ledger.spec.region(seat.region).loops() + 2));
+    // With less than a core each, nodes would spend their first minutes starved by their compilers.
+    if (ledger.seats.size() > Runtime.getRuntime().availableProcessors()) {
+      options.add("-XX:TieredStopAtLevel=1");
+    }
     options.add("-Djava.io.tmpdir=" + scratch);
     options.addAll(ledger.spec.jvmOptions());
     List<String> command = java(ledger, options);

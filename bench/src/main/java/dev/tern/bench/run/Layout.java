@@ -13,12 +13,12 @@ import dev.tern.local.RegionSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Sizes a local cluster for a workload, and says whether it will fit. The estimates are rough. */
 final class Layout {
@@ -26,6 +26,12 @@ final class Layout {
   private static final double GIB = 1 << 30;
   private static final int REPLICAS = 3;
   private static final int CALLS_PER_LOOP_S = 60_000;
+
+  /**
+   * A node this busy keeps its optimizing compiler even on a machine with fewer cores than nodes.
+   */
+  private static final int WORTH_OPTIMIZING_PER_S = 2500;
+
   private static final int MOST_LOOPS = 8;
   private static final int ACTOR_OVERHEAD_BYTES = 200;
   private static final int GENERATOR_BYTES_AN_ACTOR = 150;
@@ -93,7 +99,7 @@ final class Layout {
         .mbitS(scale.rate(topology.wanMbitS()))
         .zones(topology.zones())
         .basePort(options.basePort() > 0 ? options.basePort() : ClusterSpec.freeBasePort())
-        .jvmOptions(jvmOptions())
+        .jvmOptions(jvmOptions(world))
         .apps(List.of(ClusterSpec.appOf(Ledger.class)))
         .settings(options.settings())
         .secured(options.secured())
@@ -104,11 +110,13 @@ final class Layout {
   }
 
   /** As in production, the heap is claimed at the start, so that no call waits for a page fault. */
-  private List<String> jvmOptions() {
-    return Stream.concat(
-            Stream.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"),
-            options.jvmOptions().stream())
-        .toList();
+  private List<String> jvmOptions(World world) {
+    var all = new ArrayList<>(List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"));
+    if (busiestNodePerS(world) >= WORTH_OPTIMIZING_PER_S) {
+      all.add("-XX:TieredStopAtLevel=4");
+    }
+    all.addAll(options.jvmOptions());
+    return all;
   }
 
   /** Nodes are alike, so a region's share of the cores is its share of the nodes. */
@@ -122,15 +130,17 @@ final class Layout {
         Math.max(Math.max(workload.topology().zones(), Math.min(average, REPLICAS)), byShare);
   }
 
+  private double busiestNodePerS(World world) {
+    return IntStream.range(0, workload.regions().size())
+        .mapToDouble(it -> world.peakRate(it) / nodes(it))
+        .max()
+        .orElse(0);
+  }
+
   private int loops(World world) {
-    double busiest =
-        IntStream.range(0, workload.regions().size())
-            .mapToDouble(it -> world.peakRate(it) / nodes(it))
-            .max()
-            .orElse(0);
     return options.loops() > 0
         ? options.loops()
-        : Math.clamp((long) Math.ceil(busiest / CALLS_PER_LOOP_S), 1, MOST_LOOPS);
+        : Math.clamp((long) Math.ceil(busiestNodePerS(world) / CALLS_PER_LOOP_S), 1, MOST_LOOPS);
   }
 
   /**

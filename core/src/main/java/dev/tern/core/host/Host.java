@@ -324,6 +324,10 @@ public final class Host implements Tenant {
       return new Answer.Invalid(
           Answer.Flaw.MALFORMED, "a call's floor must lie between 0 and its own number");
     }
+    if (intake.turnsAway()) {
+      site.stats().add(Stats.Event.CALL_REFUSED);
+      return Intake.SHED;
+    }
     if (ownAttempts.full()) {
       site.stats().add(Stats.Event.CALL_REFUSED);
       return new Answer.Refused(

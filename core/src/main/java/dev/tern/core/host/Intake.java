@@ -26,7 +26,7 @@ final class Intake {
   /** A longer stretch is taken for a pause of the process, which says nothing about the load. */
   private static final long LONGEST_STRETCH_NANOS = 100 * MS;
 
-  private static final Answer SHED =
+  static final Answer SHED =
       new Answer.Refused(Answer.Cause.OVERLOADED, "this host is overloaded; slow down");
 
   private record Waiting(Attempt attempt, Runnable start, long sinceNanos) {}
@@ -38,6 +38,9 @@ final class Intake {
   private long turnBeganNanos;
   private boolean shedding;
 
+  /** How long the queue has lately taken to move up by one, the loop's other work included. */
+  private long nanosACall;
+
   /** The clock that waits are measured by. It leaves out pauses. */
   private long unpausedNanos;
 
@@ -46,6 +49,15 @@ final class Intake {
   Intake(Loop loop, Stats stats) {
     this.loop = loop;
     this.stats = stats;
+  }
+
+  /** Whether a call that was just read would only be shed later, which costs more. */
+  boolean turnsAway() {
+    boolean hopeless = shedding && queue.size() * nanosACall > WAIT_WHILE_SHEDDING_NANOS * 3 / 4;
+    if (hopeless) {
+      stats.add(Stats.Event.CALL_SHED);
+    }
+    return hopeless;
   }
 
   /** Whether a call that was just read may start at once. If not, it must be {@link #defer}red. */
@@ -73,14 +85,17 @@ final class Intake {
   }
 
   private void runSlice() {
+    long beganNanos = unpausedNanos;
+    int started = 0;
     // Calls get two thirds of the loop at least, or a sequencer that catches up would starve them.
     long sliceNanos = Math.clamp(2 * advanceClock(), SLICE_NANOS, LONGEST_STRETCH_NANOS);
     long endNanos = unpausedNanos + sliceNanos;
     try {
       while (!queue.isEmpty() && unpausedNanos < endNanos) {
-        startOrShed(queue.remove());
+        started += startOrShed(queue.remove()) ? 1 : 0;
       }
     } finally {
+      nanosACall += ((unpausedNanos - beganNanos) / Math.max(1, started) - nanosACall) / 4;
       if (queue.isEmpty()) {
         shedding = false;
       } else {
@@ -89,16 +104,18 @@ final class Intake {
     }
   }
 
-  private void startOrShed(Waiting next) {
+  /** Returns whether the call was started. */
+  private boolean startOrShed(Waiting next) {
     long waitedNanos = unpausedNanos - next.sinceNanos();
     shedding |= waitedNanos > SHED_FROM_NANOS;
     if (shedding && waitedNanos > WAIT_WHILE_SHEDDING_NANOS) {
       stats.add(Stats.Event.CALL_SHED);
       next.attempt().answer(SHED);
-    } else {
-      next.start().run();
-      advanceClock();
+      return false;
     }
+    next.start().run();
+    advanceClock();
+    return true;
   }
 
   private long advanceClock() {

@@ -59,6 +59,7 @@ final class IntakeTest {
     offer(4000, 10_000);
     assertThat(started).hasSizeGreaterThan(9900).isSorted();
     assertThat(lastWaitMs).isLessThan(100);
+    assertThat(stats.count(Stats.Event.CALL_DEFERRED)).isLessThan(offered / 2);
 
     offer(500, 500);
     long shed = stats.count(Stats.Event.CALL_SHED);
@@ -98,6 +99,9 @@ final class IntakeTest {
   }
 
   private void read(long ticket) {
+    if (intake.turnsAway()) {
+      return;
+    }
     CallMessage.Call call =
         new CallMessage.Call(
             ticket, ActorId.of(1, "k"), 0, CallId.NONE, 0, View.LATEST, -1, false, new byte[0]);
