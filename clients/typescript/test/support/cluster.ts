@@ -28,7 +28,8 @@ export class Cluster {
 
   static async up(regions: number, nodes: number, ...options: string[]): Promise<Cluster> {
     const cluster = new Cluster(mkdtempSync(join(tmpdir(), "tern-web-")));
-    const shape = `--regions ${regions} --nodes ${nodes} --loops 1 --heap-mib 384`.split(" ");
+    const shape = `--regions ${regions} --nodes ${nodes} --loops 1`.split(" ");
+    if (!options.includes("--heap-mib")) shape.push("--heap-mib", "384");
     try {
       const port = String(await freeBasePort());
       await tern("up", "--dir", cluster.dir, "--base-port", port, ...shape, ...options);

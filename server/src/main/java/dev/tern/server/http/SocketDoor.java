@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.function.Consumer;
@@ -53,7 +52,6 @@ record SocketDoor(
         .pipeline()
         .addLast(
             new WebSocketFrameAggregator(LARGEST_MESSAGE_BYTES),
-            new SocketConnection(channel, this, share, admitted))
-        .remove(HttpRequestDecoder.class);
+            new SocketConnection(channel, this, share, admitted));
   }
 }

@@ -12,8 +12,10 @@ import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.Operation;
 import dev.tern.testkit.history.Subject;
 import dev.tern.testkit.history.Unanswered;
+import dev.tern.testkit.history.Vigil;
 import dev.tern.testkit.probe.Sight;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -29,6 +31,7 @@ final class InvariantTest {
 
   private final List<Operation> operations = new ArrayList<>();
   private final List<Unanswered> unanswered = new ArrayList<>();
+  private final List<Vigil> vigils = new ArrayList<>();
   private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
   private long nowNanos;
 
@@ -158,6 +161,43 @@ final class InvariantTest {
     assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
   }
 
+  @Test
+  void aWatchThatSkipsValuesButEndsAtTheLatestIsSound() {
+    assertThat(brokenByWatching(tentative(0, 1, 1L), confirmed(1L, 2L))).isEqualTo("nothing");
+  }
+
+  @Test
+  void aWatchThatGoesBackwards() {
+    Heard last = confirmed(1L, 2L);
+    assertThat(brokenByWatching(last, confirmed(1L), last)).isEqualTo("WatchesAdvance");
+    assertThat(brokenByWatching(tentative(1, 2, 1L, 2L), confirmed(1L), last))
+        .isEqualTo("WatchesAdvance");
+  }
+
+  @Test
+  void aWatchThatShowsWhatNeverWas() {
+    Heard last = confirmed(1L, 2L);
+    assertThat(brokenByWatching(confirmed(2L), last)).isEqualTo("WatchesAdvance");
+    assertThat(brokenByWatching(tentative(1, 2, 1L, 9L), last)).isEqualTo("WatchesAdvance");
+  }
+
+  @Test
+  void aWatchThatStopsShort() {
+    assertThat(brokenByWatching()).isEqualTo("WatchesAdvance");
+    assertThat(brokenByWatching(confirmed(1L))).isEqualTo("WatchesAdvance");
+    assertThat(brokenByWatching(tentative(1, 2, 1L, 2L))).isEqualTo("WatchesAdvance");
+  }
+
+  private String brokenByWatching(Heard... values) {
+    vigils.clear();
+    vigils.add(
+        new Vigil(
+            SUBJECT,
+            View.TENTATIVE,
+            Arrays.stream(values).map(heard -> new Vigil.Pushed(heard, "west", 1)).toList()));
+    return broken(1L, 2L);
+  }
+
   private void decide(long tag, Heard tentative, Heard verdict) {
     call("west", Intent.Append.plain(tag), tentative, verdict);
     call("west", new Intent.Inquire(tag), verdict);
@@ -191,6 +231,7 @@ final class InvariantTest {
     History history = new History(List.of(actor), List.of(), unanswered, Map.of(), twinsSentNanos);
     try {
       Invariant.all().forEach(invariant -> invariant.check(actor, history));
+      new WatchesAdvance(vigils).check(actor, history);
       return "nothing";
     } catch (Violation violation) {
       return violation.invariant();
