@@ -15,6 +15,7 @@
     <module>transport</module>
     <module>client</module>
     <module>store-raft</module>
+    <module>store-postgres</module>
     <module>testkit</module>
     <module>server</module>
     <module>local</module>
@@ -62,6 +63,11 @@
       <dependency>
         <groupId>dev.tern</groupId>
         <artifactId>tern-store-raft</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tern</groupId>
+        <artifactId>tern-store-postgres</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

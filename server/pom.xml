@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>dev.tern</groupId>
+      <artifactId>tern-store-postgres</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tern</groupId>
       <artifactId>tern-transport</artifactId>
     </dependency>
     <dependency>

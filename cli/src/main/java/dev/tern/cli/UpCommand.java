@@ -75,6 +75,12 @@ final class UpCommand extends ClusterCommand implements Runnable {
 
   @Mixin SecureOptions security = new SecureOptions();
 
+  @Option(
+      names = "--postgres",
+      paramLabel = "JDBC_URL",
+      description = "Keep the actors in this PostgreSQL database, a schema for each region.")
+  @Nullable String postgresUrl;
+
   @Override
   public void run() {
     apps = apps.stream().map(Project::jarOf).toList();
@@ -122,6 +128,9 @@ final class UpCommand extends ClusterCommand implements Runnable {
     settings.put("store.memory_mib", Math.max(64, heap / 4));
     if (!origins.isEmpty()) {
       settings.put("network.allowed_origins", origins);
+    }
+    if (postgresUrl != null) {
+      settings.put("store.postgres_url", postgresUrl);
     }
     return ClusterSpec.builder()
         .regions(

@@ -5,6 +5,7 @@ import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipSettings;
 import dev.tern.core.host.Host;
 import dev.tern.core.host.HostSettings;
+import dev.tern.core.store.Store;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.Gateway;
 import dev.tern.store.raft.StoreAdapters;
@@ -13,11 +14,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** One thread that hosts shards, and all that lives on it. */
 record HostLoop(Endpoint endpoint, StoreAdapters stores, Membership membership, Host host) {
-  static CompletableFuture<HostLoop> start(Endpoint endpoint, NodeConfig config, Catalog catalog) {
-    return endpoint.submit(() -> wire(endpoint, config, catalog));
+  static CompletableFuture<HostLoop> start(
+      Endpoint endpoint, NodeConfig config, Catalog catalog, Backing backing) {
+    return endpoint.submit(() -> wire(endpoint, config, catalog, backing));
   }
 
-  private static HostLoop wire(Endpoint loop, NodeConfig config, Catalog catalog) {
+  private static HostLoop wire(Endpoint loop, NodeConfig config, Catalog catalog, Backing backing) {
     StoreAdapters stores =
         StoreAdapters.connect(
             loop,
@@ -26,15 +28,15 @@ record HostLoop(Endpoint endpoint, StoreAdapters stores, Membership membership, 
             config.store().nodes(),
             config.store().groups(),
             config.store().directory());
+    Store store = backing.storeFor(loop, stores);
     MembershipSettings place =
         new MembershipSettings(loop.address(), config.name(), config.zone(), config.seeds());
-    Membership membership = new Membership(loop, loop, stores.store(), stores.directory(), place);
+    Membership membership = new Membership(loop, loop, store, stores.directory(), place);
     HostSettings settings =
         HostSettings.defaults(config.host().memoryBytes() / config.host().loops())
             .withCommitIntervalNanos(config.host().commitIntervalNanos())
             .withLeaseMs(config.host().leaseMs());
-    Host host =
-        new Host(loop, loop, stores.store(), stores.directory(), membership, catalog, settings);
+    Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);
     membership.start(host);
     return new HostLoop(loop, stores, membership, host);
   }

@@ -33,7 +33,8 @@ record Parts(List<HostLoop> hosts, @Nullable StoreNode store, List<Gateway> gate
   /** Not 0, or the region's hosts would take this node's gateway for one of them. */
   private static final int GATEWAY_ENDPOINT = 1001;
 
-  static Parts start(NodeConfig config, Transport transport, Catalog catalog, Path storeFolder) {
+  static Parts start(
+      NodeConfig config, Transport transport, Catalog catalog, Path storeFolder, Backing backing) {
     CompletableFuture<StoreNode> store =
         config.is(Role.STORE) ? startStore(config, transport, storeFolder) : null;
     List<CompletableFuture<HostLoop>> starting =
@@ -41,7 +42,10 @@ record Parts(List<HostLoop> hosts, @Nullable StoreNode store, List<Gateway> gate
             .mapToObj(
                 id ->
                     HostLoop.start(
-                        transport.endpoint(id, config.host().lingerNanos()), config, catalog))
+                        transport.endpoint(id, config.host().lingerNanos()),
+                        config,
+                        catalog,
+                        backing))
             .toList();
     List<HostLoop> hosts = starting.stream().map(CompletableFuture::join).toList();
     List<Gateway> gateways =

@@ -53,9 +53,11 @@ public final class TernNode implements AutoCloseable {
       stops.push(folder::close);
       Access access = new Access(config, catalog);
       stops.push(access::close);
-      Transport transport = listen(config, access);
+      Backing backing = Backing.of(config, folder);
+      stops.push(backing::close);
+      Transport transport = listen(config, access, backing);
       stops.push(transport::close);
-      Parts parts = Parts.start(config, transport, catalog, folder.store());
+      Parts parts = Parts.start(config, transport, catalog, folder.store(), backing);
       if (parts.store() != null) {
         stops.push(() -> await("close the replicas", parts.store().stop(), 15));
       }
@@ -80,12 +82,13 @@ public final class TernNode implements AutoCloseable {
         catalog.types().stream().map(ActorType::name).toList());
   }
 
-  private static Transport listen(NodeConfig config, Access access) {
+  private static Transport listen(NodeConfig config, Access access, Backing backing) {
     NetworkConfig network = config.network();
     return Transport.listening(
         TransportSettings.of(config.cluster(), config.region())
             .withProxy(network.regionProxy())
-            .withTls(access.nodeTls()),
+            .withTls(access.nodeTls())
+            .withStore(backing.name()),
         new InetSocketAddress(network.bind(), network.port()),
         network.host(),
         access);

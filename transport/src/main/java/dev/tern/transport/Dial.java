@@ -152,7 +152,12 @@ final class Dial extends ByteToMessageDecoder {
 
   private ByteBuf hello() {
     return new Hello(
-            settings.cluster(), settings.region(), address.endpoint(), settings.node(), token)
+            settings.cluster(),
+            settings.region(),
+            address.endpoint(),
+            settings.node(),
+            token,
+            settings.store())
         .encode();
   }
 

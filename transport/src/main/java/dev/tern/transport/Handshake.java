@@ -25,13 +25,15 @@ final class Handshake {
    * @param region the dialler's own
    * @param node whether the dialler claims to be a node; under TLS its certificate must agree
    * @param token a client's, or empty
+   * @param store a host's {@link TransportSettings#store}, or empty
    */
-  record Hello(String cluster, String region, int endpoint, boolean node, String token) {
+  record Hello(
+      String cluster, String region, int endpoint, boolean node, String token, String store) {
     ByteBuf encode() {
       Output body =
           new Output().writeVarLong(Formats.WIRE.newest()).writeVarLong(Formats.WIRE.oldest());
       body.writeString(cluster).writeString(region).writeVarLong(endpoint);
-      return wrap(body.writeBoolean(node).writeString(token));
+      return wrap(body.writeBoolean(node).writeString(token).writeString(store));
     }
 
     @Override
@@ -48,7 +50,12 @@ final class Handshake {
                 .formatted(spoken, Formats.WIRE));
       }
       return new Hello(
-          in.readString(), in.readString(), in.readVarInt(), in.readBoolean(), in.readString());
+          in.readString(),
+          in.readString(),
+          in.readVarInt(),
+          in.readBoolean(),
+          in.readString(),
+          in.readString());
     }
   }
 

@@ -68,6 +68,10 @@ final class Reception extends ByteToMessageDecoder {
       throw new Malformed(
           "this node is in cluster \"" + cluster + "\"; check the caller's cluster name and seeds");
     }
+    if (keepsShardsElsewhere(hello)) {
+      throw new Malformed(
+          "two nodes of one region keep its shards in different stores, which would fork them; give both the same store.postgres_url");
+    }
     if (rest.isReadable()) {
       throw new Malformed("the caller did not wait to be welcomed");
     }
@@ -86,6 +90,14 @@ final class Reception extends ByteToMessageDecoder {
           welcome.accept(endpoint);
           channel.writeAndFlush(new Reply(Verdict.WELCOME, "").encode(), channel.voidPromise());
         });
+  }
+
+  private boolean keepsShardsElsewhere(Hello hello) {
+    TransportSettings own = transport.settings();
+    return hello.region().equals(own.region())
+        && !hello.store().isEmpty()
+        && !own.store().isEmpty()
+        && !hello.store().equals(own.store());
   }
 
   private void turnAway(Channel channel, Reply reply) {

@@ -15,7 +15,8 @@ class HandshakeTest {
   /** A hello as another release would send it: this one's, under other versions. */
   private static Input helloSpeaking(int oldest, int newest) {
     Input own =
-        requireNonNull(Handshake.unwrap(new Handshake.Hello("tern", "west", 0, true, "").encode()));
+        requireNonNull(
+            Handshake.unwrap(new Handshake.Hello("tern", "west", 0, true, "", "").encode()));
     own.readVarInt();
     own.readVarInt();
     Output other = new Output().writeVarLong(newest).writeVarLong(oldest);

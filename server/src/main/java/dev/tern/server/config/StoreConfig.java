@@ -6,9 +6,11 @@ import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.StoreSettings.Node;
 import dev.tern.store.raft.StoreSettings.WritePath;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code [store]} table. {@link StoreSettings} says what each value means. */
 public record StoreConfig(
@@ -20,7 +22,8 @@ public record StoreConfig(
     long replaceAfterMs,
     long snapshotLogBytes,
     WritePath writePath,
-    int batchGapUs) {
+    int batchGapUs,
+    @Nullable String postgresUrl) {
 
   static StoreConfig read(Settings settings, Address self) {
     String region = self.region();
@@ -51,7 +54,18 @@ public record StoreConfig(
         (long) settings.number("store.snapshot_log_mib", 256, 1, 1 << 20) << 20,
         settings.get(
             "store.write_path", WritePath.FOLDED, it -> Values.choice(it, WritePath.values())),
-        settings.number("store.batch_gap_us", 2000, 0, 20_000));
+        settings.number("store.batch_gap_us", 2000, 0, 20_000),
+        postgresUrl(settings));
+  }
+
+  private static @Nullable String postgresUrl(Settings settings) {
+    String url = settings.optional("store.postgres_url", Values::text);
+    // Checked here, because a parser's complaint would repeat the value.
+    if (url != null && url.toLowerCase(Locale.ROOT).contains("password=")) {
+      throw new BadConfig(
+          "store.postgres_url holds a password; put it in ~/.pgpass or $PGPASSFILE");
+    }
+    return url;
   }
 
   private static Node founder(Object value, String region) {

@@ -1,0 +1,117 @@
+package dev.tern.cli.acceptance;
+
+import static dev.tern.testkit.contract.Batch.commitOf;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Store;
+import dev.tern.store.postgres.Database;
+import dev.tern.store.postgres.PostgresStore;
+import dev.tern.testkit.contract.Batch;
+import dev.tern.testkit.contract.StoreContract;
+import dev.tern.transport.Endpoint;
+import dev.tern.transport.Transport;
+import dev.tern.transport.TransportSettings;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The contract of every store, and the ways in which a database could pass off a loss as saved. */
+class PostgresStoreIT extends StoreContract {
+  private static final String WAITING = " FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+
+  private static PostgresServer server;
+  private static Transport transport;
+  private static Endpoint loop;
+  private static PostgresStore shared;
+
+  @BeforeAll
+  static void start() throws IOException, SQLException {
+    server = new PostgresServer();
+    transport = Transport.client(TransportSettings.of("tern", "here"));
+    loop = transport.endpoint(0);
+    shared = open(server, "contract");
+  }
+
+  @AfterAll
+  static void stop() {
+    shared.close();
+    transport.close();
+    server.close();
+  }
+
+  @Override
+  protected void drive(Consumer<Store> calls, CompletableFuture<?> answered) {
+    loop.execute(() -> calls.accept(shared));
+    answered.orTimeout(30, SECONDS).join();
+  }
+
+  @Test
+  void aCommitThatNoStandbyHasIsNotConfirmedEvenIfItsWaitIsCancelled()
+      throws IOException, SQLException {
+    try (PostgresServer own = new PostgresServer();
+        PostgresStore store = open(own, "standby")) {
+      assertThat(fence(store).join()).isEqualTo(new Result.Ok<>(1L));
+      own.execute("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+      own.crash();
+      own.start();
+
+      // The second try finds its batch already applied, and must wait all the same.
+      for (int tries = 0; tries < 2; tries++) {
+        CompletableFuture<Result<int[]>> commit = commit(store, 1);
+        Patience.until("the commit to wait", () -> own.execute("SELECT" + WAITING), it -> it == 1);
+        own.execute("SELECT pg_cancel_backend(pid)" + WAITING);
+        assertThat(commit.join()).isInstanceOf(Result.Failed.class);
+      }
+    }
+  }
+
+  @Test
+  void aDatabaseThatHasGoneBackInTimeTakesNothingMore() throws SQLException {
+    try (PostgresStore store = open(server, "rewound")) {
+      fence(store).join();
+      assertThat(commit(store, 1).join()).isInstanceOf(Result.Ok.class);
+
+      server.execute("UPDATE rewound.shards SET sequence = 0");
+      assertThat(commit(store, 2).join()).isInstanceOf(Result.Failed.class);
+      server.execute("UPDATE rewound.shards SET epoch = 0");
+      assertThat(commit(store, 1).join()).isInstanceOf(Result.Failed.class);
+    }
+  }
+
+  @Test
+  void anEmptyDatabaseAtTheSameAddressIsNotUsed() throws SQLException {
+    try (PostgresStore store = open(server, "replaced")) {
+      server.execute("DROP SCHEMA replaced CASCADE");
+      Database.provision(server.url(), "replaced");
+
+      assertThat(fence(store).join().toString()).contains("another store");
+    }
+  }
+
+  private static PostgresStore open(PostgresServer at, String schema) throws SQLException {
+    return new PostgresStore(loop, Database.provision(at.url(), schema));
+  }
+
+  private static CompletableFuture<Result<Long>> fence(Store store) {
+    return ask(store, (it, done) -> it.fence(0, 1, done));
+  }
+
+  private static CompletableFuture<Result<int[]>> commit(Store store, int sequence) {
+    return ask(
+        store, (it, done) -> it.commit(0, commitOf(new Batch(0, 1, sequence).put("k", "v")), done));
+  }
+
+  private static <T> CompletableFuture<Result<T>> ask(
+      Store store, BiConsumer<Store, Consumer<Result<T>>> call) {
+    CompletableFuture<Result<T>> result = new CompletableFuture<>();
+    loop.execute(() -> call.accept(store, result::complete));
+    return result;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.tern.store.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tern.core.store.Store;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Objects;
+import java.util.Properties;
+import org.postgresql.Driver;
+
+/**
+ * Where one region's tables are.
+ *
+ * @param identity made with the tables, and checked on every connection
+ */
+public record Database(String url, String schema, String identity) {
+  /** Seconds of silence after which a server is given up, and the URL is tried afresh. */
+  private static final String SILENCE_S = "10";
+
+  /** Finds the region's tables, and makes them if no node has yet. */
+  public static Database provision(String url, String schema) throws SQLException {
+    try (Connection connection = dial(url, schema);
+        Statement sql = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      sql.execute("SELECT pg_advisory_xact_lock(" + schema.hashCode() + ")");
+      if (value(sql, "SELECT to_regclass('identity') IS NULL").equals("t")) {
+        if (value(sql, "SELECT current_schema() IS NULL").equals("t")) {
+          sql.execute("CREATE SCHEMA " + quoted(schema));
+        }
+        sql.execute(script());
+        sql.execute("INSERT INTO shards SELECT generate_series(0, " + Store.SYSTEM_SHARD + ")");
+      }
+      String identity = value(sql, "SELECT id FROM identity");
+      connection.commit();
+      return new Database(url, schema, identity);
+    }
+  }
+
+  /** A connection to exactly this store, whose commits are durable. */
+  Connection connect() throws SQLException {
+    Connection connection = dial(url, schema);
+    try (Statement sql = connection.createStatement()) {
+      require(
+          value(sql, "SELECT id FROM identity").equals(identity),
+          "the database holds another store than this node has been using; check the URL");
+      require(
+          value(sql, "SELECT pg_is_in_recovery()").equals("f"),
+          "the server is a standby, which may be behind; name the primary");
+      require(value(sql, "SHOW fsync").equals("on"), "the server has fsync off; turn it on");
+      if (!value(sql, "SHOW synchronous_commit").equals("remote_apply")) {
+        sql.execute("SET synchronous_commit = on");
+      }
+      // A commit that is cancelled while it waits for standbys reports success, with a warning.
+      sql.execute("SET statement_timeout = 0; SET client_min_messages = warning");
+      sql.execute("SET default_transaction_isolation = 'read committed'; SET jit = off");
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  private static Connection dial(String url, String schema) throws SQLException {
+    Properties options = new Properties();
+    options.setProperty("ApplicationName", "tern");
+    options.setProperty("currentSchema", quoted(schema));
+    options.setProperty("connectTimeout", "2");
+    options.setProperty("socketTimeout", SILENCE_S);
+    options.setProperty("targetServerType", "primary");
+    Connection connection = new Driver().connect(url, options);
+    require(connection != null, "the URL must start with jdbc:postgresql:");
+    return connection;
+  }
+
+  private static String quoted(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  private static void require(boolean holds, String otherwise) throws SQLException {
+    if (!holds) {
+      throw new SQLException(otherwise);
+    }
+  }
+
+  private static String value(Statement sql, String query) throws SQLException {
+    try (ResultSet rows = sql.executeQuery(query)) {
+      return rows.next() ? rows.getString(1) : "";
+    }
+  }
+
+  private static String script() {
+    try (InputStream in =
+        Objects.requireNonNull(Database.class.getResourceAsStream("schema.sql"))) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

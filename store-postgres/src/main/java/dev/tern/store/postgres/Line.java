@@ -1,0 +1,97 @@
+package dev.tern.store.postgres;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A thread and a connection for one kind of request. Whatever queues up while it is busy goes in
+ * its next round, in order, so a busy database gets larger statements and not more of them.
+ */
+final class Line<Q, A> implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Line.class);
+  private static final int MOST_QUEUED = 1 << 16;
+  private static final int MOST_A_ROUND = 256;
+  private static final int REDIAL_MS = 100;
+
+  /** Carries out a round. Requests that it leaves unanswered by throwing are failed. */
+  interface Work<Q, A> {
+    void serve(Connection connection, List<Request<Q, A>> round) throws SQLException;
+  }
+
+  private final Database database;
+  private final Work<Q, A> work;
+  private final BlockingQueue<Request<Q, A>> queue = new LinkedBlockingQueue<>(MOST_QUEUED);
+  private final Thread thread;
+  private @Nullable Connection connection;
+  private String lastTrouble = "";
+
+  Line(String name, Database database, Work<Q, A> work) {
+    this.database = database;
+    this.work = work;
+    this.thread = Thread.ofPlatform().name("tern-postgres-" + name).daemon().start(this::run);
+  }
+
+  void add(Request<Q, A> request) {
+    if (!queue.offer(request)) {
+      request.fail("too many requests wait for PostgreSQL");
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        List<Request<Q, A>> round = new ArrayList<>(List.of(queue.take()));
+        queue.drainTo(round, MOST_A_ROUND);
+        round.removeIf(Request::answered);
+        if (!round.isEmpty() && !serve(round)) {
+          Thread.sleep(REDIAL_MS);
+        }
+      }
+    } catch (InterruptedException _) {
+      hangUp();
+    }
+  }
+
+  private boolean serve(List<Request<Q, A>> round) {
+    try {
+      if (connection == null) {
+        connection = database.connect();
+      }
+      work.serve(connection, round);
+      lastTrouble = "";
+      return true;
+    } catch (SQLException | RuntimeException e) {
+      String trouble = "PostgreSQL failed: " + e.getMessage();
+      if (!trouble.equals(lastTrouble)) {
+        LOG.warn(trouble);
+      }
+      lastTrouble = trouble;
+      round.forEach(request -> request.fail(trouble));
+      hangUp();
+      return false;
+    }
+  }
+
+  private void hangUp() {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException e) {
+      LOG.debug("A broken connection would not close", e);
+    }
+    connection = null;
+  }
+}

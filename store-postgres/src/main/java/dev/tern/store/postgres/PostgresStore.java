@@ -1,0 +1,122 @@
+package dev.tern.store.postgres;
+
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import dev.tern.store.postgres.Lookups.Read;
+import dev.tern.store.postgres.Lookups.Scan;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One loop's way to a region's store in PostgreSQL. It takes at most five connections. */
+public final class PostgresStore implements Store, AutoCloseable {
+  private record Fence(int shard, long assignment) {}
+
+  private final Loop loop;
+  private final Line<Fence, Long> fences;
+  private final Line<Commit, int[]> commits;
+  private final Line<Commit, int[]> checks;
+  private final Line<Read, Optional<byte[]>> reads;
+  private final Line<Scan, Page> scans;
+
+  public PostgresStore(Loop loop, Database database) {
+    this.loop = loop;
+    fences = new Line<>("fence", database, PostgresStore::fenceAll);
+    commits = new Line<>("commit", database, Transaction::serve);
+    checks = new Line<>("check", database, Lookups::check);
+    reads = new Line<>("read", database, Lookups::read);
+    scans = new Line<>("scan", database, Lookups::scan);
+  }
+
+  @Override
+  public int groups() {
+    return 1;
+  }
+
+  @Override
+  public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
+    fences.add(new Request<>(loop, new Fence(shard, assignment), done));
+  }
+
+  @Override
+  public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
+    commits.add(new Request<>(loop, commit, done));
+  }
+
+  @Override
+  public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
+    checks.add(new Request<>(loop, commit, done));
+  }
+
+  @Override
+  public void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
+    reads.add(new Request<>(loop, new Read(mark, key), done));
+  }
+
+  @Override
+  public void scan(Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done) {
+    scans.add(new Request<>(loop, new Scan(mark, from, to, maxBytes), done));
+  }
+
+  @Override
+  public void close() {
+    List.of(fences, commits, checks, reads, scans).forEach(Line::close);
+  }
+
+  /** A warning is all that tells of a commit whose wait for the standbys was cancelled. */
+  static void requireNoWarning(Statement statement, ResultSet rows) throws SQLException {
+    for (SQLWarning warning :
+        new SQLWarning[] {
+          statement.getWarnings(), rows.getWarnings(), statement.getConnection().getWarnings()
+        }) {
+      if (warning != null) {
+        throw warning;
+      }
+    }
+  }
+
+  /** One statement can raise each shard's epoch only once, so a shard's second fence waits. */
+  private static void fenceAll(Connection connection, List<Request<Fence, Long>> round)
+      throws SQLException {
+    for (List<Request<Fence, Long>> left = round; !left.isEmpty(); ) {
+      Map<Integer, Request<Fence, Long>> firsts = new HashMap<>();
+      List<Request<Fence, Long>> later = new ArrayList<>();
+      for (Request<Fence, Long> request : left) {
+        if (firsts.putIfAbsent(request.question.shard(), request) != null) {
+          later.add(request);
+        }
+      }
+      Map<Integer, Long> epochs =
+          grant(connection, firsts.values().stream().map(it -> it.question).toList());
+      firsts.forEach((shard, request) -> request.succeed(epochs.getOrDefault(shard, DECLINED)));
+      left = later;
+    }
+  }
+
+  private static Map<Integer, Long> grant(Connection connection, List<Fence> fences)
+      throws SQLException {
+    Map<Integer, Long> epochs = new HashMap<>();
+    try (PreparedStatement call = connection.prepareStatement("SELECT * FROM fence(?, ?)")) {
+      call.setObject(1, fences.stream().mapToInt(Fence::shard).toArray());
+      call.setObject(2, fences.stream().mapToLong(Fence::assignment).toArray());
+      try (ResultSet rows = call.executeQuery()) {
+        requireNoWarning(call, rows);
+        while (rows.next()) {
+          epochs.put(rows.getInt(1), rows.getLong(2));
+        }
+      }
+    }
+    return epochs;
+  }
+}
