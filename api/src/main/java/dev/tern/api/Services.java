@@ -16,6 +16,14 @@ public interface Services {
       };
 
   /**
+   * What a node uses unless it is given others. Each service is made once: by the provider that is
+   * registered for {@link java.util.ServiceLoader}, or else by its own public constructor.
+   */
+  static Services discoveredBy(ClassLoader loader) {
+    return new DiscoveredServices(loader);
+  }
+
+  /**
    * The one instance that all of a node's threads share.
    *
    * @throws IllegalArgumentException if there is none

@@ -1,6 +1,7 @@
 package dev.tern.server;
 
 import dev.tern.api.Interceptor;
+import dev.tern.api.Services;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.Catalog;
 import dev.tern.server.config.BadConfig;
@@ -57,7 +58,7 @@ public final class Apps {
               .sorted(Comparator.comparing(it -> it.type().getName()))
               .map(ServiceLoader.Provider::get)
               .toList();
-      return new Catalog(types, interceptors, new AppServices(loader));
+      return new Catalog(types, interceptors, Services.discoveredBy(loader));
     } catch (ServiceConfigurationError | LinkageError | IllegalArgumentException e) {
       throw new BadConfig("cannot load the actors (" + e + "); check host.apps", e);
     }

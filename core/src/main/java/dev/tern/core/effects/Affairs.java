@@ -18,7 +18,6 @@ import dev.tern.core.state.Effect;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LiveState;
-import dev.tern.core.state.Outcomes;
 import dev.tern.core.state.Update;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,11 +56,6 @@ public final class Affairs {
 
   private static final int FIRINGS_A_TURN = 16;
   private static final int TRY_AGAIN_MS = 5000;
-
-  /** By then the outcomes of a deleted actor's last calls have expired, and a save drops them. */
-  private static final long TIDY_AFTER_MS = (Outcomes.KEPT_S + 120) * 1000;
-
-  private static final String EXPIRY = Reminder.RESERVED + "expiry";
 
   private record Arrival(Attempt attempt, Delivery delivery) {}
 
@@ -130,12 +124,12 @@ public final class Affairs {
           shard.site().stats().add(Stats.Event.ACTOR_DELETED);
           timers.clear();
           agenda.clear();
-          agenda.add(new Reminder(EXPIRY, wallMs() + TIDY_AFTER_MS, Send.deletion(id)));
+          agenda.add(Expiry.tidying(wallMs(), id));
         }
       }
     }
     if (type.expiryMs() > 0 && !live.deleted()) {
-      agenda.add(new Reminder(EXPIRY, wallMs() + type.expiryMs(), Send.deletion(id)));
+      agenda.add(Expiry.after(wallMs(), type, id));
     }
     agenda.keepAlarm();
     mailbag.dispatch();
@@ -233,8 +227,13 @@ public final class Affairs {
     for (int fired = 0;
         fired < most && !shard.batchFull() && agenda.takeDue(wallMs()) instanceof Reminder due;
         fired++) {
-      shard.site().stats().add(Stats.Event.REMINDER_FIRED);
-      fire(due.letter());
+      Reminder current = Expiry.current(due, type);
+      if (current != null && current.dueMs() > due.dueMs()) {
+        agenda.add(current);
+      } else if (current != null) {
+        shard.site().stats().add(Stats.Event.REMINDER_FIRED);
+        fire(current.letter());
+      }
     }
     agenda.resetAlarm(most == 0 ? wallMs() + TRY_AGAIN_MS : 1);
   }

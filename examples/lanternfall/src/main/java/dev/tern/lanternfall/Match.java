@@ -32,14 +32,14 @@ public class Match {
   static final int MAX_PLAYERS = 8;
   static final long GOLD_PER_POINT = 10;
   static final Duration LENGTH = Duration.ofHours(1);
-  static final Duration SHOWER_LENGTH = Duration.ofSeconds(2);
+  static final Duration SPARK_GAP = Duration.ofMillis(100);
 
   /** Where a player stands. */
   public record Standing(String player, int points) {}
 
   private final Map<String, Integer> points = new LinkedHashMap<>();
   private boolean over;
-  private boolean shower;
+  private int sparks;
 
   /** A match that nobody ends is ended by the clock. */
   @OnCreate
@@ -72,21 +72,21 @@ public class Match {
     return points.merge(player, context.random().nextInt(1, 4), Integer::sum);
   }
 
-  /** Starts a shower of sparks. It is only for show, so a timer will do to end it. */
+  /**
+   * Drops a spark, and so many more after it. They are only for show, so a timer will do: a crash
+   * just ends the shower early.
+   */
   @Update
-  public void startShower(UpdateContext context) {
-    shower = true;
-    context.startTimer("shower", SHOWER_LENGTH, MatchRef.self().endShower());
-  }
-
-  @Update
-  public void endShower() {
-    shower = false;
+  public void shower(UpdateContext context, int more) {
+    sparks++;
+    if (more > 0 && !over) {
+      context.startTimer("shower", SPARK_GAP, MatchRef.self().shower(more - 1));
+    }
   }
 
   @Query
-  public boolean showering() {
-    return shower;
+  public int sparks() {
+    return sparks;
   }
 
   /** Throws the match away, after a delay in which its players can still look at the scores. */

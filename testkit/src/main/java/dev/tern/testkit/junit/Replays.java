@@ -29,6 +29,9 @@ final class Replays {
 
   /** What a run of an update came to. Of one that threw, only the fact counts. */
   private record Outcome(byte @Nullable [] result, byte @Nullable [] state, List<String> asked) {
+    /** Follows the outcome of a run that the real context objected to, as no stand-in would. */
+    static final Outcome UNREPEATABLE = new Outcome(null, null, List.of("too much"));
+
     @Nullable String differenceFrom(Outcome other) {
       if ((result == null) != (other.result == null)) {
         return "threw only once";
@@ -66,7 +69,12 @@ final class Replays {
                 case "random" -> random;
                 default -> {
                   asked.add(called.getName());
-                  yield real == null ? null : forward(real, called, with);
+                  try {
+                    yield real == null ? null : forward(real, called, with);
+                  } catch (IllegalArgumentException objection) {
+                    outcome.add(Outcome.UNREPEATABLE);
+                    throw objection;
+                  }
                 }
               };
       outcome.add(new Outcome(null, null, List.of()));
@@ -105,7 +113,7 @@ final class Replays {
     }
     for (Noted it : noted) {
       String difference = it.turn().runAgain().differenceFrom(it.outcome().getFirst());
-      if (difference != null) {
+      if (difference != null && !it.outcome().contains(Outcome.UNREPEATABLE)) {
         throw new AssertionError(
             """
             %s.%s is not deterministic: run again on '%s', with the same state and arguments, it %s. \

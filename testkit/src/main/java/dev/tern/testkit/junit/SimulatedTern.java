@@ -1,5 +1,6 @@
 package dev.tern.testkit.junit;
 
+import dev.tern.api.Services;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.Catalog;
@@ -53,13 +54,21 @@ public final class SimulatedTern implements AutoCloseable {
 
   /** Starts a cluster that hosts exactly these actors. */
   public SimulatedTern(List<String> regions, int nodes, long seed, List<ActorType<?>> actors) {
+    this(regions, nodes, seed, actors, Services.discoveredBy(SimulatedTern.class.getClassLoader()));
+  }
+
+  /** Starts a cluster that hosts exactly these actors, with these services or fakes of them. */
+  public SimulatedTern(
+      List<String> regions, int nodes, long seed, List<ActorType<?>> actors, Services services) {
     if (regions.isEmpty() || nodes < 1) {
       throw new IllegalArgumentException("a cluster needs at least one region of one node");
     }
     world = new World(seed);
     cluster =
         new SimCluster(
-            world, new Catalog(actors.stream().map(replays::recording).toList()), Wiring.DIRECT);
+            world,
+            new Catalog(actors.stream().map(replays::recording).toList(), List.of(), services),
+            Wiring.DIRECT);
     for (String name : regions) {
       SimRegion region = cluster.start(new RegionShape(name, nodes, 1, 1, HOST_MEMORY_BYTES));
       clients.put(name, new SimulatedClient(this, region.connect(CallerSettings.defaults())));

@@ -50,6 +50,10 @@ public class Books {
             ? MultiTraderRef.to(gift.to()).accept(gift)
             : SingleTraderRef.to(gift.to()).accept(gift);
     context.send(accept.orElse(takeBack).orElse(ArchiveRef.to(Archive.KEY).keepUnclaimed(gift)));
+    if (gift.fate() == Fate.UNWELCOME) {
+      // With no fallback and no gold behind it. It must vanish, and hold up none that follow.
+      context.send(accept);
+    }
     if (gift.fate() == Fate.REGRETTED) {
       throw new IllegalStateException("regretted");
     }

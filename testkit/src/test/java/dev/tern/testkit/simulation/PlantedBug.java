@@ -5,9 +5,12 @@ import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Location;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
+import dev.tern.core.shard.Keys;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.Wiring;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Classic mistakes, each made by a decorator between a host and its port. */
@@ -83,6 +86,33 @@ enum PlantedBug implements Wiring {
                           : new Result.Ok<>(new Location(region, 1))));
         }
       };
+    }
+  },
+
+  /** A reminder is kept in its actor, and nothing tells the shard to wake that. */
+  NO_ALARM {
+    @Override
+    public Store store(Store store, Loop loop) {
+      return new LosingWrites(store, (key, _) -> key[0] == Keys.alarms(0)[0]);
+    }
+  },
+
+  /** Nothing tells a shard's next owner which actors have letters undelivered. */
+  NO_MAIL_MARK {
+    @Override
+    public Store store(Store store, Loop loop) {
+      byte outbox = Keys.mail(ActorId.of(0, ""))[0];
+      return new LosingWrites(
+          store, (key, _) -> key[0] == outbox && Arrays.equals(key, Keys.mail(Keys.actorOf(key))));
+    }
+  },
+
+  /** Deleting an actor removes its record, and leaves no mark. */
+  NO_TOMBSTONE {
+    @Override
+    public Store store(Store store, Loop loop) {
+      return new LosingWrites(
+          store, (_, value) -> new String(value, StandardCharsets.ISO_8859_1).endsWith("\0gone"));
     }
   };
 

@@ -20,8 +20,24 @@ final class PlantedBugTest {
     "DOUBTFUL_CLAIM, OneOrder"
   })
   void isCaught(PlantedBug bug, String invariant) {
+    assertCaught(LongStream.rangeClosed(1, MAX_SEEDS), bug, invariant);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NO_ALARM, RemindersFire",
+    "NO_MAIL_MARK, GoldIsConserved",
+    "NO_TOMBSTONE, DeletedStaysDeleted",
+    "REPLY_BEFORE_COMMIT, LettersArriveOnceAndInOrder"
+  })
+  void isCaughtByTheMarket(PlantedBug bug, String invariant) {
+    assertCaught(
+        LongStream.rangeClosed(1, MAX_SEEDS).filter(Simulation::hasMarket), bug, invariant);
+  }
+
+  private static void assertCaught(LongStream seeds, PlantedBug bug, String invariant) {
     OptionalLong caught =
-        LongStream.rangeClosed(1, MAX_SEEDS)
+        seeds
             .filter(
                 seed ->
                     new Simulation(seed, bug).run().failure() instanceof Violation it

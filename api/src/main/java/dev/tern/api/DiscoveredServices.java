@@ -1,20 +1,16 @@
-package dev.tern.server;
+package dev.tern.api;
 
-import dev.tern.api.Services;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentHashMap;
 
-/**
- * The services in an application's jars. Each is made once: by the provider that is registered for
- * {@link ServiceLoader}, or else by its own public constructor.
- */
-final class AppServices implements Services {
+/** See {@link Services#discoveredBy}. */
+final class DiscoveredServices implements Services {
   private final ClassLoader loader;
   private final Map<Class<?>, Object> made = new ConcurrentHashMap<>();
 
-  AppServices(ClassLoader loader) {
+  DiscoveredServices(ClassLoader loader) {
     this.loader = loader;
   }
 

@@ -1,0 +1,259 @@
+package dev.tern.cli.acceptance;
+
+import static dev.tern.cli.acceptance.Patience.insist;
+import static dev.tern.cli.acceptance.Patience.keys;
+import static dev.tern.cli.acceptance.Patience.sleepMs;
+import static dev.tern.cli.acceptance.Patience.together;
+import static dev.tern.cli.acceptance.Patience.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Rejected;
+import dev.tern.api.Tern;
+import dev.tern.api.View;
+import dev.tern.lanternfall.Guild;
+import dev.tern.lanternfall.GuildRef;
+import dev.tern.lanternfall.MatchRef;
+import dev.tern.lanternfall.Player;
+import dev.tern.lanternfall.PlayerRef;
+import dev.tern.lanternfall.Treasury;
+import dev.tern.lanternfall.TreasuryRef;
+import dev.tern.local.ClusterSpec;
+import dev.tern.local.LocalCluster;
+import dev.tern.local.RegionSpec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** Lanternfall's letters, reminders, timers, deletions and services, on real processes. */
+@EnabledOnOs(OS.LINUX)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class EffectsIT {
+  private static final long STARTING_GOLD = 100;
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void up() {
+    cluster = new TestCluster(EffectsIT.class);
+    ClusterSpec spec =
+        ClusterSpec.builder()
+            .basePort(ClusterSpec.freeBasePort())
+            .apps(List.of(ClusterSpec.appOf(Player.class)))
+            .faultShim(true)
+            .settings(Map.of("store.memory_mib", 64))
+            .jvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"))
+            .region(new RegionSpec("virginia", 3, 1, 384, false))
+            .region(new RegionSpec("oregon", 1, 1, 384, false))
+            .region(new RegionSpec("frankfurt", 1, 1, 384, false))
+            .build();
+    LocalCluster.create(cluster.dir(), spec).up();
+  }
+
+  @AfterAll
+  static void down() throws IOException {
+    cluster.close();
+  }
+
+  @AfterEach
+  void mend() {
+    cluster.mend();
+  }
+
+  @Test
+  @Order(1)
+  void giftsConserveGoldThroughAKillACutMovesRejectionsAndClosedAccounts() {
+    List<String> names = keys("giver", 24);
+    List<String> closing = names.subList(0, 4);
+    together(names.subList(4, 8), name -> update("oregon", name, it -> it.declineGifts(true)));
+    AtomicBoolean giving = new AtomicBoolean(true);
+    CompletableFuture<List<Integer>> gifts =
+        CompletableFuture.supplyAsync(
+            () -> together(names, name -> giveWhile(giving, name, names)),
+            work -> Thread.ofVirtual().start(work));
+
+    sleepMs(2000);
+    cluster.run("fault kill virginia-2");
+    sleepMs(2000);
+    cluster.run("fault cut virginia oregon");
+    together(closing, name -> update("frankfurt", name, PlayerRef::closeAccount));
+    sleepMs(2000);
+    cluster.run("fault heal");
+    giving.set(false);
+
+    assertThat(gifts.join().stream().mapToInt(it -> it).sum()).isGreaterThan(names.size());
+    long allGold = STARTING_GOLD * names.size();
+    until("every gift to arrive", () -> goldOf(names) + crownsGold(), it -> it == allGold);
+    sleepMs(4000);
+    assertThat(goldOf(names) + crownsGold()).as("once any repeat has come").isEqualTo(allGold);
+    closing.forEach(name -> assertThat(outcome(() -> player("virginia", name).login())).isEmpty());
+  }
+
+  @Test
+  @Order(2)
+  void remindersFireOnceAfterAKillAndADeletedMatchStaysDeleted() {
+    List<String> crafters = keys("crafter", 30);
+    Tern virginia = cluster.client("virginia");
+    List<MatchRef> matches =
+        crafters.stream().map(_ -> MatchRef.of(virginia, virginia.mintKey())).toList();
+    together(crafters, name -> update("virginia", name, PlayerRef::craftLantern));
+    together(matches, match -> insist(() -> match.discard(Duration.ofSeconds(3))));
+
+    cluster.run("fault kill virginia-1");
+
+    crafters.forEach(name -> awaitLantern("virginia", name));
+    matches.forEach(EffectsIT::awaitDeleted);
+    cluster.mend();
+    cluster.run("fault kill virginia-3");
+    together(matches, match -> assertThat(outcome(() -> match.enter("late"))).isEmpty());
+  }
+
+  @Test
+  @Order(3)
+  void timersServicesAndBlockingWorkServeAClient() {
+    Tern oregon = cluster.client("oregon");
+    MatchRef match = MatchRef.of(oregon, oregon.mintKey());
+    insist(() -> match.withIdempotencyKey("shower").shower(9));
+    until("the shower to end", () -> insist(match::sparks), sparks -> sparks == 10);
+
+    assertThat(update("oregon", "buyer", it -> it.redeem("gold-250-x7k"))).contains(350L);
+    assertThat(update("oregon", "buyer", it -> it.redeem("forged"))).isEmpty();
+
+    GuildRef guild = GuildRef.of(oregon, "moths");
+    insist(() -> guild.enlist("buyer"));
+    insist(() -> guild.withIdempotencyKey("ad").say("buyer", "see http://spam.example"));
+    assertThat(insist(() -> guild.withView(View.LATEST).chat()))
+        .extracting(Guild.Message::text)
+        .containsExactly("see [link]");
+  }
+
+  @Test
+  @Order(4)
+  void onlyTheConfirmedUpdateOfAGuildSendsAnything() {
+    GuildRef near = GuildRef.of(cluster.client("virginia"), "owls");
+    GuildRef far = GuildRef.of(cluster.client("oregon"), "owls");
+    insist(() -> near.enlist("owl"));
+    together(keys("light", 7), key -> insist(() -> near.withIdempotencyKey(key).kindle("owl")));
+    until("oregon to see the light", () -> insist(far::light), light -> light == 7);
+    cluster.run("fault cut oregon");
+
+    var hope = insist(() -> far.withIdempotencyKey("far").tentatively().shareOut());
+    assertThat(hope.result()).isEqualTo(7);
+    assertThat(insist(() -> near.withIdempotencyKey("near").shareOut())).isEqualTo(7);
+    cluster.run("fault heal");
+
+    assertThat(hope.verdict())
+        .failsWithin(Patience.LIMIT)
+        .withThrowableThat()
+        .withMessageContaining("too dim");
+    sleepMs(1000);
+    until("the share", () -> goldOf(List.of("owl")), gold -> gold == STARTING_GOLD + 7);
+  }
+
+  @Test
+  @Order(5)
+  void lettersAndRemindersLeaveWithTheirRegion() {
+    update("virginia", "friend", PlayerRef::login);
+    update("oregon", "emigrant", PlayerRef::login);
+    cluster.run("fault cut virginia oregon");
+    update("oregon", "emigrant", it -> it.give("friend", 30));
+    update("oregon", "emigrant", PlayerRef::craftLantern);
+
+    cluster.run("region leave oregon --heir frankfurt");
+
+    awaitLantern("frankfurt", "emigrant");
+    until("the gift", () -> goldOf(List.of("friend")), gold -> gold == STARTING_GOLD + 30);
+  }
+
+  @Test
+  @Order(6)
+  void aMatchExpiresAfterAWeek() {
+    Tern frankfurt = cluster.client("frankfurt");
+    MatchRef match = MatchRef.of(frankfurt, frankfurt.mintKey());
+    insist(() -> match.enter("ana"));
+
+    cluster.local().faults().stepClock("frankfurt-1", Duration.ofHours(2).toMillis());
+    until("time to be up", () -> outcome(() -> match.enter("ana")), Optional::isEmpty);
+    assertThat(insist(match::standings)).hasSize(1);
+    cluster.local().faults().stepClock("frankfurt-1", Duration.ofDays(8).toMillis());
+
+    awaitDeleted(match);
+  }
+
+  /** Returns how many gifts were confirmed. */
+  private static int giveWhile(AtomicBoolean giving, String name, List<String> friends) {
+    Random random = new Random(name.hashCode());
+    List<String> regions = cluster.local().regions();
+    int confirmed = 0;
+    while (giving.get()) {
+      String region = regions.get(random.nextInt(regions.size()));
+      String friend = friends.get(random.nextInt(friends.size()));
+      boolean moves = random.nextInt(10) == 0;
+      long amount = random.nextInt(1, 10);
+      Optional<Long> left =
+          update(region, name, it -> (moves ? it.moveHere() : it).give(friend, amount));
+      confirmed += left.isPresent() ? 1 : 0;
+    }
+    return confirmed;
+  }
+
+  private static void awaitLantern(String region, String name) {
+    Map<Player.Item, Integer> items =
+        until(
+            name + "'s lantern",
+            () -> insist(player(region, name)::profile).items(),
+            it -> !it.isEmpty());
+    assertThat(items).isEqualTo(Map.of(Player.Item.LANTERN, 1));
+  }
+
+  private static void awaitDeleted(MatchRef match) {
+    until("a match to be deleted", () -> outcome(match::standings), Optional::isEmpty);
+  }
+
+  private static long goldOf(List<String> names) {
+    return together(names, name -> outcome(player("frankfurt", name)::gold).orElse(0L)).stream()
+        .mapToLong(it -> it)
+        .sum();
+  }
+
+  private static long crownsGold() {
+    return insist(TreasuryRef.of(cluster.client("frankfurt"), Treasury.CROWN)::gold);
+  }
+
+  private static <T> Optional<T> update(
+      String region, String name, Function<PlayerRef, CompletableFuture<T>> call) {
+    PlayerRef once = player(region, name).withIdempotencyKey(UUID.randomUUID().toString());
+    return outcome(() -> call.apply(once));
+  }
+
+  /** Empty if the call is rejected, or has no result. */
+  private static <T> Optional<T> outcome(Supplier<CompletableFuture<T>> call) {
+    try {
+      return Optional.ofNullable(insist(call));
+    } catch (CompletionException failure) {
+      assertThat(failure).hasCauseInstanceOf(Rejected.class);
+      return Optional.empty();
+    }
+  }
+
+  private static PlayerRef player(String region, String name) {
+    return PlayerRef.of(cluster.client(region), name);
+  }
+}
