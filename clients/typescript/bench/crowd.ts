@@ -1,5 +1,5 @@
 // What a crowd of watchers costs one node, and the actor that they watch. journal/watching.md has
-// the results. Usage: npx tsc && node dist/bench/crowd.js WATCHERS...
+// the results. Usage: npm run build && node dist/bench/crowd.js WATCHERS...
 import { fork } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";

@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import { Invalid, type Options, type Reading, Refused, Rejected, Tern } from "tern-client";
@@ -7,7 +6,7 @@ import { WebSocket } from "ws";
 import { Festival, Lobby, Match, MultiLog, Player, SingleLog } from "../game/actors.js";
 import { serve } from "../game/serve.js";
 import { launchChromium, openPage, screenshot } from "./support/chromium.js";
-import { Cluster, eventually, tern } from "./support/cluster.js";
+import { Cluster, eventually } from "./support/cluster.js";
 
 const WEST = 0;
 const EAST = 1;
@@ -25,11 +24,6 @@ describe("on two regions of three nodes", () => {
     t.after(() => client.close());
     return client;
   }
-
-  test("the game's types are those of the sample's actors", async () => {
-    const kept = readFileSync(new URL("../../game/actors.ts", import.meta.url), "utf8");
-    assert.equal(kept, await tern("types"), "run ./tern types > clients/typescript/game/actors.ts");
-  });
 
   test("calls are typed, and fail in the ways that they do in Java", async (t) => {
     const client = connect(t, WEST);

@@ -28,6 +28,7 @@ class LayeringTest {
           List.of("client", "store"),
           List.of("transport"),
           List.of("core"),
+          List.of("codegen"),
           List.of("api"));
 
   /** Calls whose outcome the simulator's seed would not decide, as {@code Class.method/arity}. */

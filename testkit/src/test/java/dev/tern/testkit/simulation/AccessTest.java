@@ -14,6 +14,7 @@ import dev.tern.core.Catalog;
 import dev.tern.core.access.KeyPattern;
 import dev.tern.core.access.Pass;
 import dev.tern.core.access.Rule;
+import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
@@ -145,6 +146,24 @@ final class AccessTest {
     }
 
     assertThat(version(MultiProbeRef.Requests.look("guild-1"))).isEqualTo(4);
+  }
+
+  @Test
+  void aPlayerWatchesOnlyTheirOwnActorAndOnlyWhileTheirTokenLasts() {
+    SimClient ana = player(scenario.west, "ana");
+    List<Answer> own = new ArrayList<>();
+    List<Answer> foreign = new ArrayList<>();
+    ana.caller().watch(SingleProbeRef.Requests.look("ana"), own::add);
+    ana.caller().watch(SingleProbeRef.Requests.look("bo"), foreign::add);
+    scenario.world.runForMs(2000);
+    assertThat(own).singleElement().isInstanceOf(Answer.Confirmed.class);
+    assertThat(foreign).singleElement().matches(it -> is(Flaw.FORBIDDEN, it));
+
+    keysTrusted = false;
+    outcome(scenario.inWest, append("ana", 1));
+    scenario.world.runForMs(CallMessage.Await.RENEW_MS);
+
+    assertThat(own).hasSize(2).last().matches(it -> is(Flaw.UNAUTHENTICATED, it));
   }
 
   @Test
