@@ -78,6 +78,12 @@ final class CallCommand implements Callable<Integer> {
       description = "On a secured local cluster, call as this player (default: as a service).")
   @Nullable String subject;
 
+  @Option(
+      names = "--authority",
+      paramLabel = "PEM",
+      description = "The certificate that vouches for the node at --url.")
+  @Nullable Path authority;
+
   @Parameters(index = "0", paramLabel = "TYPE/KEY/METHOD", description = "As in Player/ana/spend.")
   String target;
 
@@ -102,6 +108,9 @@ final class CallCommand implements Callable<Integer> {
           subject == null
               ? local.token("tern", Role.SERVICE)
               : local.token(Identity.of(subject), Duration.ofMinutes(1));
+    }
+    if (authority != null) {
+      client.sslContext(Credentials.trusting(authority));
     }
     try (HttpClient http = client.build()) {
       for (var entrance : entrances().entrySet()) {

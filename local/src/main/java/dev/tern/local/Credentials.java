@@ -45,19 +45,23 @@ public record Credentials(Path folder, String cluster) {
 
   /** For HTTP clients. It trusts this cluster's nodes, and no one else. */
   public SSLContext trust() {
-    try (InputStream in = Files.newInputStream(authority())) {
+    return trusting(authority());
+  }
+
+  /** Trusts the authority whose certificate is in this file, and no one else. */
+  public static SSLContext trusting(Path authority) {
+    try (InputStream in = Files.newInputStream(authority)) {
       KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
       trusted.load(null, null);
       trusted.setCertificateEntry(
-          cluster, CertificateFactory.getInstance("X.509").generateCertificate(in));
+          "authority", CertificateFactory.getInstance("X.509").generateCertificate(in));
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(trusted);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
       return context;
     } catch (IOException | GeneralSecurityException e) {
-      throw new LocalClusterException(
-          "Cannot read " + authority() + ". Has the cluster been up?", e);
+      throw new LocalClusterException("Cannot read a certificate from " + authority + ".", e);
     }
   }
 
