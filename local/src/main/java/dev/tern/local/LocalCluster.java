@@ -215,6 +215,11 @@ public final class LocalCluster {
     return new NodeAdmin(node(node)).ready();
   }
 
+  /** Has a node drop its idle actors from memory. One that is slow to answer still does so. */
+  public void evictIdle(String node) {
+    var _ = new NodeAdmin(node(node)).evictIdle();
+  }
+
   public Path dir() {
     return folder.root();
   }

@@ -35,6 +35,10 @@ record NodeAdmin(LocalNode node) {
     return advance("/v1/admin/node/drain");
   }
 
+  Optional<Progress> evictIdle() {
+    return advance("/v1/admin/node/evict");
+  }
+
   private int status(String path) {
     try {
       HttpURLConnection request = open("GET", path);

@@ -116,6 +116,14 @@ final class NodeOperations implements Operations {
     return CompletableFuture.completedFuture(new Progress(false, doing));
   }
 
+  @Override
+  public CompletableFuture<Progress> evictIdle() {
+    return parts
+        .askHosts(loop -> loop.host().evictIdle())
+        .thenApply(counts -> counts.stream().mapToLong(it -> it).sum())
+        .thenApply(count -> new Progress(true, count + " idle actors were dropped from memory"));
+  }
+
   synchronized CompletableFuture<Void> drainHosts() {
     if (hostsDrained == null) {
       hostsDrained = parts.drainHosts();

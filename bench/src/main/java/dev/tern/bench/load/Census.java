@@ -56,9 +56,19 @@ public final class Census {
     this.progress = progress;
   }
 
-  /** Creates this part's stored actors from their homes, and then reads the live ones once. */
+  /**
+   * Creates this part's stored actors from their homes, and then reads the live ones once. Those
+   * that are not live come first and are then evicted, so that calling one really is a cold call.
+   */
   public void load() throws IOException, InterruptedException {
-    require("loaded", sweep("loading", actor -> actor < world.storedActors(), -1, Load::new));
+    IntPredicate dormant = actor -> actor < world.storedActors() && !world.isLive(actor);
+    if (IntStream.range(0, world.storedActors()).anyMatch(dormant)) {
+      require("loaded", sweep("loading the dormant", dormant, -1, Load::new));
+      for (int region : part.regions()) {
+        site.eviction().evictIdle(region);
+      }
+    }
+    require("loaded", sweep("loading", world::isLive, -1, Load::new));
     require("read", sweep("waking", world::isLive, -1, Wake::new));
   }
 

@@ -73,6 +73,7 @@ public final class Generator implements AutoCloseable {
                 region,
                 i * part.of() + part.index(),
                 count * part.of(),
+                Math.max(1, (int) site.linger().toMillis()),
                 clock,
                 checker.feed());
         lanes.add(lane);
@@ -123,7 +124,8 @@ public final class Generator implements AutoCloseable {
                 () -> {
                   while (dialling) {
                     try {
-                      TernClient client = site.connect(region, settings, CONNECT_PATIENCE);
+                      TernClient client =
+                          site.withoutLinger().connect(region, settings, CONNECT_PATIENCE);
                       clients.add(client);
                       stage.roll().learn(region, client.mintKey());
                       stage.gates().putIfAbsent(region, client);

@@ -33,6 +33,7 @@ final class Lane {
 
   private final Stage stage;
   private final int region;
+  private final int roundMs;
   private final RunClock clock;
   private final Checker.Feed feed;
   private final Scorecard scorecard;
@@ -47,7 +48,18 @@ final class Lane {
   private int nextMs;
   private long open;
 
-  Lane(Stage stage, int region, int lane, int lanes, RunClock clock, Checker.Feed feed) {
+  /**
+   * The lane makes the calls that have come due once in {@code roundMs}, and sends them together.
+   */
+  Lane(
+      Stage stage,
+      int region,
+      int lane,
+      int lanes,
+      int roundMs,
+      RunClock clock,
+      Checker.Feed feed) {
+    this.roundMs = roundMs;
     this.stage = stage;
     this.region = region;
     this.clock = clock;
@@ -167,7 +179,11 @@ final class Lane {
     int endMs = stage.world().timeline().endMs();
     double nowMs = clock.nowMs();
     try {
-      play((int) Math.min(nowMs, Math.min(endMs, Math.max(nextMs, connectedMs) + MOST_MS_A_TURN)));
+      play(
+          (int)
+              Math.min(
+                  nowMs,
+                  Math.min(endMs, Math.max(nextMs, connectedMs) + roundMs + MOST_MS_A_TURN)));
     } catch (RuntimeException e) {
       failure = e;
       drained = true;
@@ -178,7 +194,7 @@ final class Lane {
       feed.flush();
     }
     drained = nextMs == endMs && open == 0;
-    double waitMs = nextMs == endMs ? FLUSH_EVERY_MS : nextMs + 1 - clock.nowMs();
+    double waitMs = nextMs == endMs ? FLUSH_EVERY_MS : nextMs + roundMs - clock.nowMs();
     loop().schedule((long) (Math.max(0, waitMs) * 1e6), this::turn);
   }
 

@@ -19,8 +19,20 @@ import java.util.function.UnaryOperator;
  */
 public record Site(
     IntFunction<List<Address>> seeds,
+    Eviction eviction,
     Duration linger,
     UnaryOperator<TernClient.Builder> credentials) {
+
+  /** For a client whose caller keeps the pace itself, and whose calls should not wait twice. */
+  Site withoutLinger() {
+    return new Site(seeds, eviction, Duration.ZERO, credentials);
+  }
+
+  /** Has a region's nodes drop their idle actors from memory. */
+  public interface Eviction {
+    void evictIdle(int region) throws IOException, InterruptedException;
+  }
+
   /** Throws {@link UncheckedIOException} if the region does not answer in time. */
   TernClient connect(int region, CallerSettings settings, Duration patience) {
     List<Address> nodes = seeds.apply(region);

@@ -5,8 +5,13 @@ import dev.tern.bench.workload.Workload;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.ConfigFile;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -112,6 +117,25 @@ public final class Fleet {
     return in(workload.regions().get(region)).stream()
         .map(it -> new Address(it.region(), it.host(), it.port(), 0))
         .toList();
+  }
+
+  /** Has a region's nodes drop their idle actors from memory. */
+  void evictIdle(int region) throws IOException, InterruptedException {
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      for (Node node : in(workload.regions().get(region)).stream().filter(this::founds).toList()) {
+        URI root = URI.create("http://" + node.host() + ":" + (node.port() + 1));
+        HttpRequest request =
+            HttpRequest.newBuilder(root.resolve("/v1/admin/node/evict"))
+                .POST(HttpRequest.BodyPublishers.noBody())
+                .timeout(Duration.ofSeconds(30))
+                .build();
+        HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+        // A node that is slow to answer says 503, and evicts all the same.
+        if (response.statusCode() != 200 && response.statusCode() != 503) {
+          throw new IOException(root + " would not evict its idle actors: " + response.body());
+        }
+      }
+    }
   }
 
   /**

@@ -25,13 +25,17 @@ final class Layout {
   private static final double MIB = 1 << 20;
   private static final double GIB = 1 << 30;
   private static final int REPLICAS = 3;
-  private static final int CALLS_PER_LOOP_S = 60_000;
 
   /**
    * A node this busy keeps its optimizing compiler even on a machine with fewer cores than nodes.
    */
   private static final int WORTH_OPTIMIZING_PER_S = 2500;
 
+  /** Half a loop's time is left for bursts, and for the shards of a node that fails. */
+  private static final int LOOP_MICROS_A_SECOND = 500_000;
+
+  private static final int MICROS_A_CALL = 4;
+  private static final int BYTES_A_MICRO = 120;
   private static final int MOST_LOOPS = 8;
   private static final int ACTOR_OVERHEAD_BYTES = 200;
   private static final int GENERATOR_BYTES_AN_ACTOR = 150;
@@ -138,9 +142,32 @@ final class Layout {
   }
 
   private int loops(World world) {
+    double busiest =
+        IntStream.range(0, workload.regions().size())
+            .mapToDouble(it -> world.peakRate(it, this::micros) / nodes(it))
+            .max()
+            .orElse(0);
     return options.loops() > 0
         ? options.loops()
-        : Math.clamp((long) Math.ceil(busiestNodePerS(world) / CALLS_PER_LOOP_S), 1, MOST_LOOPS);
+        : Math.clamp((long) Math.ceil(busiest / LOOP_MICROS_A_SECOND), 1, MOST_LOOPS);
+  }
+
+  /** About what a call, and those nested in it, take of the hosts' loops. */
+  private double micros(Op op) {
+    // A hot actor stays decoded. A multi-instance update runs on its copy and on its sequencer.
+    double stateBytes =
+        op.target().choice() == Op.Choice.HOT
+            ? 0
+            : workload.kinds().of(op.kind()).stateBytes().mean();
+    int runs = op.kind().multiInstance() && op.action().writes() ? 2 : 1;
+    double bytes = runs * stateBytes + op.requestBytes().mean() + op.replyBytes().mean();
+    double micros = runs * (MICROS_A_CALL + op.cpuUs()) + bytes / BYTES_A_MICRO;
+    for (Op.Then then : op.then()) {
+      for (Op callee : workload.ops()) {
+        micros += callee.name().equals(then.op()) ? then.count() * micros(callee) : 0;
+      }
+    }
+    return micros;
   }
 
   /**

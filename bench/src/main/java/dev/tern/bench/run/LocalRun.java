@@ -17,7 +17,6 @@ import dev.tern.bench.workload.Scale;
 import dev.tern.bench.workload.Workload;
 import dev.tern.bench.world.World;
 import dev.tern.client.TernClient;
-import dev.tern.core.port.Address;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.Credentials;
 import dev.tern.local.LocalCluster;
@@ -34,12 +33,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -100,7 +101,12 @@ public final class LocalRun {
   private Report run() throws IOException, InterruptedException {
     Roll roll = new Roll(world);
     Part part = Part.whole(world.workload().regions().size());
-    Site site = new Site(this::seeds, options.linger(), this::authorize);
+    Site site =
+        new Site(
+            region -> nodesOf(region, LocalNode::address),
+            region -> nodesOf(region, LocalNode::name).forEach(cluster::evictIdle),
+            options.linger(),
+            this::authorize);
     Meter meter = new Meter(this::watchNodes);
     try (Checker checker = Drive.checker(world.workload(), roll, true);
         Drive drive = new Drive(world, roll, part, site, checker, say)) {
@@ -140,14 +146,17 @@ public final class LocalRun {
     census.load();
     if (options.measureHeap()) {
       long growth = LiveHeap.bytes(cluster.nodes()) - emptyBytes;
-      double body =
-          IntStream.range(0, world.storedActors()).map(world::bodyBytes).average().orElse(0);
+      IntSummaryStatistics live =
+          IntStream.range(0, world.storedActors())
+              .filter(world::isLive)
+              .map(world::bodyBytes)
+              .summaryStatistics();
       notes.add(
           String.format(
               Locale.ROOT,
-              "loading grew the nodes' live heaps by %,d bytes an actor, whose body has %,.0f on average",
-              growth / Math.max(1, world.storedActors()),
-              body));
+              "loading grew the nodes' live heaps by %,d bytes a live actor, whose body has %,.0f on average",
+              growth / Math.max(1, live.getCount()),
+              live.getAverage()));
       say.accept(notes.getLast());
     }
   }
@@ -196,12 +205,9 @@ public final class LocalRun {
     }
   }
 
-  private List<Address> seeds(int region) {
+  private <T> List<T> nodesOf(int region, Function<LocalNode, T> what) {
     String name = world.workload().regions().get(region);
-    return cluster.nodes().stream()
-        .filter(it -> it.region().equals(name))
-        .map(LocalNode::address)
-        .toList();
+    return cluster.nodes().stream().filter(it -> it.region().equals(name)).map(what).toList();
   }
 
   /** Returns the nodes' processes, and notes any that ended by itself. */

@@ -37,7 +37,7 @@ public final class RemoteRun {
       Workload workload, Scale scale, Fleet fleet, Duration linger, Consumer<String> say) {
     this.world = new World(workload, scale);
     this.roll = new Roll(world);
-    this.site = new Site(fleet::seeds, linger, UnaryOperator.identity());
+    this.site = new Site(fleet::seeds, fleet::evictIdle, linger, UnaryOperator.identity());
     this.say = say;
   }
 

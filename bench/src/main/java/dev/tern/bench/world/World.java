@@ -10,6 +10,7 @@ import dev.tern.bench.workload.Workload.Hot;
 import dev.tern.bench.workload.Workload.Phase;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -155,9 +156,17 @@ public final class World {
 
   /** The most calls a second that a region ever makes, looked at every tenth of a second. */
   public double peakRate(int region) {
+    return peakRate(region, _ -> 1);
+  }
+
+  /** The same, with each op's calls weighed. */
+  public double peakRate(int region, ToDoubleFunction<Op> weight) {
     return IntStream.range(0, timeline.endMs() / 100)
         .mapToDouble(
-            tenth -> workload.ops().stream().mapToDouble(op -> rate(op, region, tenth * 100)).sum())
+            tenth ->
+                workload.ops().stream()
+                    .mapToDouble(op -> weight.applyAsDouble(op) * rate(op, region, tenth * 100))
+                    .sum())
         .max()
         .orElse(0);
   }

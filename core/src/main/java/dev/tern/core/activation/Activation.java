@@ -24,7 +24,9 @@ public abstract class Activation implements Chores.Chore {
   /** A state above this size stays decoded for a while, since decoding it again would cost more. */
   protected static final int LARGE_BYTES = 16 << 10;
 
-  private static final int LINGER_MS = 2000;
+  /** Short, so that the little room for lingering goes to those that are called most. */
+  private static final int LINGER_MS = 150;
+
   private static final int MAX_DEFERRED = 1 << 20;
 
   private enum Phase {

@@ -61,6 +61,9 @@ public final class Host implements Tenant {
    */
   private static final long LEAST_WORKING_BYTES = 32 << 20;
 
+  /** What stays decoded is copied by each pause of the garbage collector, twice over. */
+  private static final long MOST_LINGERING_BYTES = 8 << 20;
+
   private final Site site;
   private final Catalog catalog;
   private final HostSettings settings;
@@ -105,7 +108,7 @@ public final class Host implements Tenant {
             new Silence(loop),
             stats,
             new Shelf(memory * 3 / 4),
-            new Budget(memory / 16),
+            new Budget(Math.min(memory / 16, MOST_LINGERING_BYTES)),
             new Budget(memory / 16),
             new Budget(working),
             new Output(4096),
@@ -150,6 +153,17 @@ public final class Host implements Tenant {
     long count = 0;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       count += serving(shard) instanceof Tenancy tenancy ? tenancy.actorsInMemory() : 0;
+    }
+    return count;
+  }
+
+  /** Drops every actor that is at rest from memory, and returns how many there were. */
+  public long evictIdle() {
+    long count = actorsInMemory();
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      if (serving(shard) instanceof Tenancy tenancy) {
+        tenancy.evictIdle(-1);
+      }
     }
     return count;
   }

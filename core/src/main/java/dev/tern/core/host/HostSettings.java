@@ -12,7 +12,7 @@ package dev.tern.core.host;
  */
 public record HostSettings(long memoryBytes, long commitIntervalNanos, long idleS, long leaseMs) {
   public static HostSettings defaults(long memoryBytes) {
-    return new HostSettings(memoryBytes, 4_000_000, 30 * 60, 0);
+    return new HostSettings(memoryBytes, 6_000_000, 30 * 60, 0);
   }
 
   public HostSettings withCommitIntervalNanos(long nanos) {

@@ -28,6 +28,10 @@ public final class JvmOptions {
         "-XX:G1HeapRegionSize=4m",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+UseTransparentHugePages",
+        // With less inlining the optimizing compiler has under half the work; see journal/peak.md.
+        "-XX:FreqInlineSize=120",
+        "-XX:InlineSmallCode=1000",
+        "-XX:MaxInlineLevel=9",
         // So that all the compiler's threads are there when the node lowers their priority.
         "-XX:-UseDynamicNumberOfCompilerThreads",
         // A dead node is replaced in seconds; one that limps on is not.

@@ -26,5 +26,7 @@ public interface Operations {
 
   CompletableFuture<Progress> drainNode();
 
+  CompletableFuture<Progress> evictIdle();
+
   CompletableFuture<Progress> declareGone(Address node);
 }

@@ -60,6 +60,11 @@ final class OperatorRoutes {
     return respond(operations.drainNode(), OperatorRoutes::tell);
   }
 
+  CompletableFuture<Response> evictIdle(Target target) {
+    target.allowOnly(List.of());
+    return respond(operations.evictIdle(), OperatorRoutes::tell);
+  }
+
   CompletableFuture<Response> declareGone(Target target) {
     target.allowOnly(List.of("node"));
     try {

@@ -125,6 +125,7 @@ final class Router {
       }
       case "/v1/admin/region/leave" -> operator.leaveRegion(target);
       case "/v1/admin/node/drain" -> operator.drainNode(target);
+      case "/v1/admin/node/evict" -> operator.evictIdle(target);
       case "/v1/admin/replicas/gone" -> operator.declareGone(target);
       default -> throw unknown("POST " + path);
     };

@@ -127,6 +127,11 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Progress> evictIdle() {
+    return CompletableFuture.completedFuture(new Progress(false, "evicting"));
+  }
+
+  @Override
   public CompletableFuture<Progress> declareGone(Address node) {
     return CompletableFuture.completedFuture(new Progress(true, node.toString()));
   }
