@@ -29,7 +29,6 @@ record HostLoop(Endpoint endpoint, StoreAdapters stores, Membership membership, 
             config.store().groups(),
             config.store().directory());
     Store store = backing.storeFor(loop, stores);
-    loop.napWhenBusy(config.host().napNanos());
     MembershipSettings place =
         new MembershipSettings(loop.address(), config.name(), config.zone(), config.seeds());
     Membership membership = new Membership(loop, loop, store, stores.directory(), place);

@@ -42,7 +42,7 @@ record Parts(List<HostLoop> hosts, @Nullable StoreNode store, List<Gateway> gate
             .mapToObj(
                 id ->
                     HostLoop.start(
-                        transport.endpoint(id),
+                        transport.endpoint(id, config.host().lingerNanos()),
                         config,
                         catalog,
                         backing))

@@ -97,11 +97,6 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     return loop.inEventLoop();
   }
 
-  /** Has the loop read its sockets only once in this period while many are busy. 0 is never. */
-  public void napWhenBusy(long periodNanos) {
-    execute(() -> loop.napWhenBusy(periodNanos));
-  }
-
   /** Computes something on this endpoint's thread, for another thread. */
   public <T> CompletableFuture<T> submit(Supplier<T> task) {
     try {

@@ -6,8 +6,6 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /** A Netty event loop that says when a turn (reads, then timers and tasks) has ended. */
 final class TurnLoop extends SingleThreadIoEventLoop {
@@ -17,8 +15,6 @@ final class TurnLoop extends SingleThreadIoEventLoop {
   private static final long STOP_WITHIN_MS = 5000;
 
   private final Runnable turnEnded;
-  private @Nullable Naps naps;
-  private long turnBeganNanos;
 
   TurnLoop(String name, Sockets sockets, Runnable turnEnded) {
     super(
@@ -37,28 +33,6 @@ final class TurnLoop extends SingleThreadIoEventLoop {
       thread.setDaemon(true);
       return thread;
     };
-  }
-
-  /** Has the loop take its turns this far apart while it is busy. Call it on the loop. */
-  void napWhenBusy(long periodNanos) {
-    naps = periodNanos > 0 ? new Naps(periodNanos, System.nanoTime()) : null;
-  }
-
-  @Override
-  protected int runIo() {
-    if (naps == null) {
-      return super.runIo();
-    }
-    long nowNanos = System.nanoTime();
-    long napNanos = naps.after(turnBeganNanos, nowNanos, delayNanos(ticker().nanoTime()));
-    if (napNanos > 0 && !hasTasks()) {
-      LockSupport.parkNanos(napNanos);
-      nowNanos = System.nanoTime();
-    }
-    turnBeganNanos = nowNanos;
-    int readySockets = super.runIo();
-    naps.count(readySockets);
-    return readySockets;
   }
 
   @Override

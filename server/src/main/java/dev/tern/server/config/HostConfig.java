@@ -8,14 +8,14 @@ import java.util.List;
  *
  * @param memoryBytes for the actors of all loops together, on the heap
  * @param apps jars or class folders with actors, besides the class path
- * @param napNanos the time between two turns of a busy loop
+ * @param lingerNanos the least time between two rounds of a loop's sending
  */
 public record HostConfig(
     int loops,
     long memoryBytes,
     List<Path> apps,
     long commitIntervalNanos,
-    long napNanos,
+    long lingerNanos,
     long leaseMs) {
   static HostConfig read(Settings settings, Path base) {
     // Half of the cores, up to a point: the store needs some, and fewer loops make fuller batches.
@@ -26,7 +26,7 @@ public record HostConfig(
         (long) settings.number("host.memory_mib", mostOfHeapMib, 16, 1 << 24) << 20,
         settings.list("host.apps", List.of(), path -> base.resolve(Values.text(path))),
         settings.number("host.commit_interval_us", 6000, 0, 1_000_000) * 1000L,
-        settings.number("host.nap_us", 1000, 0, 10_000) * 1000L,
+        settings.number("host.linger_us", 0, 0, 100_000) * 1000L,
         settings.number("host.lease_ms", 0, 0, 1000));
   }
 }
