@@ -8,6 +8,9 @@ public final class Noise {
   /** Larger than any compressor's window in a store or on a wire. */
   private static final byte[] POOL = fresh(0, 4 << 20);
 
+  /** Up to this length, making the bytes costs less than the pool's miss in the cache. */
+  private static final int SHORT_BYTES = 128;
+
   private Noise() {}
 
   /** Bytes that depend on the seed alone and repeat nothing else. */
@@ -17,9 +20,9 @@ public final class Noise {
     return bytes;
   }
 
-  /** As {@link #fresh}, but cut from a pool, which is far cheaper. */
+  /** As {@link #fresh}, but a long one is cut from a pool, which is far cheaper. */
   public static byte[] slice(long seed, int length) {
-    if (length >= POOL.length) {
+    if (length <= SHORT_BYTES || length >= POOL.length) {
       return fresh(seed, length);
     }
     int start = Math.floorMod(Chain.term(seed), POOL.length - length);

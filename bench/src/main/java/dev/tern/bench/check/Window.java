@@ -18,6 +18,9 @@ final class Window {
   private int dropped;
   private int aged;
 
+  /** There is no page between the aged one and this, so a long gap is not walked again and again. */
+  private int looked;
+
   Window(long firstIndex) {
     firstPage = firstIndex / PAGE_ENTRIES;
   }
@@ -43,9 +46,11 @@ final class Window {
       pages = Arrays.copyOfRange(pages, dropped, dropped + needed * 2);
       firstPage += dropped;
       aged -= dropped;
+      looked -= dropped;
       dropped = 0;
     }
     int number = (int) (index / PAGE_ENTRIES - firstPage);
+    looked = Math.min(looked, number);
     int at = offset(index);
     long[] page = pages[number] == null ? new long[] {nowMs} : pages[number];
     if (at >= page.length) {
@@ -59,12 +64,12 @@ final class Window {
 
   /** An index such that the sequence had already passed it at the given time. */
   long passedBy(long timeMs) {
-    for (int number = aged + 1; number < pages.length; number++) {
-      if (pages[number] != null) {
-        if (pages[number][0] > timeMs) {
+    for (looked = Math.max(looked, aged + 1); looked < pages.length; looked++) {
+      if (pages[looked] != null) {
+        if (pages[looked][0] > timeMs) {
           break;
         }
-        aged = number;
+        aged = looked;
       }
     }
     return (firstPage + aged) * PAGE_ENTRIES;

@@ -1,5 +1,7 @@
 package dev.tern.core.call;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
@@ -13,7 +15,7 @@ import java.util.function.BiConsumer;
  *
  * @param first a named id is a run of one
  * @param firstVersion of the first update if they are confirmed; the rest follow on
- * @param payloads each update's result or reason, with its length; empty if they were not kept
+ * @param payloads each update's result or reason, packed by {@link Likeness}; empty if they were not kept
  */
 public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, byte[] payloads) {
   /** No run reaches across a multiple of this, so each lies within one page of a copy's archive. */
@@ -74,17 +76,22 @@ public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, 
   /** The verdict on one of the run's numbers. */
   public Answer verdictOn(long number) {
     Input in = new Input(payloads);
+    byte[] payload = NO_PAYLOADS;
     int index = (int) (number - start());
-    for (int i = 0; i < index && in.remaining() > 0; i++) {
-      in.skip(in.readCount());
+    for (int i = 0; i <= index; i++) {
+      payload = next(payload, in);
     }
-    return next(in, index);
+    return verdict(index, payload);
   }
 
   public void forEach(BiConsumer<CallId, Answer> action) {
     Input in = new Input(payloads);
+    byte[] payload = next(NO_PAYLOADS, in);
     for (int i = 0; i < count; i++) {
-      action.accept(new CallId(first.named(), first.client(), start() + i), next(in, i));
+      Answer verdict = verdict(i, payload);
+      // Unpacked first, because the action owns the result that this one is like.
+      payload = i + 1 < count ? next(payload, in) : NO_PAYLOADS;
+      action.accept(new CallId(first.named(), first.client(), start() + i), verdict);
     }
   }
 
@@ -112,11 +119,15 @@ public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, 
     return out.writeVarLong(count).writeVarLong(firstVersion);
   }
 
-  private Answer next(Input in, int index) {
+  private byte[] next(byte[] previous, Input in) {
+    return payloads.length == 0 ? NO_PAYLOADS : Likeness.read(previous, in);
+  }
+
+  private Answer verdict(int index, byte[] payload) {
     boolean kept = payloads.length > 0;
     return switch (kind) {
-      case CONFIRMED -> new Answer.Confirmed(firstVersion + index, kept ? in.readBytes() : null);
-      case REJECTED -> new Answer.Rejected(kept ? in.readString() : "not kept", false);
+      case CONFIRMED -> new Answer.Confirmed(firstVersion + index, kept ? payload : null);
+      case REJECTED -> new Answer.Rejected(kept ? new String(payload, UTF_8) : "not kept", false);
       case LOST -> LOST;
       case UNKNOWN -> UNKNOWN;
     };
@@ -129,6 +140,7 @@ public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, 
     private CallId first = CallId.NONE;
     private int count;
     private long firstVersion;
+    private byte[] previous = NO_PAYLOADS;
 
     public boolean isEmpty() {
       return count == 0;
@@ -149,14 +161,16 @@ public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, 
           && (kind != Kind.CONFIRMED || version == firstVersion + count);
     }
 
-    /** Adds a verdict, and returns where its payload is to be written. */
-    public Output add(Kind nextKind, CallId id, long version) {
+    /** Adds a verdict with its result, or its reason in UTF-8. */
+    public void add(Kind nextKind, CallId id, long version, byte[] payload) {
       if (count++ == 0) {
         kind = nextKind;
         first = id;
         firstVersion = version;
+        previous = NO_PAYLOADS;
       }
-      return payloads;
+      Likeness.write(payload, previous, payloads);
+      previous = payload;
     }
 
     /** Writes what {@link VerdictRun#read} reads, and starts afresh. */

@@ -95,29 +95,33 @@ final class Archive {
     }
   }
 
-  /** Deletes some of the pages that are obsolete by the header that is in the open batch. */
+  /** Deletes the pages that are obsolete by the header that is in the open batch. */
   void sweep(Account account) {
     for (Extent extent : account.extents()) {
-      long obsoleteBelow = account.obsoleteBelow(extent.confirmations);
-      long endBefore = extent.end;
-      boolean whole = obsoleteBelow >= endBefore;
-      long wholePagesEnd = VerdictRun.spanOf(Math.min(obsoleteBelow, endBefore));
-      if (!extent.sweeping && !extent.isEmpty() && (whole || wholePagesEnd > extent.start)) {
-        long startBefore = extent.start;
-        extent.sweeping = true;
-        scan(
-            account,
-            extent,
-            startBefore,
-            whole ? endBefore : wholePagesEnd,
-            page -> {
-              extent.sweeping = false;
-              // Runs that were added meanwhile are not obsolete, and may share the last page.
-              long end = whole && extent.end == endBefore ? endBefore : wholePagesEnd;
-              long reached = delete(page, end);
-              extent.start = extent.start == startBefore ? reached : extent.start;
-            });
+      if (!extent.sweeping) {
+        sweep(account, extent, account.obsoleteBelow(extent.confirmations));
       }
+    }
+  }
+
+  private void sweep(Account account, Extent extent, long obsoleteBelow) {
+    long startBefore = extent.start;
+    long endBefore = extent.end;
+    boolean whole = obsoleteBelow >= endBefore;
+    long wholePagesEnd = VerdictRun.spanOf(Math.min(obsoleteBelow, endBefore));
+    extent.sweeping = !extent.isEmpty() && (whole || wholePagesEnd > startBefore);
+    if (extent.sweeping) {
+      scan(
+          account,
+          extent,
+          startBefore,
+          whole ? endBefore : wholePagesEnd,
+          page -> {
+            // Runs that were added meanwhile are not obsolete, and may share the last page.
+            long reached = delete(page, whole && extent.end == endBefore ? endBefore : wholePagesEnd);
+            extent.start = extent.start == startBefore ? reached : extent.start;
+            sweep(account, extent, obsoleteBelow);
+          });
     }
   }
 

@@ -133,7 +133,6 @@ final class Bookkeeper {
     // A sealed shard keeps everything, so that its heir can tell what it would have known.
     boolean forgets = !shard.sealed();
     accounts.all().removeIf(it -> forgets && it.tidy(nowS, queued.lowest(it.client)));
-    accounts.shedResults();
     int mostInHeader = shard.site().queued().exceeded() ? 0 : Account.MOST_IN_HEADER;
     for (Account account : accounts.all()) {
       List<VerdictRun> overflow = account.takeOverflow(mostInHeader);
@@ -144,6 +143,7 @@ final class Bookkeeper {
         archive.sweep(account);
       }
     }
+    accounts.shedResults();
     mark(accounts.anyArchived());
     return accounts;
   }

@@ -154,7 +154,7 @@ public final class Copy extends Activation {
   @Override
   protected void restoreEntry(byte[] entry) {
     Batch batch = Batch.of(entry);
-    batch.forEach(view::apply);
+    view.apply(batch);
     journal.restore(batch);
   }
 

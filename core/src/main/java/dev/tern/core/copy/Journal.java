@@ -144,7 +144,7 @@ final class Journal {
 
   /** Takes up a batch that an earlier epoch journaled. */
   void restore(Batch batch) {
-    batch.forEach(this::note);
+    batch.forEach((update, _) -> note(update));
     journaled(link(batch));
   }
 

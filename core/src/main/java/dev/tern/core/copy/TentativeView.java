@@ -70,6 +70,11 @@ final class TentativeView {
     return applyTo(current(), update);
   }
 
+  /** Applies a batch that is not yet in the journal. */
+  void apply(Batch batch) {
+    applyTo(current(), batch);
+  }
+
   /** Says that the confirmed prefix has grown, or that updates have left the queue. */
   void prefixChanged() {
     outdated = true;
@@ -124,6 +129,13 @@ final class TentativeView {
     return answer;
   }
 
+  private static void applyTo(LiveState state, Batch batch) {
+    if (state.unreadable() == null) {
+      batch.forEach((update, index) -> state.apply(update, batch, index));
+      state.checkpointIfDue();
+    }
+  }
+
   /** The next view, being built. */
   private final class Shadow {
     private final LiveState state = prefix.get();
@@ -139,7 +151,7 @@ final class TentativeView {
             || (applied != null && shard.site().loop().nanos() > endNanos)) {
           return false;
         }
-        entry.batch.forEach(update -> applyTo(state, update));
+        applyTo(state, entry.batch);
         applied = entry;
       }
       // The chain ends at a resolved entry if the journal ran dry of closed batches meanwhile.
@@ -154,7 +166,7 @@ final class TentativeView {
     void takeOver() {
       Batch open = journal.openBatch();
       if (open != null) {
-        open.forEach(update -> applyTo(state, update));
+        applyTo(state, open);
       }
       view = state;
       baseVersion = version;

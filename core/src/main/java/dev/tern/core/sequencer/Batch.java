@@ -4,7 +4,8 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.state.Update;
-import java.util.function.Consumer;
+import dev.tern.core.state.Updates;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Consecutive updates of one actor from one region, packed once and then journaled, sent and
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
  *
  * @param first the first update's position in the region's submission order, which counts from 1
  */
-public record Batch(long first, int count, byte[] bytes) {
+public record Batch(long first, int count, byte[] bytes) implements Updates {
   private static final int CONDITIONAL = Packing.FIRST_FREE_FLAG;
   private static final int NEW_TIME = 2 * Packing.FIRST_FREE_FLAG;
 
@@ -25,7 +26,8 @@ public record Batch(long first, int count, byte[] bytes) {
     return first + count - 1;
   }
 
-  public void forEach(Consumer<Update> action) {
+  @Override
+  public void forEach(ObjIntConsumer<Update> action) {
     Input in = new Input(bytes);
     in.skip(Long.BYTES + Integer.BYTES);
     Packing entry = new Packing();
@@ -36,7 +38,7 @@ public record Batch(long first, int count, byte[] bytes) {
       wallMs = (flags & NEW_TIME) != 0 ? in.readVarLong() : wallMs;
       int length = in.readCount();
       action.accept(
-          new Update(entry.id, entry.method, ifVersion, wallMs, bytes, in.skip(length), length));
+          new Update(entry.id, entry.method, ifVersion, wallMs, bytes, in.skip(length), length), i);
     }
   }
 

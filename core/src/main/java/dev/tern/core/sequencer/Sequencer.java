@@ -209,27 +209,34 @@ public final class Sequencer {
   private void order(Ordered next, boolean checkingSize) {
     Follower from = next.from();
     if (from.filling == null) {
-      from.filling = new Verdicts.Builder(id, from.region, next.batch().first());
+      from.filling = new Verdicts.Builder(id, from.region, next.batch().first(), next.batch().bytes().length + 64);
     }
     Verdicts.Builder verdicts = from.filling;
     int bytesBefore = verdicts.weightBytes();
-    next.batch()
-        .forEach(
-            update -> {
-              boolean room = verdicts.weightBytes() - bytesBefore <= MAX_BATCH_VERDICT_BYTES;
-              verdicts.add(update, room ? judge(update, checkingSize) : TOO_MUCH_AT_ONCE);
-            });
+    Batch batch = next.batch();
+    LiveState live = seat.live();
+    batch.forEach(
+        (update, index) -> {
+          if (verdicts.weightBytes() - bytesBefore > MAX_BATCH_VERDICT_BYTES) {
+            verdicts.add(update, TOO_MUCH_AT_ONCE);
+          } else if (checkingSize) {
+            verdicts.add(update, verdict(live.applyAndEncode(update)));
+          } else {
+            verdicts.add(update, verdict(live.apply(update, batch, index)));
+          }
+        });
     if (verdicts.weightBytes() >= PAGE_BYTES) {
       feed.closePage(from);
     }
-    shard.site().stats().add(Stats.Event.UPDATE_SEQUENCED, next.batch().count());
+    shard.site().stats().add(Stats.Event.UPDATE_SEQUENCED, batch.count());
   }
 
-  private Answer judge(Update update, boolean checkingSize) {
-    return switch (checkingSize ? seat.live().applyAndEncode(update) : seat.live().apply(update)) {
+  private static Answer verdict(Answer answer) {
+    return switch (answer) {
+      case Answer.Confirmed it -> it;
       case Answer.Invalid it -> new Answer.Rejected(it.reason(), false);
       case Answer.Refused it -> new Answer.Rejected(it.reason(), false);
-      case Answer verdict -> verdict;
+      case Answer rejected -> rejected;
     };
   }
 

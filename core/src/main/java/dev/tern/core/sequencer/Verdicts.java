@@ -1,5 +1,7 @@
 package dev.tern.core.sequencer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
@@ -47,14 +49,15 @@ public record Verdicts(int region, long first, int count, int weightBytes, byte[
 
     private final int region;
     private final long first;
-    private final Output out = new Output(128);
+    private final Output out;
     private final VerdictRun.Builder run = new VerdictRun.Builder();
     private final int memoryKeyBytes;
     private int count;
     private int runs;
     private int memories;
 
-    Builder(ActorId actor, int region, long first) {
+    Builder(ActorId actor, int region, long first, int expectedBytes) {
+      this.out = new Output(expectedBytes);
       this.memoryKeyBytes = actor.keyBytes() + MEMORY_OVERHEAD_BYTES;
       this.region = region;
       this.first = first;
@@ -65,9 +68,9 @@ public record Verdicts(int region, long first, int count, int weightBytes, byte[
     void add(Update update, Answer verdict) {
       CallId id = update.id();
       if (verdict instanceof Answer.Confirmed it) {
-        join(Kind.CONFIRMED, id, it.version()).writeBytes(Objects.requireNonNull(it.result()));
+        add(Kind.CONFIRMED, id, it.version(), Objects.requireNonNull(it.result()));
       } else {
-        join(Kind.REJECTED, id, 0).writeString(((Answer.Rejected) verdict).reason());
+        add(Kind.REJECTED, id, 0, ((Answer.Rejected) verdict).reason().getBytes(UTF_8));
       }
       if (id.named()) {
         endRun();
@@ -91,12 +94,12 @@ public record Verdicts(int region, long first, int count, int weightBytes, byte[
       return new Verdicts(region, first, count, weightBytes(), out.toBytes());
     }
 
-    private Output join(Kind kind, CallId id, long version) {
+    private void add(Kind kind, CallId id, long version, byte[] payload) {
       if (!run.continuedBy(kind, id, version)) {
         endRun();
       }
       count++;
-      return run.add(kind, id, version);
+      run.add(kind, id, version, payload);
     }
 
     private void endRun() {

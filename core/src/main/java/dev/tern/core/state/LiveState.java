@@ -152,27 +152,27 @@ public final class LiveState {
 
   /** Answers as {@link #query} does. Only a {@code Confirmed} update has changed the state. */
   public Answer apply(Update update) {
-    if (update.ifVersion() != Request.ANY_VERSION && update.ifVersion() != version) {
-      return new Answer.Rejected(
-          "the version is " + version + ", not " + update.ifVersion(), false);
-    }
-    Answer answer = invoke(update, true);
-    if (answer instanceof Answer.Confirmed
-        && context.effects() != null
-        && !keep(context.effects())) {
-      answer = TOO_MANY_EFFECTS;
-    }
+    Answer answer = run(update);
     if (answer instanceof Answer.Confirmed it) {
-      version++;
       sinceCheckpoint.add(update, Objects.requireNonNull(it.result()));
-    } else if (context.tainted) {
-      undo();
     }
     return answer;
   }
 
   /**
-   * As {@link #apply}, but never runs an update twice, and also declines one that leaves a state
+   * As {@link #apply(Update)}, but cheaper, for the update at an index of a source that is being
+   * applied in its order. The source is held on to until the next checkpoint.
+   */
+  public Answer apply(Update update, Updates source, int index) {
+    Answer answer = run(update);
+    if (answer instanceof Answer.Confirmed it) {
+      sinceCheckpoint.add(source, index, Objects.requireNonNull(it.result()));
+    }
+    return answer;
+  }
+
+  /**
+   * As {@link #apply(Update)}, but never runs an update twice, and also declines one that leaves a state
    * which cannot be saved. That is slow, so after many it answers {@code Refused}.
    */
   public Answer applyAndEncode(Update update) {
@@ -212,6 +212,25 @@ public final class LiveState {
     if (sinceCheckpoint.size() > 256 + checkpoint.length / 128 + 2L * failedCheckpointAt) {
       failedCheckpointAt = checkpoint(Integer.MAX_VALUE) ? 0 : sinceCheckpoint.size();
     }
+  }
+
+  private Answer run(Update update) {
+    if (update.ifVersion() != Request.ANY_VERSION && update.ifVersion() != version) {
+      return new Answer.Rejected(
+          "the version is " + version + ", not " + update.ifVersion(), false);
+    }
+    Answer answer = invoke(update, true);
+    if (answer instanceof Answer.Confirmed
+        && context.effects() != null
+        && !keep(context.effects())) {
+      answer = TOO_MANY_EFFECTS;
+    }
+    if (answer instanceof Answer.Confirmed) {
+      version++;
+    } else if (context.tainted) {
+      undo();
+    }
+    return answer;
   }
 
   private boolean keep(List<Effect> asked) {
@@ -317,15 +336,9 @@ public final class LiveState {
   private void undo() {
     actor = null;
     deleted = Arrays.equals(checkpoint, DELETED);
-    sinceCheckpoint.forEach(this::redo);
-    // Or a string of failing updates would each repeat all the good ones.
-    checkpoint(Integer.MAX_VALUE);
-  }
-
-  private void redo(Update update, byte[] result) {
     boolean same =
-        invoke(update, true) instanceof Answer.Confirmed again
-            && Arrays.equals(again.result(), result);
+        sinceCheckpoint.redo(
+            update -> invoke(update, true) instanceof Answer.Confirmed it ? it.result() : null);
     if (!same && !diverged) {
       LOG.warn(
           "an update of {} '{}' came out differently when run again; make it deterministic",
@@ -333,6 +346,8 @@ public final class LiveState {
           id.key());
       diverged = true;
     }
+    // Or a string of failing updates would each repeat all the good ones.
+    checkpoint(Integer.MAX_VALUE);
   }
 
   private Object actor() {

@@ -4,27 +4,34 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The updates applied since a checkpoint, with their results. All but the latest few are packed, or
- * the collector would copy several objects for each of a hot lobby's hundred thousand.
+ * The updates applied since a checkpoint, and enough of their results to tell whether they come out
+ * the same again. A hot lobby has hundreds of thousands, so those that came in a batch are only
+ * referred to, and of the others all but the latest few are packed.
  */
 final class RedoLog {
   private static final int CHUNK_UPDATES = 256;
 
   private record Applied(Update update, byte[] result) {}
 
-  private final List<byte[]> chunks = new ArrayList<>();
+  private final List<Stretch> stretches = new ArrayList<>();
   private final List<Applied> latest = new ArrayList<>();
+  private int size;
 
   int size() {
-    return chunks.size() * CHUNK_UPDATES + latest.size();
+    return size;
   }
 
   boolean isEmpty() {
-    return size() == 0;
+    return size == 0;
   }
 
   void add(Update update, byte[] result) {
@@ -32,43 +39,111 @@ final class RedoLog {
       pack();
     }
     latest.add(new Applied(update, result));
+    size++;
   }
 
-  /** Takes back the update that was just added. */
+  /** Adds the update at an index of a source, which must be beyond any added from it before. */
+  void add(Updates source, int index, byte[] result) {
+    if (!latest.isEmpty()) {
+      pack();
+    }
+    if (stretches.isEmpty() || stretches.getLast().source != source) {
+      stretches.add(new Stretch(source));
+    }
+    stretches.getLast().add(index, result);
+    size++;
+  }
+
+  /** Takes back the update that was just added on its own. */
   void removeLast() {
     latest.removeLast();
+    size--;
   }
 
   void clear() {
-    chunks.clear();
+    stretches.clear();
+    latest.clear();
+    size = 0;
+  }
+
+  /**
+   * Runs every update again, and returns whether all had the results that they had before. {@code
+   * run} gives null for one that failed.
+   */
+  boolean redo(Function<Update, byte @Nullable []> run) {
+    boolean same = true;
+    for (Stretch stretch : stretches) {
+      same &= stretch.redo(run);
+    }
+    for (Applied applied : latest) {
+      same &= Arrays.equals(run.apply(applied.update()), applied.result());
+    }
+    return same;
+  }
+
+  private void pack() {
+    int bytes = 0;
+    for (Applied applied : latest) {
+      bytes += Chunk.MOST_OVERHEAD_BYTES + applied.update().argumentsLength();
+    }
+    Output out = new Output(bytes);
+    latest.forEach(applied -> Chunk.write(applied.update(), out));
+    Stretch stretch = new Stretch(new Chunk(out));
+    for (int i = 0; i < latest.size(); i++) {
+      stretch.add(i, latest.get(i).result());
+    }
+    stretches.add(stretch);
     latest.clear();
   }
 
-  void forEach(BiConsumer<Update, byte[]> action) {
-    for (byte[] chunk : chunks) {
-      for (Input in = new Input(chunk); in.remaining() > 0; ) {
+  /** Those of a source's updates that were applied, and a checksum of their results. */
+  private static final class Stretch {
+    final Updates source;
+    private final BitSet applied = new BitSet();
+    private final CRC32C results = new CRC32C();
+
+    Stretch(Updates source) {
+      this.source = source;
+    }
+
+    void add(int at, byte[] result) {
+      applied.set(at);
+      results.update(result);
+    }
+
+    boolean redo(Function<Update, byte @Nullable []> run) {
+      Stretch again = new Stretch(source);
+      source.forEach(
+          (update, at) -> {
+            if (applied.get(at) && run.apply(update) instanceof byte[] result) {
+              again.add(at, result);
+            }
+          });
+      return again.applied.equals(applied) && again.results.getValue() == results.getValue();
+    }
+  }
+
+  private record Chunk(Output packed) implements Updates {
+    static final int MOST_OVERHEAD_BYTES = 50;
+
+    static void write(Update update, Output out) {
+      update.id().write(out);
+      out.writeInt(update.method()).writeLong(update.ifVersion()).writeLong(update.wallMs());
+      out.writeBytes(update.bytes(), update.argumentsAt(), update.argumentsLength());
+    }
+
+    @Override
+    public void forEach(ObjIntConsumer<Update> action) {
+      Input in = new Input(packed.array(), 0, packed.size());
+      for (int index = 0; in.remaining() > 0; index++) {
         CallId id = CallId.read(in);
         int method = in.readInt();
         long ifVersion = in.readLong();
         long wallMs = in.readLong();
         int length = in.readCount();
-        Update update = new Update(id, method, ifVersion, wallMs, chunk, in.skip(length), length);
-        action.accept(update, in.readBytes());
+        action.accept(
+            new Update(id, method, ifVersion, wallMs, in.array(), in.skip(length), length), index);
       }
     }
-    latest.forEach(applied -> action.accept(applied.update(), applied.result()));
-  }
-
-  private void pack() {
-    Output out = new Output(CHUNK_UPDATES * 128);
-    for (Applied applied : latest) {
-      Update update = applied.update();
-      update.id().write(out);
-      out.writeInt(update.method()).writeLong(update.ifVersion()).writeLong(update.wallMs());
-      out.writeBytes(update.bytes(), update.argumentsAt(), update.argumentsLength());
-      out.writeBytes(applied.result());
-    }
-    chunks.add(out.toBytes());
-    latest.clear();
   }
 }

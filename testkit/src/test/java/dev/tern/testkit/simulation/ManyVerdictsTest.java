@@ -43,7 +43,11 @@ import org.junit.jupiter.api.Test;
 /** A copy's verdicts, when they are far too many to keep in its header. */
 final class ManyVerdictsTest {
   private static final long MINUTE_MS = 60_000;
-  private static final int RESULT_BYTES = 40;
+  private static final int RESULT_BYTES = 140;
+
+  /** The results are all alike, so their beginnings pack well. */
+  private static final int PACKED_BYTES = 60;
+
   private static final Build TYPE = new Build(Instances.MULTI);
 
   private final Set<ByteBuffer> archivedPages = new HashSet<>();
@@ -93,7 +97,7 @@ final class ManyVerdictsTest {
 
     SimClient asker = connect(scenario.east);
     assertThat(largestCopyBytes).isLessThan(8 << 10);
-    assertThat(archivedBytes).isBetween(190_000L * RESULT_BYTES, 220_000L * RESULT_BYTES);
+    assertThat(archivedBytes).isBetween(190_000L * PACKED_BYTES, 220_000L * PACKED_BYTES);
     assertThat(scenario.inquire(asker, calls.get(150_007))).isInstanceOf(Answer.Rejected.class);
     assertConfirmed(scenario.inquire(asker, calls.get(150_008)), 150_009 - 151);
 
@@ -154,7 +158,7 @@ final class ManyVerdictsTest {
     scenario.world.runForMs(3000);
 
     assertThat(heard).filteredOn(Answer.Confirmed.class::isInstance).hasSize(100_000);
-    assertThat(archivedBytes).isLessThan(100_000L * RESULT_BYTES / 5);
+    assertThat(archivedBytes).isLessThan(100_000L * PACKED_BYTES / 5);
   }
 
   @Test
