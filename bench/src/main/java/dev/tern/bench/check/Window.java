@@ -18,7 +18,9 @@ final class Window {
   private int dropped;
   private int aged;
 
-  /** There is no page between the aged one and this, so a long gap is not walked again and again. */
+  /**
+   * There is no page between the aged one and this, so a long gap is not walked again and again.
+   */
   private int looked;
 
   Window(long firstIndex) {

@@ -116,6 +116,8 @@ final class Layout {
   /** As in production, the heap is claimed at the start, so that no call waits for a page fault. */
   private List<String> jvmOptions(World world) {
     var all = new ArrayList<>(List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"));
+    // Or G1 gives most of it back after its first marking, and claims it again inside pauses.
+    all.add("-XX:MaxHeapFreeRatio=100");
     if (busiestNodePerS(world) >= WORTH_OPTIMIZING_PER_S) {
       all.add("-XX:TieredStopAtLevel=4");
     }

@@ -15,7 +15,8 @@ import java.util.function.BiConsumer;
  *
  * @param first a named id is a run of one
  * @param firstVersion of the first update if they are confirmed; the rest follow on
- * @param payloads each update's result or reason, packed by {@link Likeness}; empty if they were not kept
+ * @param payloads each update's result or reason, packed by {@link Likeness}; empty if they were
+ *     not kept
  */
 public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, byte[] payloads) {
   /** No run reaches across a multiple of this, so each lies within one page of a copy's archive. */

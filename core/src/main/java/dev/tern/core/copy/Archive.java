@@ -118,7 +118,8 @@ final class Archive {
           whole ? endBefore : wholePagesEnd,
           page -> {
             // Runs that were added meanwhile are not obsolete, and may share the last page.
-            long reached = delete(page, whole && extent.end == endBefore ? endBefore : wholePagesEnd);
+            long reached =
+                delete(page, whole && extent.end == endBefore ? endBefore : wholePagesEnd);
             extent.start = extent.start == startBefore ? reached : extent.start;
             sweep(account, extent, obsoleteBelow);
           });

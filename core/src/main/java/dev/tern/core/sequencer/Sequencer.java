@@ -13,7 +13,6 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
-import dev.tern.core.state.Update;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -209,7 +208,9 @@ public final class Sequencer {
   private void order(Ordered next, boolean checkingSize) {
     Follower from = next.from();
     if (from.filling == null) {
-      from.filling = new Verdicts.Builder(id, from.region, next.batch().first(), next.batch().bytes().length + 64);
+      from.filling =
+          new Verdicts.Builder(
+              id, from.region, next.batch().first(), next.batch().bytes().length + 64);
     }
     Verdicts.Builder verdicts = from.filling;
     int bytesBefore = verdicts.weightBytes();

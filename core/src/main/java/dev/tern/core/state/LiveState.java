@@ -172,8 +172,8 @@ public final class LiveState {
   }
 
   /**
-   * As {@link #apply(Update)}, but never runs an update twice, and also declines one that leaves a state
-   * which cannot be saved. That is slow, so after many it answers {@code Refused}.
+   * As {@link #apply(Update)}, but never runs an update twice, and also declines one that leaves a
+   * state which cannot be saved. That is slow, so after many it answers {@code Refused}.
    */
   public Answer applyAndEncode(Update update) {
     carefulBytes += checkpoint.length;
