@@ -133,7 +133,7 @@ class EffectsIT {
     insist(() -> match.withIdempotencyKey("shower").shower(9));
     until("the shower to end", () -> insist(match::sparks), sparks -> sparks == 10);
 
-    assertThat(update("oregon", "buyer", it -> it.redeem("gold-250-x7k"))).contains(350L);
+    assertThat(update("oregon", "buyer", it -> it.redeem("WELCOME"))).contains(350L);
     assertThat(update("oregon", "buyer", it -> it.redeem("forged"))).isEmpty();
 
     GuildRef guild = GuildRef.of(oregon, "moths");

@@ -1,5 +1,6 @@
 package dev.tern.lanternfall;
 
+import java.util.Map;
 import dev.tern.api.Rejected;
 import java.time.Duration;
 
@@ -9,13 +10,15 @@ import java.time.Duration;
  */
 public class AppStore {
   private static final Duration ROUND_TRIP = Duration.ofMillis(50);
+  private static final Map<String, Long> VOUCHERS = Map.of("WELCOME", 250L);
 
-  /** How much gold a voucher such as {@code gold-250-x7k} is worth. */
+  /** How much gold a voucher is worth. */
   public long verify(String voucher) throws InterruptedException {
     Thread.sleep(ROUND_TRIP);
-    if (!voucher.matches("gold-\\d{1,4}-\\w+")) {
+    Long worth = VOUCHERS.get(voucher);
+    if (worth == null) {
       throw new Rejected("that is no voucher");
     }
-    return Long.parseLong(voucher.substring("gold-".length(), voucher.lastIndexOf('-')));
+    return worth;
   }
 }
