@@ -9,6 +9,7 @@ One page for each key decision: the problem, what was tried, and what failed.
 - [Checking every answer at two million calls a second](checker.md)
 - [Proving that a rejection changed nothing](clean-rejections.md)
 - [The garbage collector: G1](collector.md)
+- [Effects: letters, reminders and deletion live in the header](effects.md)
 - [Failover under load: which misses were real](failover.md)
 - [The hot lobby, the hot player, and the size of an idle actor](hot-lobby.md)
 - [The local cluster: faults that are real enough to trust](local-cluster.md)
