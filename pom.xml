@@ -17,6 +17,7 @@
     <module>store-raft</module>
     <module>store-postgres</module>
     <module>testkit</module>
+    <module>recovery</module>
     <module>server</module>
     <module>local</module>
     <module>examples/lanternfall</module>
@@ -78,6 +79,11 @@
       <dependency>
         <groupId>dev.tern</groupId>
         <artifactId>tern-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tern</groupId>
+        <artifactId>tern-recovery</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -15,6 +15,10 @@
     </dependency>
     <dependency>
       <groupId>dev.tern</groupId>
+      <artifactId>tern-recovery</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tern</groupId>
       <artifactId>tern-local</artifactId>
     </dependency>
     <dependency>

@@ -3,7 +3,12 @@ package dev.tern.cli;
 import dev.tern.cli.bench.BenchCommand;
 import dev.tern.cli.demo.DemoCommand;
 import dev.tern.cli.project.NewCommand;
+import dev.tern.cli.recovery.BackupCommand;
+import dev.tern.cli.recovery.LoseCommand;
+import dev.tern.cli.recovery.RestoreCommand;
 import dev.tern.local.LocalClusterException;
+import dev.tern.recovery.RecoveryFailed;
+import dev.tern.server.config.BadConfig;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,6 +30,9 @@ import picocli.CommandLine.ScopeType;
       DownCommand.class,
       FaultCommand.class,
       RegionCommand.class,
+      BackupCommand.class,
+      LoseCommand.class,
+      RestoreCommand.class,
       BenchCommand.class,
       NodeCommand.class,
       CertsCommand.class,
@@ -53,7 +61,9 @@ public final class Main {
   /** What the user can mend needs no stack trace. Anything else is a bug, and keeps its own. */
   private static int explain(Exception failure, CommandLine command, ParseResult parsed)
       throws Exception {
-    if (failure instanceof LocalClusterException) {
+    if (failure instanceof LocalClusterException
+        || failure instanceof RecoveryFailed
+        || failure instanceof BadConfig) {
       command.getErr().println(failure.getMessage());
       return CommandLine.ExitCode.SOFTWARE;
     }

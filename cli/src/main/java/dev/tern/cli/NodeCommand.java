@@ -1,10 +1,13 @@
 package dev.tern.cli;
 
 import dev.tern.server.NodeMain;
+import dev.tern.server.config.BadConfig;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(name = "node", description = "Run one node in the foreground, as in production.")
 final class NodeCommand implements Callable<Integer> {
@@ -15,8 +18,26 @@ final class NodeCommand implements Callable<Integer> {
       description = "See docs/configuration.md.")
   Path config;
 
+  @Option(
+      names = "--check",
+      description =
+          "Only check the file, and the jars and certificates that it names. Exits with 2 if they are wrong.")
+  boolean check;
+
+  @Spec CommandSpec command;
+
   @Override
   public Integer call() {
-    return NodeMain.run(config);
+    return check ? check() : NodeMain.run(config);
+  }
+
+  private int check() {
+    try {
+      command.commandLine().getOut().println(NodeMain.check(config));
+      return 0;
+    } catch (BadConfig e) {
+      command.commandLine().getErr().println(e.getMessage());
+      return NodeMain.BAD_CONFIG;
+    }
   }
 }

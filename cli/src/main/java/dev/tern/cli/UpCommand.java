@@ -1,11 +1,13 @@
 package dev.tern.cli;
 
 import dev.tern.cli.project.Project;
+import dev.tern.cli.recovery.RestoreCommand;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.Credentials;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
+import dev.tern.recovery.Restore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -80,11 +82,18 @@ final class UpCommand extends ClusterCommand implements Runnable {
       paramLabel = "JDBC_URL",
       description = "Keep the actors in this PostgreSQL database, a schema for each region.")
   @Nullable String postgresUrl;
+  @Option(
+      names = "--restore",
+      paramLabel = "BACKUP",
+      description = "Found the cluster from a backup, under a new name. May be repeated.")
+  List<Path> backups = new ArrayList<>();
 
   @Override
   public void run() {
     apps = apps.stream().map(Project::jarOf).toList();
-    LocalCluster cluster = LocalCluster.exists(dir) ? reopen() : LocalCluster.create(dir, spec());
+    List<Restore.Source> sources = RestoreCommand.verified(backups);
+    LocalCluster cluster =
+        LocalCluster.exists(dir) ? reopen() : LocalCluster.create(dir, spec(sources));
     say("Starting the cluster in " + cluster.dir() + " ...");
     boolean wasDown = cluster.nodes().stream().noneMatch(node -> node.state().holdsProcess());
     try {
@@ -94,6 +103,10 @@ final class UpCommand extends ClusterCommand implements Runnable {
         cluster.down();
       }
       throw e;
+    }
+    if (!sources.isEmpty()) {
+      RestoreCommand.restore(cluster, sources, command.commandLine().getOut());
+      say("Java clients must name this cluster: " + cluster.spec().settings().get("cluster"));
     }
     StatusCommand.describe(cluster).forEach(this::say);
     if (cluster.credentials() instanceof Credentials credentials) {
@@ -118,7 +131,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
     return cluster;
   }
 
-  private ClusterSpec spec() {
+  private ClusterSpec spec(List<Restore.Source> sources) {
     if (regions < 1 || nodes < 1) {
       throw new LocalClusterException("--regions and --nodes must be 1 or more.");
     }
@@ -126,6 +139,9 @@ final class UpCommand extends ClusterCommand implements Runnable {
     int heap = heapMib != null ? heapMib : machine.heapMibForEachOf(regions * nodes);
     Map<String, Object> settings = new HashMap<>();
     settings.put("store.memory_mib", Math.max(64, heap / 4));
+    if (!sources.isEmpty()) {
+      settings.putAll(RestoreCommand.settingsAfter(sources));
+    }
     if (!origins.isEmpty()) {
       settings.put("network.allowed_origins", origins);
     }

@@ -25,7 +25,7 @@ class LayeringTest {
           List.of("bench", "lanternfall"),
           List.of("local"),
           List.of("server", "testkit"),
-          List.of("client", "store"),
+          List.of("client", "recovery", "store"),
           List.of("transport"),
           List.of("core"),
           List.of("codegen"),

@@ -5,6 +5,7 @@ import dev.tern.api.Intercepts;
 import dev.tern.api.Services;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
@@ -79,6 +80,22 @@ public final class Catalog {
   private static int orderOf(Interceptor interceptor) {
     Intercepts marked = interceptor.getClass().getAnnotation(Intercepts.class);
     return marked == null ? 0 : marked.order();
+  }
+
+  /**
+   * What a call is told whose method is not here. A caller takes a method's id from a build that
+   * has it, so if the type is known the two builds differ, as they do for a while in an upgrade.
+   */
+  public Answer lacking(ActorId actor) {
+    return type(actor.type()) instanceof ActorType<?> type
+        ? new Answer.Refused(
+            Answer.Cause.STORE_UNAVAILABLE,
+            "this node's build of "
+                + type.name()
+                + " lacks the method; try again once every node has the caller's build")
+        : new Answer.Invalid(
+            Answer.Flaw.NOT_FOUND,
+            "this cluster hosts no such actor type; check that its jar is deployed");
   }
 
   public Collection<ActorType<?>> types() {

@@ -264,6 +264,11 @@ public final class LocalCluster {
     return nodes().stream().filter(node -> node.state() == NodeState.CRASHED).toList();
   }
 
+  /** The configuration file that a node was last started with. */
+  public Path configFile(String node) {
+    return folder.config(folder.read().seat(node));
+  }
+
   /** Where a client in this region enters the cluster. */
   public List<Address> seeds(String region) {
     return nodes(region).stream().map(LocalNode::address).toList();

@@ -1,8 +1,12 @@
 package dev.tern.server;
 
 import ch.qos.logback.classic.LoggerContext;
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.Catalog;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.ConfigFile;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.server.security.Access;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,6 +52,25 @@ public final class NodeMain {
       return BAD_CONFIG;
     }
     return new CompletableFuture<Integer>().join();
+  }
+
+  /**
+   * Checks all that a start would check before it touches the data folder or a port: the file, the
+   * actors' jars, and any certificates and keys. Returns what the node would be, in words.
+   *
+   * @throws BadConfig if the node could not start
+   */
+  public static String check(Path configFile) {
+    NodeConfig config = ConfigFile.read(configFile);
+    Catalog catalog = Apps.load(config.host().apps());
+    new Access(config, catalog).close();
+    return "%s is valid: node %s of region %s in cluster %s, hosting %s."
+        .formatted(
+            configFile,
+            config.name(),
+            config.region(),
+            config.cluster(),
+            catalog.types().stream().map(ActorType::name).toList());
   }
 
   /** Left to itself, RocksDB leaves a copy of its library in the temp folder after each crash. */

@@ -54,7 +54,7 @@ final class NodeOperations implements Operations {
       waits.add("this node is draining");
     }
     for (MembershipStatus host : hosts) {
-      if (host.problem() != null) {
+      if (host.problem() != null && !host.ready()) {
         waits.add(host.problem());
       } else if (!host.ready() && !host.draining()) {
         waits.add("this node does not serve all of its shards yet");

@@ -34,7 +34,14 @@ record RegionLeave(HostLoop host, String name) {
       case LEAVING ->
           CompletableFuture.completedFuture(
               new Progress(
-                  false, status.emptiedShards() + " of " + Limits.SHARDS + " shards handed over"));
+                  false,
+                  status.emptiedShards()
+                      + " of "
+                      + Limits.SHARDS
+                      + " shards handed over"
+                      + (status.problem() == null ? "" : ". " + status.problem())));
+      case LOST, RECOVERING, RECOVERED ->
+          throw new IllegalArgumentException(name + " has been declared lost; stop its nodes");
       case LEFT ->
           ask(host.stores()::directoryMembers)
               .thenApply(members -> afterLeaving(members, heirOf(own, status.topology())));

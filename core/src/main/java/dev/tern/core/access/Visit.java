@@ -26,11 +26,6 @@ public final class Visit implements Peer {
   /** A verdict for an id that was forgotten is dropped, and the client asks for it in a while. */
   private static final int IDS_KEPT = 4096;
 
-  private static final Answer UNKNOWN_METHOD =
-      new Answer.Invalid(
-          Answer.Flaw.NOT_FOUND,
-          "this node hosts no such actor type or method; check the name, and that its jar is deployed");
-
   private final Loop loop;
   private final Policy policy;
   private final Peer client;
@@ -114,7 +109,7 @@ public final class Visit implements Peer {
   private @Nullable CallMessage screen(CallMessage.Call call) {
     ActorMethod method = policy.catalog().method(call.actor(), call.method());
     if (method == null) {
-      return decline(call.ticket(), UNKNOWN_METHOD);
+      return decline(call.ticket(), policy.catalog().lacking(call.actor()));
     }
     Answer objection =
         policy.objection(pass, method, call.actor().key(), call.arguments(), loop.wallMs());
@@ -131,7 +126,7 @@ public final class Visit implements Peer {
     ActorMethod method = policy.catalog().method(receipt.actor(), receipt.method());
     Answer objection =
         method == null
-            ? UNKNOWN_METHOD
+            ? policy.catalog().lacking(receipt.actor())
             : policy.objectionOfRules(pass, method, receipt.actor().key(), loop.wallMs());
     if (objection != null || !charge(inquiry.ticket(), 0)) {
       return decline(inquiry.ticket(), objection != null ? objection : Allowances.USED_UP);
@@ -145,7 +140,7 @@ public final class Visit implements Peer {
     ActorMethod method = policy.catalog().method(asked.actor(), asked.method());
     Answer objection =
         method == null
-            ? UNKNOWN_METHOD
+            ? policy.catalog().lacking(asked.actor())
             : policy.objection(pass, method, asked.actor().key(), asked.arguments(), loop.wallMs());
     if (objection == null) {
       return await;

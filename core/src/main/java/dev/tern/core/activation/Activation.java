@@ -107,6 +107,10 @@ public abstract class Activation implements Chores.Chore {
     load();
   }
 
+  public final ActorId id() {
+    return id;
+  }
+
   public final boolean loaded() {
     return phase == Phase.READY;
   }
@@ -131,7 +135,7 @@ public abstract class Activation implements Chores.Chore {
    */
   protected final void save(byte[] header, byte[] state, byte @Nullable [] change) {
     Output value = site.scratch().truncate(0);
-    image = image.next(header, state, change, value);
+    image = (shard.tapped() ? Image.ABSENT : image).next(header, state, change, value);
     imageChanged = true;
     boolean whole = image.tailLength() == 0;
     site.stats().add(whole ? Stats.Event.SNAPSHOT_WRITTEN : Stats.Event.DELTA_WRITTEN);

@@ -2,7 +2,6 @@ package dev.tern.core.cluster;
 
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.ClusterMessage.Ping;
-import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
@@ -51,9 +50,7 @@ final class Abroad {
     return regions.stream()
         .filter(
             far ->
-                chart.region() != 0
-                    && far.id != chart.region()
-                    && !chart.topology().is(far.id, Topology.Standing.LEFT));
+                chart.region() != 0 && far.id != chart.region() && !chart.topology().gone(far.id));
   }
 
   /** Follows a change of the chart, and makes it known abroad at once. */
@@ -138,8 +135,7 @@ final class Abroad {
     if (far != null && chart.region() != 0) {
       Counterpart from = far.host(ping.from());
       far.heard(from, ping, loop.millis());
-      boolean getsRoutinePings =
-          from.pinged() && !chart.topology().is(far.id, Topology.Standing.LEFT);
+      boolean getsRoutinePings = from.pinged() && !chart.topology().gone(far.id);
       if (ping.kind() == Ping.Kind.QUESTION
           || (ping.kind() == Ping.Kind.ROUTINE && !getsRoutinePings)) {
         ping(far, from, true);

@@ -89,13 +89,13 @@ sealed interface ClusterMessage extends Message {
   }
 
   /** One shard's recent work, and whether a leaving region has emptied it. */
-  record Load(int shard, long workPerS, boolean emptied) {
+  record Load(int shard, long workPerS, boolean emptied, String obstacle) {
     static Load read(Input in) {
-      return new Load(readShard(in), in.readVarLong(), in.readBoolean());
+      return new Load(readShard(in), in.readVarLong(), in.readBoolean(), in.readString());
     }
 
     void write(Output out) {
-      out.writeVarLong(shard).writeVarLong(workPerS).writeBoolean(emptied);
+      out.writeVarLong(shard).writeVarLong(workPerS).writeBoolean(emptied).writeString(obstacle);
     }
   }
 

@@ -183,9 +183,7 @@ final class Coordinator {
     roll.heard(heartbeat, relayed);
     for (Load load : heartbeat.loads()) {
       balancer.observe(load.shard(), load.workPerS());
-      if (load.emptied()) {
-        registrar.emptied(load.shard());
-      }
+      registrar.heard(load);
     }
   }
 

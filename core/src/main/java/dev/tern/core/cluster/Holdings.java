@@ -106,7 +106,12 @@ final class Holdings {
         long work = tenant.work(shard);
         if (sampled[shard]) {
           long perS = Math.max(0, work - workAtSample[shard]) * 1000 / elapsedMs;
-          loads.add(new Load(shard, perS, leaving && tenant.emptied(shard)));
+          loads.add(
+              new Load(
+                  shard,
+                  perS,
+                  leaving && tenant.emptied(shard),
+                  leaving ? tenant.obstacle(shard) : ""));
         }
         workAtSample[shard] = work;
       }

@@ -86,7 +86,10 @@ public final class Membership extends ChartedRoutes implements Cluster {
       return false;
     }
     servedAll = servedAll || running.holdings().servesAll();
-    return servedAll && !running.attendance().draining() && !isolated();
+    return servedAll
+        && !running.attendance().draining()
+        && !isolated()
+        && !topology().lost(region());
   }
 
   public MembershipStatus status() {
@@ -237,7 +240,9 @@ public final class Membership extends ChartedRoutes implements Cluster {
       attendance.chartChanged(report);
       watchers.tell(report);
       abroad.chartChanged();
-      if (report.news().assignment() != null) {
+      if (topology().lost(region())) {
+        holdings.close();
+      } else if (report.news().assignment() != null) {
         holdings.apply(chart.assignment());
       }
     }

@@ -10,8 +10,14 @@ import java.util.List;
  * @param node the name of the process, shared by all its loops
  * @param seeds hosts of this region to ask at start, such as loop 0 of a few nodes; may include
  *     {@code self}
+ * @param formerRegions in a cluster that is founded for a restore, how many ids the old one used
  */
-public record MembershipSettings(Address self, String node, String zone, List<Address> seeds) {
+public record MembershipSettings(
+    Address self, String node, String zone, List<Address> seeds, int formerRegions) {
+  public MembershipSettings(Address self, String node, String zone, List<Address> seeds) {
+    this(self, node, zone, seeds, 0);
+  }
+
   public MembershipSettings {
     seeds = List.copyOf(seeds);
   }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param region the region's id, or 0 until it has joined
  * @param emptiedShards while the region is leaving: how many of its shards are wholly with the heir
- * @param problem what keeps the region from joining and how to mend it, or null
+ * @param problem what keeps the region from joining, leaving or serving, and how to mend it, or
+ *     null
  */
 public record MembershipStatus(
     int region,

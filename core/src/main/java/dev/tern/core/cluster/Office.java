@@ -9,7 +9,7 @@ import dev.tern.core.port.Address;
  *
  * @param epoch its epoch of the system shard or, until it has fenced, the highest it has heard of
  * @param vacancy whether any host could take the shards of one that drains
- * @param problem why the region cannot join, or empty
+ * @param problem why the region cannot join, leave or serve, or empty
  */
 record Office(
     Address holder,

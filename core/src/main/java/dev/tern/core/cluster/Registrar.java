@@ -8,6 +8,7 @@ import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class Registrar {
   private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
   private static final long POLL_MS = 1000;
   private static final long RETRY_MS = 200;
+  private static final int NO_SHARD = -1;
   private static final int SEEDS = 5;
   private static final int LIVE_SEEDS = 3;
 
@@ -38,6 +40,7 @@ final class Registrar {
   private boolean busy;
   private long nextAtMs = Pace.NEVER;
   private String problem = "";
+  private int stuckShard = NO_SHARD;
 
   Registrar(
       WakingClock clock, Directory directory, MembershipSettings settings, Chart chart, Roll roll) {
@@ -56,8 +59,17 @@ final class Registrar {
         .orElse(null);
   }
 
-  void emptied(int shard) {
-    emptied.set(shard);
+  void heard(ClusterMessage.Load load) {
+    if (load.emptied()) {
+      emptied.set(load.shard());
+    }
+    if (load.shard() == stuckShard && load.obstacle().isEmpty()) {
+      stuckShard = NO_SHARD;
+      problem = "";
+    } else if (stuckShard == NO_SHARD && !load.obstacle().isEmpty()) {
+      stuckShard = load.shard();
+      report("The region cannot finish leaving: " + load.obstacle() + ".");
+    }
   }
 
   int emptiedShards() {
@@ -75,6 +87,11 @@ final class Registrar {
     }
     busy = true;
     Topology topology = chart.topology();
+    if (topology.version() == 0 && settings.formerRegions() > 0) {
+      directory.propose(
+          Topology.afterFormer(settings.formerRegions()), result -> answered(result, RETRY_MS));
+      return;
+    }
     Region own = entryOf(topology, token);
     Region wanted = own == null ? application(topology, token) : amendment(own);
     if (wanted == null) {
@@ -98,26 +115,42 @@ final class Registrar {
   private @Nullable Region application(Topology topology, long token) {
     String name = settings.self().region();
     if (topology.regions().stream()
-        .noneMatch(region -> region.name().equals(name) && region.standing() != Standing.LEFT)) {
+        .anyMatch(it -> it.standing().lost() && !Collections.disjoint(it.seeds(), seeds()))) {
+      report(
+          "A lost region named "
+              + name
+              + " had these addresses, and one of its old machines could come back among the new. Give the new nodes other addresses.");
+      return null;
+    }
+    if (topology.regions().stream()
+        .noneMatch(region -> region.name().equals(name) && !region.standing().gone())) {
       problem = "";
       return new Region(topology.regions().size() + 1, name, Standing.ACTIVE, 0, seeds(), token);
     }
-    if (problem.isEmpty()) {
-      problem =
-          "A region named "
-              + name
-              + " is already a member, and these disks are not the ones it joined with."
-              + " Put its data folders back, or start these nodes as a region of another name.";
-      LOG.error("{}", problem);
-    }
+    report(
+        "A region named "
+            + name
+            + " is already a member, and these disks are not the ones it joined with."
+            + " Put its data folders back, declare it lost, or start these nodes as a region of another name.");
     return null;
   }
 
+  private void report(String found) {
+    if (!problem.equals(found)) {
+      problem = found;
+      LOG.error("{}", problem);
+    }
+  }
+
   private @Nullable Region amendment(Region own) {
+    if (own.standing().lost()) {
+      report(
+          "This region has been declared lost, and will never serve again. Stop its nodes, and start new ones on empty disks.");
+    }
     if (own.standing() == Standing.LEAVING && emptiedShards() == Limits.SHARDS) {
       return new Region(own.id(), own.name(), Standing.LEFT, own.heir(), own.seeds(), own.token());
     }
-    if (own.standing() != Standing.LEFT && roll.steadyMs() >= RESEED_AFTER_MS) {
+    if (!own.standing().gone() && roll.steadyMs() >= RESEED_AFTER_MS) {
       long live = own.seeds().stream().filter(roll::answered).count();
       if (live < Math.min(LIVE_SEEDS, liveSeeds().count())) {
         return new Region(own.id(), own.name(), own.standing(), own.heir(), seeds(), own.token());

@@ -28,6 +28,11 @@ public interface Tenant {
   /** While the region is leaving: whether the shard is sealed and its heir has all that it held. */
   boolean emptied(int shard);
 
+  /** What has long kept the shard from being emptied, in words for an operator; or nothing. */
+  default String obstacle(int shard) {
+    return "";
+  }
+
   /** Whether this host's commits have stopped going through. */
   boolean stalled();
 }

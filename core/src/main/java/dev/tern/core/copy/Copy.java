@@ -116,12 +116,43 @@ public final class Copy extends Activation {
 
   /** Takes a hint of where the sequencer is. */
   public void learn(Location location) {
+    startOverIfRestored(location);
     if (subscription.learn(location)) {
       if (subscription.awaited()) {
         subscription.ask(prefix.version());
       }
       journal.rewind();
       anteroom.thaw();
+    }
+  }
+
+  /** Where the copy takes its sequencer to be. */
+  public Location sequencer() {
+    return subscription.sequencer();
+  }
+
+  /** The same, of a copy that is only stored. */
+  public static Location sequencerIn(byte[] stored) {
+    return CopyHeader.read(Image.load(stored).header()).sequencer();
+  }
+
+  /** A sequencer that was restored has gone back in time, so the prefix is not one of its order. */
+  private void startOverIfRestored(Location location) {
+    if (location.era() <= sequencer().era()) {
+      return;
+    }
+    early.clear();
+    if (prefix.version() > 0 || subscription.current()) {
+      boolean following = subscription.number() != 0;
+      prefix.forget();
+      view.prefixChanged();
+      subscription.end();
+      subscription.learn(location);
+      if (following) {
+        subscription.begin(0);
+      }
+      journal.rewind();
+      saves.now();
     }
   }
 
@@ -330,6 +361,10 @@ public final class Copy extends Activation {
   }
 
   private void take(Push push) {
+    if (push.sequencer().era() < sequencer().era()) {
+      return;
+    }
+    startOverIfRestored(push.sequencer());
     boolean moved = subscription.learn(push.sequencer());
     boolean unused = shard.clockS() - usedAtS > FOLLOWS_FOR_S && journal.isEmpty();
     if (subscription.current() && unused) {

@@ -26,6 +26,10 @@ final class EarlyVerdicts {
     }
   }
 
+  void clear() {
+    pages.clear();
+  }
+
   /** The position of the last update whose verdict is at hand. */
   long reach() {
     return pages.isEmpty() ? journal.resolved() : pages.getLast().last();

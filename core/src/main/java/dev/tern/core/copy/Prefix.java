@@ -42,6 +42,12 @@ final class Prefix {
     state = savedState;
   }
 
+  void forget() {
+    restore(0, Image.NO_BYTES);
+    live = null;
+    onlyDelta = null;
+  }
+
   long version() {
     return version;
   }

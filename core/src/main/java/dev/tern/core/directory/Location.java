@@ -8,6 +8,18 @@ public record Location(int region, long generation) {
   /** Nothing is known. */
   public static final Location UNKNOWN = new Location(0, 0);
 
+  private static final int ERA_SHIFT = 32;
+
+  /** Rises when the actor is restored, and so goes back in time. It is a generation's high half. */
+  public int era() {
+    return (int) (generation >>> ERA_SHIFT);
+  }
+
+  /** Where the actor goes on after a loss: above any generation that the lost region gave out. */
+  public Location restoredIn(int nextRegion, int era) {
+    return new Location(nextRegion, Math.max(generation + 1, (long) era << ERA_SHIFT));
+  }
+
   public static Location read(Input in) {
     return new Location(in.readVarInt(), in.readVarLong());
   }

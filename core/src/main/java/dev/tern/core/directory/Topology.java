@@ -5,11 +5,14 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Every region that has ever joined, in order of id. At most one is leaving at a time. */
 public record Topology(long version, List<Region> regions) {
   public static final Topology EMPTY = new Topology(0, List.of());
+
+  public static final int FIRST_REGION = 1;
 
   /** A region's standing. It only moves forward. */
   public enum Standing {
@@ -17,7 +20,26 @@ public record Topology(long version, List<Region> regions) {
     /** Sealing its shards and handing all they hold to its heir. */
     LEAVING,
     /** Emptied. Its heir now answers for its minted keys, receipts and unused claims. */
-    LEFT
+    LEFT,
+    /** Declared gone for good. Nothing that it sends is heeded, and its actors are out of reach. */
+    LOST,
+    /** Lost, and being restored. No actor anywhere moves between regions meanwhile. */
+    RECOVERING,
+    /** Lost and restored. Its heir knows where each of its actors is, or else may create it. */
+    RECOVERED;
+
+    public boolean lost() {
+      return compareTo(LOST) >= 0;
+    }
+
+    /** Whether the region takes no further part, so that another may join under its name. */
+    public boolean gone() {
+      return compareTo(LEFT) >= 0;
+    }
+
+    private boolean succeeded() {
+      return this == LEFT || this == RECOVERED;
+    }
   }
 
   /**
@@ -34,6 +56,17 @@ public record Topology(long version, List<Region> regions) {
     public Region(int id, String name, Standing standing, int heir, List<Address> seeds) {
       this(id, name, standing, heir, seeds, 0);
     }
+
+    public Region with(Standing next, int nextHeir) {
+      return new Region(id, name, next, nextHeir, seeds, token);
+    }
+
+    /**
+     * Whether this only holds the id of a region of the cluster that was restored into this one.
+     */
+    public boolean former() {
+      return token == 0 && standing.lost();
+    }
   }
 
   public @Nullable Region region(int id) {
@@ -48,7 +81,50 @@ public record Topology(long version, List<Region> regions) {
   /** The region that answers for {@code id}: itself until it has left, then its heir, and so on. */
   public int successor(int id) {
     Region region = region(id);
-    return region != null && region.standing() == Standing.LEFT ? successor(region.heir()) : id;
+    return region != null && region.standing().succeeded() ? successor(region.heir()) : id;
+  }
+
+  public boolean gone(int id) {
+    return region(id) instanceof Region it && it.standing().gone();
+  }
+
+  public boolean lost(int id) {
+    return region(id) instanceof Region it && it.standing().lost();
+  }
+
+  /** Whether the way from a region to its {@link #successor} touches one that was lost. */
+  public boolean passesLoss(int id) {
+    return region(id) instanceof Region it
+        && (it.standing().lost() || (it.standing() == Standing.LEFT && passesLoss(it.heir())));
+  }
+
+  /**
+   * How many regions have been lost. An actor that is restored begins this {@link Location#era}.
+   */
+  public int era() {
+    return (int) regions.stream().filter(it -> it.standing().lost()).count();
+  }
+
+  public boolean recovering() {
+    return regions.stream().anyMatch(it -> it.standing() == Standing.RECOVERING);
+  }
+
+  /**
+   * Whether the directory is new, and still lacks the names that a former cluster had given out.
+   */
+  public boolean awaitsDirectory() {
+    return region(FIRST_REGION) instanceof Region it
+        && it.former()
+        && it.standing() != Standing.RECOVERED;
+  }
+
+  /** The first topology of a cluster into which one that had so many regions will be restored. */
+  public static Topology afterFormer(int regions) {
+    return new Topology(
+        1,
+        IntStream.rangeClosed(FIRST_REGION, regions)
+            .mapToObj(id -> new Region(id, "former-" + id, Standing.LOST, 0, List.of()))
+            .toList());
   }
 
   /** The next version, in which this entry is added, or replaces the one with its id. */

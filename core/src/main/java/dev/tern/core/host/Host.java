@@ -24,6 +24,8 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.recovery.Desk;
+import dev.tern.core.recovery.RecoveryMessage;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Attempts;
 import dev.tern.core.shard.Budget;
@@ -125,6 +127,11 @@ public final class Host implements Tenant {
     caller = new Caller(loop, network, cluster, CallerSettings.withinHost());
     network.listen(Protocol.CALL, (from, message) -> receive(from, CallMessage.read(message)));
     network.listen(Protocol.SHARD, (from, message) -> receive(from, Envelope.read(message)));
+    Desk desk =
+        new Desk(
+            site, catalog, shard -> serving(shard) instanceof Tenancy it ? it.contents() : null);
+    network.listen(
+        Protocol.RECOVERY, (from, message) -> desk.receive(from, RecoveryMessage.read(message)));
     cluster.onChange(this::clusterChanged);
     loop.scheduleMs(TIDY_EVERY_MS, this::tidy);
   }
@@ -199,6 +206,11 @@ public final class Host implements Tenant {
   }
 
   @Override
+  public String obstacle(int shard) {
+    return serving(shard) instanceof Tenancy tenancy ? tenancy.obstacle() : "";
+  }
+
+  @Override
   public boolean stalled() {
     return Arrays.stream(lanes).anyMatch(Lane::stalled);
   }
@@ -233,7 +245,8 @@ public final class Host implements Tenant {
   }
 
   private void receive(Peer from, Envelope envelope) {
-    if (envelope.to() != site.cluster().region()) {
+    if (envelope.to() != site.cluster().region()
+        || site.cluster().topology().lost(envelope.from())) {
       return;
     }
     if (envelope.body() instanceof ShardMessage.Forward forward) {
@@ -321,9 +334,7 @@ public final class Host implements Tenant {
 
   private @Nullable Answer objection(CallMessage.Call call, @Nullable ActorMethod method) {
     if (method == null) {
-      return new Answer.Invalid(
-          Answer.Flaw.NOT_FOUND,
-          "this cluster hosts no such actor type or method; check the name, and that its jar is deployed");
+      return catalog.lacking(call.actor());
     }
     if (call.actor().keyBytes() > Limits.KEY_BYTES
         || call.arguments().length > Limits.ARGUMENT_BYTES) {

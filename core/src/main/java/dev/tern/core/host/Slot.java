@@ -154,14 +154,22 @@ final class Slot {
   }
 
   private void furnish(Shard opening) {
-    opening.open(
-        senders -> {
-          site.stats().add(Stats.Event.SHARD_OPENED);
-          tenancy = landlord.open(opening, senders);
-          while (serving() != null && !early.isEmpty()) {
-            enter(early.remove().turn());
-          }
-        });
+    opening.open(senders -> moveIn(opening, senders));
+  }
+
+  /**
+   * A host that had not heard of a loss might take an actor from the lost region, and so fork it.
+   */
+  private void moveIn(Shard opened, List<Outbox.Sender> senders) {
+    if (opened.aheadOf(site.cluster().topology())) {
+      opened.schedule(FENCE_AGAIN_MS, () -> moveIn(opened, senders));
+      return;
+    }
+    site.stats().add(Stats.Event.SHARD_OPENED);
+    tenancy = landlord.open(opened, senders);
+    while (serving() != null && !early.isEmpty()) {
+      enter(early.remove().turn());
+    }
   }
 
   private void close(Shard ended) {

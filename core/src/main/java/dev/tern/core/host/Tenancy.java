@@ -19,6 +19,7 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.Departure;
 import dev.tern.core.ownership.Ownership;
 import dev.tern.core.port.Peer;
+import dev.tern.core.recovery.Contents;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Outbox;
@@ -57,6 +58,10 @@ final class Tenancy {
         strangers = true;
       }
     }
+  }
+
+  Contents contents() {
+    return new Contents(shard, ownership, copies);
   }
 
   Shard shard() {
@@ -166,6 +171,10 @@ final class Tenancy {
               turns);
       departure.start(own.heir());
     }
+  }
+
+  String obstacle() {
+    return departure == null ? "" : departure.obstacle();
   }
 
   boolean emptied() {

@@ -31,7 +31,7 @@ public final class Links {
       return true;
     }
     Peer owner = cluster.owner(region, shard);
-    return owner != null && owner.send(envelope);
+    return owner != null && !cluster.topology().lost(region) && owner.send(envelope);
   }
 
   public boolean reachable(int region, int shard) {

@@ -1,5 +1,6 @@
 package dev.tern.core.ownership;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
 import dev.tern.core.copy.Estate;
 import dev.tern.core.directory.Location;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
 public final class Departure {
   private static final int PAGE_BYTES = 128 << 10;
   private static final int LOOK_AGAIN_MS = 100;
+  private static final int STUCK_AFTER_MS = 5000;
 
   /** Bounds how many of a host's shards move actors at once, so that callers hardly notice. */
   public static final class Turns {
@@ -59,6 +61,8 @@ public final class Departure {
   private final BooleanSupplier journalsDrained;
   private final Turns turns;
   private boolean emptied;
+  private String awaited = "";
+  private long awaitedSinceMs;
 
   public Departure(Shard shard, Ownership ownership, BooleanSupplier journalsDrained, Turns turns) {
     this.shard = shard;
@@ -74,6 +78,27 @@ public final class Departure {
 
   public boolean emptied() {
     return emptied;
+  }
+
+  /** What the shard has long been waiting for and what to do about it, or nothing. */
+  public String obstacle() {
+    return shard.site().loop().millis() - awaitedSinceMs < STUCK_AFTER_MS ? "" : awaited;
+  }
+
+  private void await(String what) {
+    if (!what.equals(awaited)) {
+      awaited = what;
+      awaitedSinceMs = shard.site().loop().millis();
+    }
+  }
+
+  private String whyStill(ActorId actor) {
+    return ownership.catalog().type(actor.type()) instanceof ActorType<?> type
+        ? "%s '%s' has not been taken over; check that the heir is within reach, and that its build has this type"
+            .formatted(type.name(), actor.key())
+        : "actor "
+            + actor
+            + " is of a type that this region's build lacks; deploy one that has it, here and at the heir";
   }
 
   /** Call this when the shard is lost. */
@@ -102,6 +127,10 @@ public final class Departure {
             }
           }
           if (held.isEmpty()) {
+            await(
+                pointers.isEmpty()
+                    ? ""
+                    : "the heir has not taken some pointers; check that it is within reach, and that its build has every type of actor that this region has held");
             bequeath(
                 List.of(),
                 pointers,
@@ -112,6 +141,7 @@ public final class Departure {
                   awaitJournals();
                 });
           } else if (turns.take(this, () -> resume(from))) {
+            await(whyStill(held.getFirst()));
             held.forEach(actor -> ownership.visit(actor, home -> home.moveTo(shard.heir())));
             shard.schedule(LOOK_AGAIN_MS, () -> awaitHandovers(held, from));
           }
@@ -132,17 +162,21 @@ public final class Departure {
     if (held.isEmpty()) {
       shard.afterCommit(() -> moveActors(from));
     } else {
+      await(whyStill(held.getFirst()));
       shard.schedule(LOOK_AGAIN_MS, () -> awaitHandovers(held, from));
     }
   }
 
   private void awaitJournals() {
     if (journalsDrained.getAsBoolean()) {
+      await("");
       shard.afterCommit(
           () ->
               ownership.bequeath(
                   shard.heir(), List.of(Estate.clock(shard)), List.of(), this::bequeathReceipts));
     } else {
+      await(
+          "some tentative updates have no verdict; check that their sequencers are within reach, and that this build has their type");
       shard.schedule(LOOK_AGAIN_MS, this::awaitJournals);
     }
   }

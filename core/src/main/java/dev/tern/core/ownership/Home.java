@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Home extends Activation {
   /** Ordinals are on disk. */
-  enum Standing {
+  public enum Standing {
     /** Not here. The location is the best that is known. */
     POINTER,
     RESIDENT,
@@ -111,12 +111,12 @@ public final class Home extends Activation {
   }
 
   void receive(int from, ShardMessage.Handover arrival) {
-    Input header = new Input(arrival.header());
-    header.readEnum(Standing.ALL);
-    long generation = Location.read(header).generation();
-    // A generation is installed once, so one that is only pointed at here has not arrived before.
-    if (generation < location.generation()
-        || (generation == location.generation() && standing == Standing.RESIDENT)) {
+    if (site.cluster().topology().recovering() || site.cluster().topology().lost(from)) {
+      return;
+    }
+    long generation = generationIn(new Input(arrival.header()));
+
+    if (hasHad(generation)) {
       site.stats().add(Stats.Event.HANDOVER_REPEATED);
       tell(from, new Taken(id, generation));
       return;
@@ -126,6 +126,17 @@ public final class Home extends Activation {
       return;
     }
     if (shard.batchFull()) {
+      return;
+    }
+    install(arrival);
+    tell(from, new Taken(id, generation));
+  }
+
+  /** Makes this the home of an actor that no other region holds any more, unless it has been. */
+  public void install(ShardMessage.Handover arrival) {
+    Input header = new Input(arrival.header());
+    long generation = generationIn(header);
+    if (hasHad(generation)) {
       return;
     }
     clearOutbox();
@@ -141,10 +152,24 @@ public final class Home extends Activation {
       sequencer.feed().adopt(arrival.verdicts());
     }
     site.stats().add(Stats.Event.HANDOVER_TAKEN);
-    tell(from, new Taken(id, generation));
+    announce();
+    search.found();
+  }
+
+  /** A generation is installed once, so one that is only pointed at here has not arrived before. */
+  private boolean hasHad(long generation) {
+    return generation < location.generation()
+        || (generation == location.generation() && standing == Standing.RESIDENT);
+  }
+
+  private static long generationIn(Input header) {
+    header.readEnum(Standing.ALL);
+    return Location.read(header).generation();
+  }
+
+  private void announce() {
     Location here = location;
     shard.afterCommit(() -> site.directory().follow(id, here));
-    search.found();
   }
 
   void receive(Taken taken) {
@@ -173,7 +198,7 @@ public final class Home extends Activation {
   /**
    * Keeps a pointer from a region that is leaving, so that its claim can never be taken for unused.
    */
-  void inherit(Location pointer) {
+  public void inherit(Location pointer) {
     learn(pointer);
     if (standing == Standing.POINTER) {
       site.stats().add(Stats.Event.POINTER_INHERITED);
@@ -185,23 +210,33 @@ public final class Home extends Activation {
    * Gives the actor up, if it is here and fit to go. From this batch on, the region only forwards.
    */
   void moveTo(int region) {
-    if (standing != Standing.RESIDENT
+    Topology topology = site.cluster().topology();
+    if (topology.recovering()
+        || standing != Standing.RESIDENT
         || (resident().sequencer() instanceof Sequencer it && !it.fitToHandOver())) {
       return;
     }
     site.stats().add(Stats.Event.HANDOVER_STARTED);
     resident().retire();
     standing = Standing.MOVING;
-    location = new Location(region, location.generation() + 1);
+    location = new Location(topology.successor(region), location.generation() + 1);
     write(state(), Image.NO_BYTES);
     shard.put(Keys.outbox(Keys.Role.HOME, id), Image.NO_BYTES);
     startHandover();
   }
 
-  /** A first generation that is this region's, with no record of it here, has never been used. */
+  /**
+   * A first generation that is this region's, with no record of it here, has never been used. An
+   * orphan is gone for good, and starts afresh.
+   */
   void create() {
     if (standing == Standing.POINTER) {
-      settle(new Location(ownRegion(), 1));
+      if (orphaned()) {
+        settle(location.restoredIn(ownRegion(), site.cluster().topology().era()));
+        announce();
+      } else {
+        settle(new Location(ownRegion(), 1));
+      }
       write(Image.NO_BYTES, null);
       if (shard.sealed()) {
         moveTo(shard.heir());
@@ -232,6 +267,14 @@ public final class Home extends Activation {
 
   Post post() {
     return ownership.post();
+  }
+
+  /**
+   * Whether the actor's trail leads here through a lost region. A restore leaves the heir a record
+   * of every actor that it found, so this one was neither alive elsewhere nor in a backup.
+   */
+  boolean orphaned() {
+    return site.cluster().topology().passesLoss(location.region()) && region() == ownRegion();
   }
 
   boolean singleInstance() {
@@ -269,6 +312,15 @@ public final class Home extends Activation {
 
   void write(byte[] state, byte @Nullable [] change) {
     save(header(), state, change);
+  }
+
+  /** A stored actor's header, as it would be if the actor had been given up to a location. */
+  public static byte[] readdress(byte[] header, Location to) {
+    Input in = new Input(header);
+    generationIn(in);
+    Output out = new Output().writeByte(Standing.MOVING.ordinal());
+    to.write(out);
+    return out.writeRaw(in.readRaw(in.remaining())).toBytes();
   }
 
   /** Where a stored actor went, or null if it is still held here. */
@@ -386,7 +438,10 @@ public final class Home extends Activation {
   }
 
   private boolean takesActors() {
-    return !shard.sealed() && site.cluster().topology().is(ownRegion(), Topology.Standing.ACTIVE);
+    Topology topology = site.cluster().topology();
+    return !shard.sealed()
+        && topology.is(ownRegion(), Topology.Standing.ACTIVE)
+        && !topology.recovering();
   }
 
   private int ownRegion() {

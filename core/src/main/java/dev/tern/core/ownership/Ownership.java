@@ -53,6 +53,10 @@ public final class Ownership {
     }
   }
 
+  Catalog catalog() {
+    return catalog;
+  }
+
   public Activations<Home> homes() {
     return homes;
   }
@@ -102,7 +106,7 @@ public final class Ownership {
    * Runs a turn on an actor's home. If this build lacks the type, the sender is left to repeat
    * itself.
    */
-  void visit(ActorId actor, Consumer<Home> turn) {
+  public void visit(ActorId actor, Consumer<Home> turn) {
     ActorType<?> type = catalog.type(actor.type());
     if (type != null) {
       Home home = homes.activate(type, actor);

@@ -3,6 +3,7 @@ package dev.tern.core.ownership;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.Attempt;
@@ -55,6 +56,8 @@ final class Search {
     waiting.add(again);
     if (home.occupied()) {
       waiting.wake();
+    } else if (home.orphaned() && mayCreate()) {
+      home.create();
     } else if (home.region() == 0 && !lookedUp) {
       lookUp();
     } else if (home.region() == 0 || (dueHere() && id.birthRegion() == 0)) {
@@ -63,6 +66,23 @@ final class Search {
       home.create();
     } else if (dueHere() && home.singleInstance() && pullDue()) {
       leaveToHeir();
+    } else {
+      askHeirsOfLosses();
+    }
+  }
+
+  /**
+   * A hint may name a handover that a lost region never delivered. Its heir knows better. No actor
+   * is at generation 0, so the pull moves nothing, and is only answered.
+   */
+  private void askHeirsOfLosses() {
+    Topology topology = shard.site().cluster().topology();
+    if (topology.era() > home.location().era() && pullDue()) {
+      topology.regions().stream()
+          .filter(region -> region.standing() == Topology.Standing.RECOVERED)
+          .mapToInt(region -> topology.successor(region.id()))
+          .distinct()
+          .forEach(heir -> shard.send(heir, new ShardMessage.Pull(id, 0)));
     }
   }
 
@@ -132,7 +152,9 @@ final class Search {
   }
 
   private void claim() {
-    if (asking || (!mayCreate() && home.region() != 0)) {
+    if (asking
+        || (!mayCreate() && home.region() != 0)
+        || shard.site().cluster().topology().awaitsDirectory()) {
       return;
     }
     asking = true;
@@ -165,9 +187,13 @@ final class Search {
   /**
    * A sealed shard leaves an unused claim to its heir, which may use it once the region has left.
    * But the region cannot leave while its own journal waits for that very actor. The same journal
-   * then keeps the shard from counting as empty until the heir has taken the actor.
+   * then keeps the shard from counting as empty until the heir has taken the actor. While a restore
+   * is under way nothing can be handed on, and no actor is known to be an orphan.
    */
   private boolean mayCreate() {
+    if ((shard.sealed() || home.orphaned()) && shard.site().cluster().topology().recovering()) {
+      return false;
+    }
     return !shard.sealed() || journalWaits;
   }
 }

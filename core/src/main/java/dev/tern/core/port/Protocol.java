@@ -13,5 +13,7 @@ public enum Protocol {
   /** Between replicas. */
   RAFT,
   /** From a client, with a token that takes over from its last. */
-  TOKEN
+  TOKEN,
+  /** Between an operator's backup or restore and a host. */
+  RECOVERY
 }

@@ -113,7 +113,7 @@ public final class Feed {
       if (!follower.behind(seat.savedVersion())) {
         continue;
       }
-      if (topology.is(follower.region, Topology.Standing.LEFT)) {
+      if (topology.gone(follower.region)) {
         follower.following = false;
         headerChanged = true;
         take(follower, follower.position);
@@ -178,7 +178,23 @@ public final class Feed {
     follower.subscription = Math.max(follower.subscription, subscription);
   }
 
+  /**
+   * A copy has verdicts that this sequencer never gave, so this one was restored from before them.
+   * Those updates are lost, and the region's order goes on after them.
+   */
+  private void skipTo(Follower follower, long position) {
+    follower.position = position;
+    follower.received = position;
+    follower.baseVersion = Follower.UNKNOWN;
+    follower.catchingUp = true;
+    headerChanged = true;
+    pace.request();
+  }
+
   void cached(Follower follower, Cached message) {
+    if (message.position() > follower.received && follower.received == follower.position) {
+      skipTo(follower, message.position());
+    }
     long untakenBefore = follower.untakenBytes;
     take(follower, message.position());
     if (message.version() > follower.cachedVersion || follower.untakenBytes < untakenBefore) {

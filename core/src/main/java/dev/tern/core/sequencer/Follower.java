@@ -31,6 +31,11 @@ final class Follower {
 
   long received;
 
+  /** Whether the first of them waits for a build that has its method, or did so in vain. */
+  boolean awaitsBuild;
+
+  boolean awaitedBuild;
+
   /**
    * Verdicts on what has been ordered since the last save: full pages, and the one being filled.
    */

@@ -13,6 +13,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Update;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -72,6 +73,10 @@ public final class Sequencer {
   private static final int SAVES_WITHOUT_SEARCH = 15;
 
   private static final int COSTLY_SEARCH_BYTES = 64 << 10;
+
+  /** How long an upgrade may take to reach this host. After that the method counts as removed. */
+  private static final int AWAIT_BUILD_MS = 10 * 60_000;
+
   private static final long SLICE_NANOS = 500_000;
   private static final int SLICE_BATCHES = 64;
 
@@ -89,6 +94,7 @@ public final class Sequencer {
   private int nextFollower;
   private int searchesToSkip;
   private boolean retired;
+  private boolean metUnknownMethod;
 
   private record Ordered(Follower from, Batch batch) {}
 
@@ -177,7 +183,10 @@ public final class Sequencer {
     for (int idle = 0; idle < followers.size(); ) {
       Follower follower = followers.get(nextFollower);
       nextFollower = (nextFollower + 1) % followers.size();
-      if (follower.inbox.isEmpty() || saveIsDue(follower) || follower.owedBytes() > mostOwedBytes) {
+      if (follower.inbox.isEmpty()
+          || follower.awaitsBuild
+          || saveIsDue(follower)
+          || follower.owedBytes() > mostOwedBytes) {
         idle++;
         continue;
       }
@@ -187,8 +196,13 @@ public final class Sequencer {
       }
       idle = 0;
       Ordered next = new Ordered(follower, follower.inbox.remove());
-      unsaved.add(next);
+      metUnknownMethod = false;
       order(next, false);
+      if (metUnknownMethod && !follower.awaitedBuild) {
+        putBack(next);
+        continue;
+      }
+      unsaved.add(next);
       if (saveIsDue(follower)) {
         pace.hurry();
       } else {
@@ -199,6 +213,32 @@ public final class Sequencer {
         return;
       }
     }
+  }
+
+  /**
+   * A copy on a newer build has accepted an update that this one cannot run. Its region's queue
+   * waits, and is sent again to whichever host takes over when this one is upgraded.
+   */
+  private void putBack(Ordered batch) {
+    Follower from = batch.from();
+    from.inbox.addFirst(batch.batch());
+    from.awaitsBuild = true;
+    orderAgain(false);
+    shard.schedule(
+        AWAIT_BUILD_MS,
+        activation.pinned(
+            () -> {
+              from.awaitsBuild = false;
+              from.awaitedBuild = true;
+              scheduleSlice();
+            }));
+  }
+
+  /** Starts again from the saved state. No verdict given since has left this host. */
+  private void orderAgain(boolean checkingSize) {
+    seat.revert();
+    feed.revertVerdicts();
+    unsaved.forEach(each -> order(each, checkingSize));
   }
 
   private static boolean saveIsDue(Follower follower) {
@@ -221,9 +261,9 @@ public final class Sequencer {
           if (verdicts.weightBytes() - bytesBefore > MAX_BATCH_VERDICT_BYTES) {
             verdicts.add(update, TOO_MUCH_AT_ONCE);
           } else if (checkingSize) {
-            verdicts.add(update, verdict(live.applyAndEncode(update)));
+            verdicts.add(update, verdict(update, live.applyAndEncode(update)));
           } else {
-            verdicts.add(update, verdict(live.apply(update, batch, index)));
+            verdicts.add(update, verdict(update, live.apply(update, batch, index)));
           }
         });
     if (verdicts.weightBytes() >= PAGE_BYTES) {
@@ -232,10 +272,13 @@ public final class Sequencer {
     shard.site().stats().add(Stats.Event.UPDATE_SEQUENCED, batch.count());
   }
 
-  private static Answer verdict(Answer answer) {
+  private Answer verdict(Update update, Answer answer) {
     return switch (answer) {
       case Answer.Confirmed it -> it;
-      case Answer.Invalid it -> new Answer.Rejected(it.reason(), false);
+      case Answer.Invalid it -> {
+        metUnknownMethod |= seat.live().lacks(update);
+        yield new Answer.Rejected(it.reason(), false);
+      }
       case Answer.Refused it -> new Answer.Rejected(it.reason(), false);
       case Answer rejected -> rejected;
     };
@@ -262,9 +305,7 @@ public final class Sequencer {
     byte[] state = unsaved.isEmpty() ? seat.savedState() : seat.live().encode();
     if (state == null) {
       shard.site().stats().add(Stats.Event.STATE_TOO_LARGE);
-      seat.revert();
-      feed.revertVerdicts();
-      unsaved.forEach(each -> order(each, true));
+      orderAgain(true);
       state = Objects.requireNonNull(seat.live().encode());
     }
     feed.saveVerdicts();

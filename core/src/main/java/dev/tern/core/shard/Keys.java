@@ -48,6 +48,17 @@ public final class Keys {
     return ActorId.read(new Input(key, 1, key.length - 1));
   }
 
+  /** Whether a key holds an actor, a pointer, or something else that a handover takes along. */
+  public static boolean ofHome(byte[] key) {
+    return key[0] == Role.HOME.letter
+        || key[0] == MEMORY
+        || (key[0] == OUTBOX && roleOf(key) == Role.HOME);
+  }
+
+  public static byte[] outboxes() {
+    return new byte[] {OUTBOX};
+  }
+
   public static byte[] memories() {
     return new byte[] {MEMORY};
   }

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
@@ -51,21 +52,27 @@ public final class Shard {
 
   private Meta meta = Meta.FRESH;
   private long lastTicket;
+  private Commit.@Nullable Visitor tap;
 
   /**
    * What a shard stores about itself.
    *
    * @param heir once the shard is sealed, the region that gets all it holds; otherwise 0
+   * @param topologyVersion the least that a host must know of to open the shard
    */
-  record Meta(long clockS, boolean hasMemories, int heir) {
-    static final Meta FRESH = new Meta(1, false, 0);
+  record Meta(long clockS, boolean hasMemories, int heir, long topologyVersion) {
+    static final Meta FRESH = new Meta(1, false, 0, 0);
 
     static Meta read(Input in) {
-      return new Meta(in.readVarLong(), in.readBoolean(), in.readVarInt());
+      return new Meta(in.readVarLong(), in.readBoolean(), in.readVarInt(), in.readVarLong());
     }
 
     Output write() {
-      return new Output().writeVarLong(clockS).writeBoolean(hasMemories).writeVarLong(heir);
+      return new Output()
+          .writeVarLong(clockS)
+          .writeBoolean(hasMemories)
+          .writeVarLong(heir)
+          .writeVarLong(topologyVersion);
     }
   }
 
@@ -163,7 +170,29 @@ public final class Shard {
    * From this batch on, and in every later epoch, the shard takes no new actor or tentative update.
    */
   public void seal(int heir) {
-    saveMeta(new Meta(clockS(), meta.hasMemories(), heir));
+    saveMeta(new Meta(clockS(), meta.hasMemories(), heir, meta.topologyVersion()));
+  }
+
+  /** From this batch on, no host serves the shard that has not heard of this topology. */
+  public void bindTo(Topology topology) {
+    saveMeta(new Meta(clockS(), meta.hasMemories(), meta.heir(), topology.version()));
+  }
+
+  public boolean aheadOf(Topology topology) {
+    return meta.topologyVersion() > topology.version();
+  }
+
+  /** Shows a visitor each batch as it is sealed. Meanwhile actors are saved whole. */
+  public void tap(Commit.Visitor visitor) {
+    tap = visitor;
+  }
+
+  public void untap(Commit.Visitor visitor) {
+    tap = tap == visitor ? null : tap;
+  }
+
+  public boolean tapped() {
+    return tap != null;
   }
 
   public boolean storeSlow() {
@@ -304,7 +333,7 @@ public final class Shard {
 
   void markHasMemories() {
     if (!meta.hasMemories()) {
-      saveMeta(new Meta(clockS(), true, meta.heir()));
+      saveMeta(new Meta(clockS(), true, meta.heir(), meta.topologyVersion()));
     }
   }
 
@@ -322,7 +351,11 @@ public final class Shard {
   boolean sealBatch(Output commit) {
     boolean wrote = writes.size() > 0 && !closed;
     if (!closed) {
+      int at = commit.size();
       Commit.addBatch(commit, number, epoch, wrote ? ++sealedSequence : 0, writes);
+      if (tap != null) {
+        Commit.accept(new Input(commit.array(), at, commit.size() - at), tap);
+      }
     }
     writes =
         writes.array().length > KEPT_BUFFER_BYTES
@@ -358,7 +391,7 @@ public final class Shard {
   }
 
   private void saveClock() {
-    saveMeta(new Meta(clockS(), meta.hasMemories(), meta.heir()));
+    saveMeta(new Meta(clockS(), meta.hasMemories(), meta.heir(), meta.topologyVersion()));
   }
 
   private void saveMeta(Meta next) {

@@ -115,6 +115,11 @@ public final class LiveState {
     return taken;
   }
 
+  /** Whether the update names a method that only another build has. */
+  public boolean lacks(Update update) {
+    return type.method(update.method()) == null;
+  }
+
   public long version() {
     return version;
   }

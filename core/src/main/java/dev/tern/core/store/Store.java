@@ -1,5 +1,7 @@
 package dev.tern.core.store;
 
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Result;
 import java.util.List;
@@ -23,7 +25,19 @@ public interface Store {
   /** A view of a shard that includes the epoch's batches up to {@code sequence}. */
   record Mark(int shard, long epoch, long sequence) {}
 
-  record Entry(byte[] key, byte[] value) {}
+  record Entry(byte[] key, byte[] value) {
+    public static Entry read(Input in) {
+      return new Entry(in.readBytes(), in.readBytes());
+    }
+
+    public void write(Output out) {
+      out.writeBytes(key).writeBytes(value);
+    }
+
+    public int sizeBytes() {
+      return key.length + value.length;
+    }
+  }
 
   /** Entries in unsigned key order, and whether the range may hold more after the last. */
   record Page(List<Entry> entries, boolean more) {}

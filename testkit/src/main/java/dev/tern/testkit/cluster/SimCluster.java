@@ -13,6 +13,8 @@ import java.util.List;
 
 /** Every region of a simulated world, and what they share. */
 public final class SimCluster {
+  private static final int PORT = 7000;
+
   final World world;
   final Links links;
   final Internet internet;
@@ -27,6 +29,7 @@ public final class SimCluster {
   Catalog catalog;
   List<Rule> rules = List.of();
   Pass pass = Pass.OPEN;
+  int formerRegions;
 
   public SimCluster(World world, Catalog catalog, Wiring wiring) {
     this.world = world;
@@ -68,9 +71,19 @@ public final class SimCluster {
     pass = usual;
   }
 
+  /** Founds the cluster as one into which another, with so many regions, will be restored. */
+  public void succeed(int regions) {
+    formerRegions = regions;
+  }
+
   /** Starts a region's nodes, which then ask to join. */
   public SimRegion start(RegionShape shape) {
-    SimRegion region = new SimRegion(this, shape);
+    return start(shape, PORT);
+  }
+
+  /** The same on another port, so that its addresses differ from those of a namesake. */
+  public SimRegion start(RegionShape shape, int port) {
+    SimRegion region = new SimRegion(this, shape, port);
     regions.add(region);
     region.nodes().forEach(SimNode::start);
     return region;

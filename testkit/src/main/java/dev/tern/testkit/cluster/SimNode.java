@@ -3,6 +3,7 @@ package dev.tern.testkit.cluster;
 import dev.tern.core.access.Policy;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipSettings;
+import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.host.Host;
 import dev.tern.core.host.HostSettings;
@@ -17,7 +18,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node, across all its restarts. Each run is wired as the server wires a real one. */
 public final class SimNode {
-  private static final int PORT = 7000;
 
   private record Run(Loop loop, Internet.Endpoint network, Membership membership) {}
 
@@ -54,6 +54,11 @@ public final class SimNode {
     return process.alive() && loops.stream().allMatch(it -> it.membership().ready());
   }
 
+  /** What its first loop would tell an operator. */
+  public MembershipStatus status() {
+    return loops.getFirst().membership().status();
+  }
+
   /** Starts a new run, unless one is going or the region is gone. */
   public void start() {
     if (process.alive() || region.destroyed()) {
@@ -73,7 +78,8 @@ public final class SimNode {
               network,
               store,
               directory,
-              new MembershipSettings(address(i), name, zone, region.seeds()));
+              new MembershipSettings(
+                  address(i), name, zone, region.seeds(), cluster.formerRegions));
       Host host =
           new Host(
               loop,
@@ -124,7 +130,7 @@ public final class SimNode {
   }
 
   Address address(int loop) {
-    return new Address(region.name(), name, PORT, loop);
+    return new Address(region.name(), name, region.port, loop);
   }
 
   private SimProcess newProcess() {

@@ -15,11 +15,13 @@ public final class SimRegion {
 
   final SimCluster cluster;
   final RegionShape shape;
+  final int port;
   private final SimStore store;
   private final List<SimNode> nodes = new ArrayList<>();
   private final List<SimClient> clients = new ArrayList<>();
 
-  SimRegion(SimCluster cluster, RegionShape shape) {
+  SimRegion(SimCluster cluster, RegionShape shape, int port) {
+    this.port = port;
     this.cluster = cluster;
     this.shape = shape;
     this.store = new SimStore(cluster.world, cluster.links, shape.name(), shape.groups());
@@ -56,9 +58,9 @@ public final class SimRegion {
     return client;
   }
 
-  /** Its entry in the latest topology, once it has joined. */
+  /** Its name's last entry in the latest topology, once it has joined. */
   public Optional<Topology.Region> entry() {
-    return cluster.directory.topology().regions().stream()
+    return cluster.directory.topology().regions().reversed().stream()
         .filter(it -> it.name().equals(name()))
         .findFirst();
   }
@@ -78,7 +80,7 @@ public final class SimRegion {
     return !store.process().alive();
   }
 
-  List<Address> seeds() {
+  public List<Address> seeds() {
     return nodes.stream().limit(SEEDS).map(node -> node.address(0)).toList();
   }
 }

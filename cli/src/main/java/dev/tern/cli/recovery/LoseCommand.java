@@ -1,0 +1,44 @@
+package dev.tern.cli.recovery;
+
+import dev.tern.recovery.Losses;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code tern lose}. */
+@Command(
+    name = "lose",
+    description = {
+      "Declare a region lost for good. This cannot be undone.",
+      "Its actors stay out of reach until 'tern restore'."
+    })
+public final class LoseCommand implements Runnable {
+  @ArgGroup(multiplicity = "1")
+  Entrance entrance;
+
+  @Parameters(paramLabel = "REGION")
+  String region;
+
+  @Option(
+      names = "--accept-data-loss",
+      required = true,
+      description =
+          "All that the region confirmed after its last backup is given up, even if its disks turn up.")
+  boolean accepted;
+
+  @Spec CommandSpec command;
+
+  @Override
+  public void run() {
+    entrance.run((_, envoy) -> Losses.declare(envoy, region));
+    command
+        .commandLine()
+        .getOut()
+        .printf(
+            "%s is lost, and no other region will heed it again. If you want it back, start new nodes under its name, at other addresses. Then run 'tern restore'.%n",
+            region);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.tern.cli.recovery;
+
+import dev.tern.local.LocalCluster;
+import dev.tern.recovery.BackupFolder;
+import dev.tern.recovery.Manifest;
+import dev.tern.recovery.Restore;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tern restore}. */
+@Command(
+    name = "restore",
+    description = {
+      "Bring back the actors of every region that is lost.",
+      "Actors that have moved to another region stay there. If it is interrupted, repeat it."
+    })
+public final class RestoreCommand implements Runnable {
+  /** Going without a backup must be asked for. */
+  static final class Origin {
+    @Option(
+        names = "--from",
+        paramLabel = "BACKUP",
+        description = "A backup. May be repeated; each actor goes on from its latest state in any.")
+    List<Path> backups = new ArrayList<>();
+
+    @Option(
+        names = "--without-backup",
+        description = "The lost actors start afresh, and no later restore can bring them back.")
+    boolean none;
+  }
+
+  @ArgGroup(multiplicity = "1")
+  Entrance entrance;
+
+  @ArgGroup(multiplicity = "1")
+  Origin origin;
+
+  @Option(
+      names = "--heir",
+      required = true,
+      paramLabel = "REGION",
+      description =
+          "Takes the lost regions' minted keys, and any actor whose region's name has not joined again.")
+  String heir;
+
+  @Spec CommandSpec command;
+
+  @Override
+  public void run() {
+    restore(entrance, verified(origin.backups), heir, command.commandLine().getOut());
+  }
+
+  /** Checks every byte of each backup, before anything is changed. */
+  public static List<Restore.Source> verified(List<Path> backups) {
+    return backups.stream().map(BackupFolder::new).map(Restore.Source::verified).toList();
+  }
+
+  /** What a new cluster must be founded with, to take the place of the one in these backups. */
+  public static Map<String, Object> settingsAfter(List<Restore.Source> sources) {
+    Manifest latest =
+        sources.stream()
+            .map(Restore.Source::manifest)
+            .max(Comparator.comparingInt(it -> it.topology().regions().size()))
+            .orElseThrow();
+    int former = latest.topology().regions().size();
+    return Map.of("cluster", "tern-after-" + former, "former_regions", former);
+  }
+
+  /** Restores into a local cluster, whose first region is the heir. */
+  public static void restore(LocalCluster cluster, List<Restore.Source> sources, PrintWriter out) {
+    Entrance entrance = new Entrance();
+    entrance.dir = cluster.dir();
+    restore(entrance, sources, cluster.regions().getFirst(), out);
+  }
+
+  private static void restore(
+      Entrance entrance, List<Restore.Source> sources, String heir, PrintWriter out) {
+    Restore.Tally tally =
+        entrance.run(
+            (cluster, envoy) -> new Restore(envoy, cluster, sources, heir).run(out::println));
+    out.printf(
+        "Restored %d actors. %d had moved to other regions, and stay as they are. %d that other regions knew of were in no backup, and start afresh.%n",
+        tally.restored(), tally.kept(), tally.emptied());
+  }
+}

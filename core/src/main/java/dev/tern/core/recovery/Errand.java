@@ -1,0 +1,32 @@
+package dev.tern.core.recovery;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardMessage;
+
+/** What an operator's command asks of a host. Each is answered with one {@link Finding}. */
+public sealed interface Errand {
+  /** Asks for the topology: the latest if the directory answers, and else the host's own. */
+  record Look() implements Errand {}
+
+  /** Has the directory install a topology, if its version is the next. */
+  record Propose(Topology next) implements Errand {}
+
+  /** Begins to read a shard's actors as of one instant. */
+  record Capture() implements Errand {}
+
+  /**
+   * Binds a shard to a topology in which a restore is under way, and begins to read its sightings.
+   * It ends the session of any earlier survey, so of two rival restores only one can install.
+   */
+  record Survey(long topologyVersion) implements Errand {}
+
+  /** Asks for a session's next page. The first, which came with the session, is page 0. */
+  record Turn(long session, int page) implements Errand {}
+
+  /**
+   * Has a surveyed shard durably take what a restore found.
+   *
+   * @param parcel a handover, or a bequest of memories and pointers
+   */
+  record Install(long session, ShardMessage parcel) implements Errand {}
+}

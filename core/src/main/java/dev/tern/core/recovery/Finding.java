@@ -1,0 +1,39 @@
+package dev.tern.core.recovery;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.store.Store;
+import java.util.List;
+
+/** A host's answer to an {@link Errand}. */
+public sealed interface Finding {
+  record Outlook(Topology topology) implements Finding {}
+
+  /** One page of a session. */
+  sealed interface Page extends Finding {
+    long session();
+
+    boolean more();
+  }
+
+  /**
+   * Keys and values, which replace those of earlier pages.
+   *
+   * @param clockS the shard's clock, on which the expiry times in the values are stated
+   */
+  record Rows(
+      long session, boolean more, long clockS, List<Store.Entry> present, List<byte[]> deleted)
+      implements Page {}
+
+  record Sightings(long session, boolean more, List<Sighting> seen) implements Page {}
+
+  record Done() implements Finding {}
+
+  /** The shard is believed to be another host's. */
+  record Elsewhere(Address owner) implements Finding {}
+
+  /**
+   * @param lasting whether an operator must act before it is worth asking again
+   */
+  record Trouble(String reason, boolean lasting) implements Finding {}
+}

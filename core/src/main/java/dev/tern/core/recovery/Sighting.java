@@ -1,0 +1,48 @@
+package dev.tern.core.recovery;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Location;
+import dev.tern.core.ownership.Home;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.state.Image;
+import dev.tern.core.store.Store;
+
+/** What one region knows of where an actor is. */
+public record Sighting(ActorId actor, Kind kind, Location location) {
+  /** Ordinals are on the wire. */
+  public enum Kind {
+    /** A copy, and where it takes its sequencer to be. */
+    COPY,
+    POINTER,
+    /** The region still has the actor's state, but has given it up to the location. */
+    MOVING,
+    RESIDENT
+  }
+
+  /** Reads the start of a stored actor or pointer. */
+  public static Sighting ofHome(Store.Entry stored) {
+    Input header = new Input(Image.load(stored.value()).header());
+    Kind kind =
+        switch (header.readEnum(Home.Standing.values())) {
+          case POINTER -> Kind.POINTER;
+          case MOVING -> Kind.MOVING;
+          case RESIDENT -> Kind.RESIDENT;
+        };
+    return new Sighting(Keys.actorOf(stored.key()), kind, Location.read(header));
+  }
+
+  public boolean holdsState() {
+    return kind == Kind.MOVING || kind == Kind.RESIDENT;
+  }
+
+  static Sighting read(Input in) {
+    return new Sighting(ActorId.read(in), in.readEnum(Kind.values()), Location.read(in));
+  }
+
+  void write(Output out) {
+    actor.write(out);
+    location.write(out.writeByte(kind.ordinal()));
+  }
+}

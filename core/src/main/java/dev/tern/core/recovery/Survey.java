@@ -1,0 +1,184 @@
+package dev.tern.core.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
+import dev.tern.core.copy.Copy;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.port.Result;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.store.Store;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A shard's part in one attempt at a restore: it says what it knows, and takes what is found. */
+final class Survey extends Session {
+  private final Contents contents;
+  private final Catalog catalog;
+  private final int era;
+
+  Survey(Contents contents, Catalog catalog) {
+    super(contents.shard(), List.of(Keys.images(Keys.Role.HOME), Keys.images(Keys.Role.COPY)));
+    this.contents = contents;
+    this.catalog = catalog;
+    this.era = topology().era();
+  }
+
+  void start(Consumer<Finding> answer) {
+    shard.bindTo(topology());
+    shard.afterCommit(() -> turn(0, answer));
+  }
+
+  @Override
+  protected void read(Consumer<Finding> answer) {
+    // A copy may have taken a lost sequencer's news, and not yet have saved it.
+    List<Sighting> awake =
+        pagesAsked() > 1
+            ? List.of()
+            : contents.copies().active().stream()
+                .map(copy -> new Sighting(copy.id(), Sighting.Kind.COPY, copy.sequencer()))
+                .toList();
+    scan(
+        entries -> {
+          List<Sighting> seen =
+              Stream.concat(awake.stream(), entries.stream().map(Survey::sighting))
+                  .filter(this::matters)
+                  .toList();
+          answer.accept(new Finding.Sightings(id, !scanned(), seen));
+        });
+  }
+
+  private static Sighting sighting(Store.Entry stored) {
+    return Keys.ofHome(stored.key())
+        ? Sighting.ofHome(stored)
+        : new Sighting(
+            Keys.actorOf(stored.key()), Sighting.Kind.COPY, Copy.sequencerIn(stored.value()));
+  }
+
+  /** An actor in its first generation was never in a lost region, unless that is where it is. */
+  private boolean matters(Sighting sighting) {
+    Location location = sighting.location();
+    return sighting.kind() == Sighting.Kind.COPY
+        || location.generation() > 1
+        || topology().passesLoss(location.region());
+  }
+
+  void install(ShardMessage parcel, Consumer<Finding> answer) {
+    if (!topology().recovering() || topology().era() != era) {
+      answer.accept(
+          new Finding.Trouble("another restore has overtaken this one; repeat the command", true));
+    } else if (shard.storeTrouble() instanceof Answer.Refused trouble) {
+      answer.accept(new Finding.Trouble(trouble.reason(), false));
+    } else if (parcel instanceof ShardMessage.Handover actor) {
+      revive(actor, answer);
+    } else if (parcel instanceof ShardMessage.Bequest bequest) {
+      inherit(bequest, answer);
+    } else {
+      answer.accept(new Finding.Trouble("only actors and bequests can be installed", true));
+    }
+  }
+
+  private void revive(ShardMessage.Handover actor, Consumer<Finding> answer) {
+    if (!hosts(actor.actor(), answer)) {
+      return;
+    }
+    if (shard.sealed()) {
+      answer.accept(new Finding.Trouble("this region is leaving; restore into another", true));
+      return;
+    }
+    Runnable settle =
+        () ->
+            contents
+                .ownership()
+                .visit(
+                    actor.actor(),
+                    home -> {
+                      home.install(actor);
+                      shard.afterCommit(() -> answer.accept(new Finding.Done()));
+                    });
+    if (topology().awaitsDirectory() && actor.actor().birthRegion() == 0) {
+      claimForFormerRegion(actor.actor(), settle, answer);
+    } else {
+      settle.run();
+    }
+  }
+
+  /** Makes sure that a new directory never gives the name away. The trail leads to the heir. */
+  private void claimForFormerRegion(ActorId actor, Runnable then, Consumer<Finding> answer) {
+    shard
+        .site()
+        .directory()
+        .claim(
+            actor,
+            Topology.FIRST_REGION,
+            result -> {
+              switch (result) {
+                case Result.Ok<Location> _ -> shard.run(then);
+                case Result.Failed<Location> it ->
+                    answer.accept(new Finding.Trouble(it.reason(), false));
+              }
+            });
+  }
+
+  private void inherit(ShardMessage.Bequest bequest, Consumer<Finding> answer) {
+    if (!bequest.pointers().stream().allMatch(pointer -> hosts(pointer.actor(), answer))) {
+      return;
+    }
+    shard.memories().inherit(bequest.memories());
+    int[] unsaved = {1};
+    Runnable saved =
+        () -> {
+          if (--unsaved[0] == 0) {
+            shard.afterCommit(() -> answer.accept(new Finding.Done()));
+          }
+        };
+    for (ShardMessage.Moved pointer : bequest.pointers()) {
+      unsaved[0]++;
+      contents
+          .ownership()
+          .visit(
+              pointer.actor(),
+              home -> {
+                home.inherit(pointer.location());
+                tellCopy(pointer, saved);
+              });
+    }
+    saved.run();
+  }
+
+  private void tellCopy(ShardMessage.Moved pointer, Runnable then) {
+    ActorType<?> type = requireNonNull(catalog.type(pointer.actor().type()));
+    if (type.instances() == Instances.SINGLE) {
+      then.run();
+      return;
+    }
+    Copy copy = contents.copies().activate(type, pointer.actor());
+    copy.submit(
+        () -> {
+          copy.learn(pointer.location());
+          then.run();
+        });
+  }
+
+  private boolean hosts(ActorId actor, Consumer<Finding> answer) {
+    boolean known = catalog.type(actor.type()) != null;
+    if (!known) {
+      answer.accept(
+          new Finding.Trouble(
+              "the build here lacks the type of actor " + actor + "; deploy one that has it",
+              true));
+    }
+    return known;
+  }
+
+  private Topology topology() {
+    return shard.site().cluster().topology();
+  }
+}

@@ -1,0 +1,135 @@
+package dev.tern.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.Limits;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.recovery.Sighting;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Copies regions to a folder while they serve. Each shard is copied as of one instant. */
+public final class Backup {
+  private static final int CHASES = 10;
+
+  private final Envoy envoy;
+  private final BackupFolder folder;
+  private final Topology topology;
+  private final List<Topology.Region> regions;
+  private final String[] digests = new String[Limits.SHARDS];
+  private long actors;
+  private long inTransit;
+
+  private Backup(Envoy envoy, BackupFolder folder, Topology topology, List<String> names) {
+    this.envoy = envoy;
+    this.folder = folder;
+    this.topology = topology;
+    this.regions =
+        names.isEmpty()
+            ? topology.regions().stream().filter(region -> !region.standing().gone()).toList()
+            : names.stream().distinct().map(name -> Losses.member(topology, name)).toList();
+  }
+
+  /**
+   * @param regions their names, or none for all
+   */
+  public static CompletableFuture<Manifest> take(
+      Envoy envoy,
+      String cluster,
+      List<String> regions,
+      BackupFolder folder,
+      Consumer<String> progress) {
+    Instant startedAt = Instant.ofEpochMilli(envoy.loop().wallMs());
+    return Persistence.retry(envoy.loop(), "reach the cluster", envoy::look)
+        .thenCompose(
+            topology -> {
+              Backup backup = new Backup(envoy, folder, topology, regions);
+              if (backup.regions.isEmpty()) {
+                throw new RecoveryFailed(
+                    "The cluster has no region yet. Wait until its nodes are ready.");
+              }
+              folder.create();
+              return Sweep.run(envoy.loop(), "back up", backup::copy, progress)
+                  .thenApply(_ -> backup.finish(cluster, startedAt));
+            });
+  }
+
+  private CompletableFuture<Void> copy(int shard) {
+    return snapshots(shard)
+        .thenCompose(first -> chase(shard, new ArrayList<>(first), inTransit(first), CHASES));
+  }
+
+  /**
+   * The regions are not read at the same instant, so an actor that moved may have been read in its
+   * new region before it came, and in its old one after it went. Then they are read again.
+   */
+  private CompletableFuture<Void> chase(
+      int shard, List<Snapshot> all, Set<ActorId> missing, int chasesLeft) {
+    if (missing.isEmpty() || chasesLeft == 0) {
+      digests[shard] = folder.write(shard, all);
+      actors += held(all).size();
+      inTransit += missing.size();
+      return completedFuture(null);
+    }
+    return snapshots(shard)
+        .thenCompose(
+            again -> {
+              again.forEach(snapshot -> all.add(snapshot.of(missing)));
+              return chase(shard, all, inTransit(all), chasesLeft - 1);
+            });
+  }
+
+  private CompletableFuture<List<Snapshot>> snapshots(int shard) {
+    return Sweep.together(regions, region -> Snapshot.take(envoy, region, shard));
+  }
+
+  /**
+   * The actors that no snapshot holds, although the latest pointer names a region that was read.
+   */
+  private Set<ActorId> inTransit(List<Snapshot> snapshots) {
+    Map<ActorId, Location> latest = new HashMap<>();
+    snapshots.stream()
+        .flatMap(Snapshot::sightings)
+        .forEach(
+            it ->
+                latest.merge(
+                    it.actor(),
+                    it.location(),
+                    BinaryOperator.maxBy(Comparator.comparingLong(Location::generation))));
+    latest.keySet().removeAll(held(snapshots));
+    latest
+        .values()
+        .removeIf(
+            at ->
+                at.generation() == 1
+                    || regions.stream().noneMatch(region -> region.id() == at.region()));
+    return latest.keySet();
+  }
+
+  private static Set<ActorId> held(List<Snapshot> snapshots) {
+    return snapshots.stream()
+        .flatMap(Snapshot::sightings)
+        .filter(Sighting::holdsState)
+        .map(Sighting::actor)
+        .collect(Collectors.toSet());
+  }
+
+  private Manifest finish(String cluster, Instant startedAt) {
+    List<Integer> ids = regions.stream().map(Topology.Region::id).toList();
+    Manifest manifest =
+        new Manifest(cluster, startedAt, topology, ids, actors, inTransit, List.of(digests));
+    folder.finish(manifest);
+    return manifest;
+  }
+}

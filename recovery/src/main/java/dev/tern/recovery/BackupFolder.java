@@ -1,0 +1,155 @@
+package dev.tern.recovery;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.Formats;
+import dev.tern.core.Limits;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * A backup on disk: a compressed file for each shard, and a manifest with their checksums and its
+ * own. The manifest is written last, so a backup that was cut short is never taken for whole.
+ */
+public record BackupFolder(Path path) {
+  private static final String MANIFEST = "manifest";
+  private static final int DIGEST_CHARS = 64;
+
+  /** Checks every byte of the backup, or throws {@link RecoveryFailed}. */
+  public Manifest verify() {
+    if (!Files.exists(path.resolve(MANIFEST))) {
+      throw new RecoveryFailed(
+          path
+              + " has no manifest, so it is not a backup, or one that never finished. Use another.");
+    }
+    byte[] file = load(MANIFEST);
+    int split = Math.min(DIGEST_CHARS, file.length);
+    byte[] body = Arrays.copyOfRange(file, split, file.length);
+    Input in =
+        new Input(checked(MANIFEST, body, new String(file, 0, split, StandardCharsets.US_ASCII)));
+    int format = in.readVarInt();
+    if (!Formats.BACKUP.includes(format)) {
+      throw new RecoveryFailed(
+          "%s is in backup format %d, and this release of Tern reads format %s. Use the release that wrote it."
+              .formatted(path, format, Formats.BACKUP));
+    }
+    Manifest manifest = Manifest.read(in);
+    IntStream.range(0, Limits.SHARDS).forEach(shard -> loadShard(manifest, shard));
+    return manifest;
+  }
+
+  List<Snapshot> read(Manifest manifest, int shard) {
+    try (InputStream plain =
+        new GZIPInputStream(new ByteArrayInputStream(loadShard(manifest, shard)))) {
+      return new Input(plain.readAllBytes()).readList(Snapshot::read);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void create() {
+    try (Stream<Path> files = Files.list(Files.createDirectories(path))) {
+      if (files.findAny().isPresent()) {
+        throw new RecoveryFailed(path + " is not empty. Give each backup a folder of its own.");
+      }
+    } catch (IOException e) {
+      throw unwritable(e);
+    }
+  }
+
+  /** Returns the file's digest. */
+  String write(int shard, List<Snapshot> snapshots) {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
+      gzip.write(new Output().writeList(snapshots, Snapshot::write).toBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    byte[] file = packed.toByteArray();
+    save(nameOf(shard), file);
+    return digest(file);
+  }
+
+  void finish(Manifest manifest) {
+    Output out = new Output().writeVarLong(Formats.BACKUP.newest());
+    manifest.write(out);
+    byte[] body = out.toBytes();
+    save(
+        MANIFEST,
+        new Output()
+            .writeRaw(digest(body).getBytes(StandardCharsets.US_ASCII))
+            .writeRaw(body)
+            .toBytes());
+    try (FileChannel names = FileChannel.open(path)) {
+      names.force(true);
+    } catch (IOException e) {
+      throw unwritable(e);
+    }
+  }
+
+  private byte[] loadShard(Manifest manifest, int shard) {
+    return checked(nameOf(shard), load(nameOf(shard)), manifest.digests().get(shard));
+  }
+
+  private byte[] checked(String name, byte[] bytes, String digest) {
+    if (!digest(bytes).equals(digest)) {
+      throw new RecoveryFailed(
+          path.resolve(name)
+              + " is damaged: its checksum is wrong. Fetch the backup again, or use another.");
+    }
+    return bytes;
+  }
+
+  private byte[] load(String name) {
+    try {
+      return Files.readAllBytes(path.resolve(name));
+    } catch (IOException e) {
+      throw new RecoveryFailed(
+          path + " is damaged (" + e + "). Fetch the backup again, or use another.", e);
+    }
+  }
+
+  private void save(String name, byte[] bytes) {
+    try {
+      Files.write(
+          path.resolve(name), bytes, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    } catch (IOException e) {
+      throw unwritable(e);
+    }
+  }
+
+  private RecoveryFailed unwritable(IOException cause) {
+    return new RecoveryFailed(
+        "Cannot write to " + path + " (" + cause + "). Check its permissions and its room.", cause);
+  }
+
+  private static String nameOf(int shard) {
+    return String.format(Locale.ROOT, "shard-%04d.gz", shard);
+  }
+
+  private static String digest(byte[] bytes) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package dev.tern.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Protocol;
+import dev.tern.core.recovery.Errand;
+import dev.tern.core.recovery.Finding;
+import dev.tern.core.recovery.RecoveryMessage;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Takes errands to the owners of shards, in any region. Use it only on its loop. */
+public final class Envoy {
+  private static final int ANSWER_WITHIN_MS = 10_000;
+  private static final int MAX_HOPS = 3;
+
+  private record Pending(Address host, CompletableFuture<Finding> finding) {}
+
+  private record Place(int region, int shard) {}
+
+  private final Loop loop;
+  private final Network network;
+  private final List<Address> entrances;
+  private final Map<Long, Pending> pending = new LinkedHashMap<>();
+  private final Map<Place, Address> owners = new HashMap<>();
+
+  /** By region, the host that answered last, which is asked first about an unknown shard. */
+  private final Map<Integer, Address> guides = new HashMap<>();
+
+  private long lastTicket;
+  private int nextSeed;
+
+  /**
+   * @param entrances hosts of a region that runs, through which the others are found
+   */
+  public Envoy(Loop loop, Network network, List<Address> entrances) {
+    this.loop = loop;
+    this.network = network;
+    this.entrances = List.copyOf(entrances);
+    network.listen(Protocol.RECOVERY, (_, message) -> receive(RecoveryMessage.read(message)));
+    network.onDisconnect(this::disconnected);
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  /** The latest topology, or while the directory is down, the one that a host has. */
+  CompletableFuture<Topology> look() {
+    return askAnyHost(new Errand.Look());
+  }
+
+  /** Changes the topology, starting again if another change comes first. */
+  CompletableFuture<Topology> amend(Function<Topology, List<Topology.Region>> change) {
+    return Persistence.retry(
+        loop,
+        "change the topology",
+        () ->
+            look()
+                .thenCompose(
+                    latest -> {
+                      List<Topology.Region> regions = change.apply(latest);
+                      Topology next =
+                          regions.equals(latest.regions())
+                              ? latest
+                              : new Topology(latest.version() + 1, regions);
+                      return askAnyHost(new Errand.Propose(next))
+                          .thenApply(
+                              standing -> {
+                                if (!standing.equals(next)) {
+                                  throw new Setback("it keeps changing");
+                                }
+                                return standing;
+                              });
+                    }));
+  }
+
+  /** Reads a session to its end, and answers with the session's id. */
+  <P extends Finding.Page> CompletableFuture<Long> read(
+      Topology.Region region, int shard, Errand opening, Class<P> kind, Consumer<P> each) {
+    return read(region, shard, opening, 0, page -> each.accept(kind.cast(page)));
+  }
+
+  private CompletableFuture<Long> read(
+      Topology.Region region, int shard, Errand errand, int number, Consumer<Finding.Page> each) {
+    return ask(region, shard, errand)
+        .thenCompose(
+            finding -> {
+              Finding.Page page = (Finding.Page) finding;
+              each.accept(page);
+              return page.more()
+                  ? read(
+                      region, shard, new Errand.Turn(page.session(), number + 1), number + 1, each)
+                  : completedFuture(page.session());
+            });
+  }
+
+  /** Fails with a {@link Setback} or a {@link RecoveryFailed} instead of reporting trouble. */
+  CompletableFuture<Finding> ask(Topology.Region region, int shard, Errand errand) {
+    return ask(new Place(region.id(), shard), region.seeds(), errand, MAX_HOPS);
+  }
+
+  private CompletableFuture<Topology> askAnyHost(Errand errand) {
+    return ask(new Place(RecoveryMessage.ANY_REGION, 0), entrances, errand, 0)
+        .thenApply(finding -> ((Finding.Outlook) finding).topology());
+  }
+
+  private CompletableFuture<Finding> ask(
+      Place place, List<Address> seeds, Errand errand, int hopsLeft) {
+    Address known = owners.getOrDefault(place, guides.get(place.region()));
+    Address host = known != null ? known : seeds.get(nextSeed++ % seeds.size());
+    return send(host, place, errand)
+        .thenCompose(
+            finding -> {
+              if (finding instanceof Finding.Trouble trouble) {
+                owners.remove(place);
+                guides.remove(place.region(), host);
+                String reason = host + ": " + trouble.reason();
+                throw trouble.lasting() ? new RecoveryFailed(reason) : new Setback(reason);
+              }
+              guides.put(place.region(), host);
+              if (!(finding instanceof Finding.Elsewhere(Address owner))) {
+                owners.put(place, host);
+                return completedFuture(finding);
+              }
+              owners.put(place, owner);
+              if (hopsLeft == 0) {
+                throw new Setback(host + ": the shard is changing hosts");
+              }
+              return ask(place, seeds, errand, hopsLeft - 1);
+            });
+  }
+
+  private CompletableFuture<Finding> send(Address host, Place place, Errand errand) {
+    long ticket = ++lastTicket;
+    CompletableFuture<Finding> finding = new CompletableFuture<>();
+    pending.put(ticket, new Pending(host, finding));
+    boolean sent =
+        network
+            .peer(host)
+            .send(new RecoveryMessage.Request(ticket, place.region(), place.shard(), errand));
+    Loop.Timer patience =
+        loop.scheduleMs(
+            sent ? ANSWER_WITHIN_MS : 0,
+            () -> end(ticket, new Finding.Trouble("it does not answer", false)));
+    return finding.whenComplete((_, _) -> patience.cancel());
+  }
+
+  private void receive(RecoveryMessage message) {
+    if (message instanceof RecoveryMessage.Reply reply) {
+      end(reply.ticket(), reply.finding());
+    }
+  }
+
+  private void disconnected(Address host) {
+    pending.entrySet().stream()
+        .filter(it -> it.getValue().host().equals(host))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(ticket -> end(ticket, new Finding.Trouble("the connection failed", false)));
+  }
+
+  private void end(long ticket, Finding finding) {
+    if (pending.remove(ticket) instanceof Pending asked) {
+      asked.finding().complete(finding);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tern.recovery;
+
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.recovery.Sighting;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What a loss means for one actor. */
+sealed interface Fate {
+  /** A surviving region has it, or is about to. Whatever a backup holds of it is out of date. */
+  record Alive(Location at) implements Fate {}
+
+  /** Nothing says that it was ever in a region that is now being recovered. */
+  record Untouched() implements Fate {}
+
+  /** It was in a lost region, or on its way to or from one. */
+  record Stranded(Location lastKnown) implements Fate {}
+
+  /**
+   * Judges an actor. No actor is moving, so a region that has it has said so.
+   *
+   * @param living what the surviving regions know
+   * @param past what the backups know
+   */
+  static Fate of(Topology topology, List<Sighting> living, List<Sighting> past) {
+    Location latest =
+        Stream.concat(living.stream(), past.stream())
+            .map(Sighting::location)
+            .max(Comparator.comparingLong(Location::generation))
+            .orElseThrow();
+    for (Sighting sighting : living) {
+      Location at = sighting.location();
+      // A handover that was never acknowledged may have been taken, and the actor moved on.
+      boolean arriving =
+          sighting.kind() == Sighting.Kind.MOVING
+              && at.generation() == latest.generation()
+              && survives(topology, at);
+      if (sighting.kind() == Sighting.Kind.RESIDENT || arriving) {
+        return new Alive(at);
+      }
+    }
+    // A survivor's first generations go unreported, and an earlier loss may have left an orphan.
+    boolean survivorsAffair =
+        survives(topology, latest)
+            && (latest.generation() <= 1 || topology.passesLoss(latest.region()));
+    return survivorsAffair ? new Untouched() : new Stranded(latest);
+  }
+
+  private static boolean survives(Topology topology, Location location) {
+    return !topology.lost(topology.successor(location.region()));
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tern.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.directory.Topology;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * What a backup holds.
+ *
+ * @param startedAt all that the regions had confirmed by then is in it
+ * @param topology the directory's, at that time; the directory's claims follow from the actors
+ * @param regions the ids of those that were read
+ * @param inTransit how many actors were found in no region, because they kept moving
+ * @param digests the SHA-256 of each shard's file
+ */
+public record Manifest(
+    String cluster,
+    Instant startedAt,
+    Topology topology,
+    List<Integer> regions,
+    long actors,
+    long inTransit,
+    List<String> digests) {
+
+  public List<String> regionNames() {
+    return regions.stream().map(id -> region(id).name()).toList();
+  }
+
+  Topology.Region region(int id) {
+    return requireNonNull(topology.region(id));
+  }
+
+  static Manifest read(Input in) {
+    return new Manifest(
+        in.readString(),
+        Instant.ofEpochMilli(in.readLong()),
+        Topology.read(in),
+        in.readList(Input::readVarInt),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readList(Input::readString));
+  }
+
+  void write(Output out) {
+    topology.write(out.writeString(cluster).writeLong(startedAt.toEpochMilli()));
+    out.writeList(regions, (id, to) -> to.writeVarLong(id))
+        .writeVarLong(actors)
+        .writeVarLong(inTransit);
+    out.writeList(digests, (digest, to) -> to.writeString(digest));
+  }
+}

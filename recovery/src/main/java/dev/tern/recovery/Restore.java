@@ -1,0 +1,126 @@
+package dev.tern.recovery;
+
+import dev.tern.core.directory.Topology;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Recovers every region that has been declared lost, from whatever backups there are. It stops all
+ * moves, settles each shard with the regions that survive, and only then lets the heir answer for
+ * the lost ones. If it is cut short it may be repeated, even with other backups or another heir.
+ */
+public final class Restore {
+  /**
+   * What a restore found.
+   *
+   * @param restored actors that go on from an earlier state
+   * @param kept actors in a lost region's backup that have since moved to a surviving region, and
+   *     stay there
+   * @param emptied actors that a survivor knew of, whose state is nowhere; they start afresh
+   */
+  public record Tally(long restored, long kept, long emptied) {
+    static final Tally NONE = new Tally(0, 0, 0);
+
+    Tally plus(Tally other) {
+      return new Tally(restored + other.restored, kept + other.kept, emptied + other.emptied);
+    }
+  }
+
+  /** A backup that has been verified. */
+  public record Source(BackupFolder folder, Manifest manifest) {
+    public static Source verified(BackupFolder folder) {
+      return new Source(folder, folder.verify());
+    }
+  }
+
+  private final Envoy envoy;
+  private final String cluster;
+  private final List<Source> newestFirst;
+  private final String heir;
+  private Tally tally = Tally.NONE;
+
+  /**
+   * @param heir the region that takes the lost regions' minted keys and unused claims, and those of
+   *     their actors for which no region of the same name has joined
+   */
+  public Restore(Envoy envoy, String cluster, List<Source> sources, String heir) {
+    this.envoy = envoy;
+    this.cluster = cluster;
+    this.newestFirst =
+        sources.stream()
+            .sorted(Comparator.comparing((Source it) -> it.manifest().startedAt()).reversed())
+            .toList();
+    this.heir = heir;
+  }
+
+  public CompletableFuture<Tally> run(Consumer<String> progress) {
+    return envoy
+        .amend(this::begin)
+        .thenCompose(
+            frozen ->
+                Sweep.run(envoy.loop(), "restore", shard -> settle(frozen, shard), progress)
+                    .thenCompose(_ -> envoy.amend(latest -> end(frozen, latest))))
+        .thenApply(_ -> tally);
+  }
+
+  private List<Topology.Region> begin(Topology topology) {
+    if (Losses.open(topology).isEmpty()) {
+      throw new RecoveryFailed(
+          "No region is waiting to be restored. A restore never overwrites a region that runs: declare it lost first.");
+    }
+    newestFirst.forEach(source -> requireFit(source, topology));
+    Topology.Region taker = Losses.member(topology, heir);
+    if (taker.standing() != Topology.Standing.ACTIVE) {
+      throw new RecoveryFailed(heir + " is leaving. Name another heir.");
+    }
+    return Losses.advance(topology, Topology.Standing.RECOVERING, taker.id());
+  }
+
+  private void requireFit(Source source, Topology topology) {
+    Manifest manifest = source.manifest();
+    Path path = source.folder().path();
+    if (topology.awaitsDirectory() && manifest.cluster().equals(cluster)) {
+      throw new RecoveryFailed(
+          "The new cluster has the name of the old, %s, so an old node could come back into it. Found it again under another."
+              .formatted(cluster));
+    }
+    for (Topology.Region then : manifest.topology().regions()) {
+      if (!(topology.region(then.id()) instanceof Topology.Region now
+          && (now.former() || now.token() == then.token()))) {
+        throw new RecoveryFailed(
+            "%s is a backup of another cluster. To restore it, found a new one with former_regions = %d."
+                .formatted(path, manifest.topology().regions().size()));
+      }
+    }
+  }
+
+  /** A survivor's backup counts too: it holds the actors that moved to a lost region later. */
+  private CompletableFuture<Void> settle(Topology frozen, int shard) {
+    Settlement settlement = new Settlement(envoy, frozen, shard);
+    for (Source source : newestFirst) {
+      source
+          .folder()
+          .read(source.manifest(), shard)
+          .forEach(snapshot -> settlement.consider(snapshot, source.manifest().topology()));
+    }
+    return settlement.carryOut().thenAccept(found -> tally = tally.plus(found));
+  }
+
+  /** What was settled holds only if no region has been lost since, and no other heir named. */
+  private List<Topology.Region> end(Topology frozen, Topology latest) {
+    int heirId = Losses.open(frozen).getFirst().heir();
+    boolean sameHeir =
+        Losses.open(frozen).stream()
+            .allMatch(
+                it ->
+                    latest.region(it.id()) instanceof Topology.Region now && now.heir() == heirId);
+    if (latest.era() != frozen.era() || !sameHeir) {
+      throw new RecoveryFailed(
+          "Another region was lost meanwhile, or another restore began. Repeat the command.");
+    }
+    return Losses.advance(latest, Topology.Standing.RECOVERED, heirId);
+  }
+}

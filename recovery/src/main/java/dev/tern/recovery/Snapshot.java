@@ -1,0 +1,107 @@
+package dev.tern.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.ownership.Home;
+import dev.tern.core.recovery.Errand;
+import dev.tern.core.recovery.Finding;
+import dev.tern.core.recovery.Sighting;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.state.Image;
+import dev.tern.core.store.Store;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** One shard of one region as of one instant: its actors, their outcomes, and its pointers. */
+final class Snapshot {
+
+  private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private long clockS;
+
+  private Snapshot() {}
+
+  static CompletableFuture<Snapshot> take(Envoy envoy, Topology.Region region, int shard) {
+    Snapshot snapshot = new Snapshot();
+    return envoy
+        .read(region, shard, new Errand.Capture(), Finding.Rows.class, snapshot::add)
+        .thenApply(_ -> snapshot);
+  }
+
+  private void add(Finding.Rows page) {
+    clockS = page.clockS();
+    page.present().forEach(this::put);
+    page.deleted().forEach(rows::remove);
+  }
+
+  private void put(Store.Entry entry) {
+    rows.put(entry.key(), entry.value());
+  }
+
+  Stream<Sighting> sightings() {
+    return under(Keys.images(Keys.Role.HOME)).map(Sighting::ofHome);
+  }
+
+  /** The part that concerns some actors. */
+  Snapshot of(Collection<ActorId> actors) {
+    Snapshot part = new Snapshot();
+    part.clockS = clockS;
+    actors.stream()
+        .flatMap(
+            actor ->
+                Stream.of(
+                    Keys.image(Keys.Role.HOME, actor),
+                    Keys.memories(actor),
+                    Keys.outbox(Keys.Role.HOME, actor)))
+        .flatMap(this::under)
+        .forEach(part::put);
+    return part;
+  }
+
+  /** The handover, less its memories, that would have taken an actor from here to a location. */
+  ShardMessage.Handover handover(ActorId actor, Location to) {
+    Image image = Image.load(requireNonNull(rows.get(Keys.image(Keys.Role.HOME, actor))));
+    // Entries with no value are only marks, which the actor's next home makes for itself.
+    List<byte[]> verdicts =
+        under(Keys.outbox(Keys.Role.HOME, actor))
+            .map(Store.Entry::value)
+            .filter(value -> value.length > 0)
+            .toList();
+    return new ShardMessage.Handover(
+        actor, clockS, Home.readdress(image.header(), to), image.state(), verdicts, List.of());
+  }
+
+  Stream<Store.Entry> memories(ActorId actor) {
+    return under(Keys.memories(actor));
+  }
+
+  private Stream<Store.Entry> under(byte[] prefix) {
+    return entries(rows.subMap(prefix, Keys.beyond(prefix)));
+  }
+
+  private static Stream<Store.Entry> entries(Map<byte[], byte[]> rows) {
+    return rows.entrySet().stream().map(row -> new Store.Entry(row.getKey(), row.getValue()));
+  }
+
+  static Snapshot read(Input in) {
+    Snapshot snapshot = new Snapshot();
+    snapshot.clockS = in.readVarLong();
+    in.readList(Store.Entry::read).forEach(snapshot::put);
+    return snapshot;
+  }
+
+  void write(Output out) {
+    out.writeVarLong(clockS).writeList(entries(rows).toList(), Store.Entry::write);
+  }
+}

@@ -1,0 +1,147 @@
+package dev.tern.recovery;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.api.spi.TypedMethod;
+import dev.tern.core.Catalog;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Network;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.probe.Sight;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.World;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** A simulated cluster with a client in each region, and an operator beside one of them. */
+final class Drill {
+  private static final Catalog PROBES =
+      new Catalog(List.of(SingleProbeType.INSTANCE, MultiProbeType.INSTANCE));
+  private static final int OTHER_PORT = 7001;
+
+  final World world;
+  final SimCluster cluster;
+  private final String name;
+  private final Map<String, SimRegion> regions = new LinkedHashMap<>();
+  private final Map<String, SimClient> clients = new LinkedHashMap<>();
+  private final Envoy envoy;
+
+  /** The operator is in the first region. */
+  Drill(long seed, String name, int formerRegions, String... regionNames) {
+    this.world = new World(seed);
+    this.name = name;
+    this.cluster = new SimCluster(world, PROBES, Wiring.DIRECT);
+    cluster.succeed(formerRegions);
+    Stream.of(regionNames).forEach(region -> adopt(cluster.start(shape(region))));
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    world.runForMs(3000);
+    SimProcess operator = new SimProcess(world, regionNames[0], "operator", SimProcess.Role.CLIENT);
+    Network network =
+        cluster.internet().bind(operator, new Address(regionNames[0], "operator", 0, 0));
+    envoy = new Envoy(operator.newLoop(), network, region(regionNames[0]).seeds());
+  }
+
+  static RegionShape shape(String region) {
+    return new RegionShape(region, 2, 1, 1, 1 << 20);
+  }
+
+  SimRegion region(String region) {
+    return requireNonNull(regions.get(region));
+  }
+
+  SimClient client(String region) {
+    return requireNonNull(clients.get(region));
+  }
+
+  List<String> regionNames() {
+    return List.copyOf(regions.keySet());
+  }
+
+  /** Starts a new incarnation of a region, on new machines. */
+  void rejoin(String region) {
+    SimRegion fresh = adopt(cluster.start(shape(region), OTHER_PORT));
+    assertThat(world.runUntil(() -> fresh.nodes().stream().allMatch(SimNode::ready), 60_000))
+        .isTrue();
+    world.runForMs(3000);
+  }
+
+  /** Drops what one region sends to others, until the cut that is returned is removed. */
+  Links.Cut silence(String from, String... to) {
+    Links.Cut cut =
+        (sender, receiver) ->
+            sender.region().equals(from) && List.of(to).contains(receiver.region());
+    cluster.links().add(cut);
+    return cut;
+  }
+
+  BackupFolder backUp(Path folder, String... regionNames) {
+    BackupFolder backup = new BackupFolder(folder);
+    assertThat(await(Backup.take(envoy, name, List.of(regionNames), backup, _ -> {})).inTransit())
+        .isZero();
+    return backup;
+  }
+
+  void declareLost(String region) {
+    await(Losses.declare(envoy, region));
+    world.runForMs(2000);
+  }
+
+  CompletableFuture<Restore.Tally> beginRestore(String heir, BackupFolder... backups) {
+    return new Restore(envoy, name, Stream.of(backups).map(Restore.Source::verified).toList(), heir)
+        .run(_ -> {});
+  }
+
+  Restore.Tally restore(String heir, BackupFolder... backups) {
+    Restore.Tally tally = await(beginRestore(heir, backups));
+    world.runForMs(3000);
+    return tally;
+  }
+
+  <T> T await(CompletableFuture<T> outcome) {
+    assertThat(world.runUntil(outcome::isDone, 3_600_000)).isTrue();
+    if (outcome.isCompletedExceptionally() && outcome.exceptionNow() instanceof RecoveryFailed it) {
+      throw it;
+    }
+    return outcome.join();
+  }
+
+  /** Runs until the first answer, and returns the list that holds it and will get any verdict. */
+  List<Answer> call(String region, Request request) {
+    List<Answer> answers = new ArrayList<>();
+    client(region).caller().call(request, answers::add);
+    assertThat(world.runUntil(() -> !answers.isEmpty(), 3000)).isTrue();
+    return answers;
+  }
+
+  /** Runs until the call is confirmed, and returns the log that it saw. */
+  List<Long> confirm(String region, Request request) {
+    List<Answer> answers = call(region, request);
+    world.runUntil(() -> !(answers.getLast() instanceof Answer.Tentative), 20_000);
+    assertThat(answers.getLast()).as("in %s", region).isInstanceOf(Answer.Confirmed.class);
+    byte[] result = requireNonNull(((Answer.Confirmed) answers.getLast()).result());
+    return ((Sight) ((TypedMethod<?>) request.method()).decode(result)).log();
+  }
+
+  private SimRegion adopt(SimRegion region) {
+    regions.put(region.name(), region);
+    clients.put(region.name(), region.connect(CallerSettings.defaults()));
+    return region;
+  }
+}
