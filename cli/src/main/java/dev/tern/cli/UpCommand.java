@@ -82,6 +82,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
       paramLabel = "JDBC_URL",
       description = "Keep the actors in this PostgreSQL database, a schema for each region.")
   @Nullable String postgresUrl;
+
   @Option(
       names = "--restore",
       paramLabel = "BACKUP",

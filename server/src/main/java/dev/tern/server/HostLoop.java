@@ -30,7 +30,8 @@ record HostLoop(Endpoint endpoint, StoreAdapters stores, Membership membership, 
             config.store().directory());
     Store store = backing.storeFor(loop, stores);
     MembershipSettings place =
-        new MembershipSettings(loop.address(), config.name(), config.zone(), config.seeds(), config.formerRegions());
+        new MembershipSettings(
+            loop.address(), config.name(), config.zone(), config.seeds(), config.formerRegions());
     Membership membership = new Membership(loop, loop, store, stores.directory(), place);
     HostSettings settings =
         HostSettings.defaults(config.host().memoryBytes() / config.host().loops())

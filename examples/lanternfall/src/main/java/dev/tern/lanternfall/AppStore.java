@@ -1,8 +1,8 @@
 package dev.tern.lanternfall;
 
-import java.util.Map;
 import dev.tern.api.Rejected;
 import java.time.Duration;
+import java.util.Map;
 
 /**
  * A service that blocks. It stands in for the company that sells the game's vouchers, which a real
