@@ -17,11 +17,12 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
-import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -223,12 +224,15 @@ final class Dial extends ByteToMessageDecoder {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     decline(
         switch (Tls.failureIn(cause)) {
+          case SslClosedEngineException _ -> null;
           case NotSslRecordException _ -> "it does not speak TLS; secure both ends or neither";
-          case SSLHandshakeException e ->
+          // In TLS 1.3 the dialler finishes first, so a refusal of its certificate comes
+          // afterwards.
+          case SSLException e ->
               "TLS failed ("
                   + Tls.reasonFor(e)
                   + "); check that both ends have the same authority, and that the certificate names the host";
-          case null, default -> null;
+          case null -> null;
         });
   }
 
