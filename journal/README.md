@@ -21,6 +21,7 @@ One page for each key decision: the problem, what was tried, and what failed.
 - [The guard for a returning replica, and elections](replica-guard.md)
 - [A lost update that is sent again](resent-updates.md)
 - [Runs on many machines](scale.md)
+- [Security: judged at the door, and what TLS costs](security.md)
 - [Sequencing: copies follow by state deltas, not by replaying updates](sequencing.md)
 - [The shard: one commit a loop, and actors that rest as bytes](shard.md)
 - [The simulator](simulator.md)
