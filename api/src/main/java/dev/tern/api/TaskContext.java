@@ -17,8 +17,8 @@ public interface TaskContext extends Tern {
 
   /**
    * Runs work that blocks, such as a query or a web request, on a thread of its own. The future
-   * completes on the task's thread, so calls may be chained to it. A task that is retried does the
-   * work again, so make that harmless.
+   * completes on the task's thread, so calls may be chained to it. A task that is retried may do
+   * the work again, so make that harmless.
    */
   <T> CompletableFuture<T> blocking(Callable<T> work);
 }

@@ -23,10 +23,12 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.LiveState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +45,7 @@ final class Task implements TaskContext {
   private final Shard shard;
   private final Caller caller;
   private final Services services;
+  private final SlowTasks slowTasks;
   private final Attempt attempt;
   private final CallMessage.Call call;
   private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
@@ -53,10 +56,14 @@ final class Task implements TaskContext {
   /** Whether some call ended with no outcome, so that a failure of the task need not be final. */
   private boolean interrupted;
 
-  Task(Shard shard, Caller caller, Services services, Attempt attempt) {
-    this.services = services;
+  /** Null until the task has finished; then the attempts that waited for it besides its own. */
+  private @Nullable List<Attempt> retries;
+
+  Task(Shard shard, Caller caller, Services services, SlowTasks slowTasks, Attempt attempt) {
     this.shard = shard;
     this.caller = caller;
+    this.services = services;
+    this.slowTasks = slowTasks;
     this.attempt = attempt;
     this.call = attempt.call();
   }
@@ -132,6 +139,9 @@ final class Task implements TaskContext {
             loop.execute(() -> failed(done, e));
           }
         };
+    if (retries == null) {
+      slowTasks.begin(call);
+    }
     if (!loop.offload(errand)) {
       failed(done, new Refused(Answer.Cause.OVERLOADED, "too much blocking work is under way"));
     }
@@ -152,6 +162,9 @@ final class Task implements TaskContext {
       return;
     }
     attempt.expose();
+    if (slowTasks.join(attempt)) {
+      return;
+    }
     CompletableFuture<byte[]> running;
     try {
       running = attempt.method().type().start(call.method(), new Input(call.arguments()), this);
@@ -170,26 +183,35 @@ final class Task implements TaskContext {
   }
 
   private void finish(byte @Nullable [] result, @Nullable Throwable failure) {
+    retries = slowTasks.end(call);
     Throwable cause =
         failure instanceof CompletionException && failure.getCause() != null
             ? failure.getCause()
             : failure;
     if (cause != null && interrupted) {
-      attempt.answer(
+      tell(
+          Attempt::answer,
           new Answer.InDoubt(
               "an actor or service that the task called did not answer; retry with the same id"));
       return;
     }
     Answer answer = cause == null ? success(result) : LiveState.rejection(cause);
     if (!call.id().named()) {
-      attempt.answer(answer);
+      tell(Attempt::answer, answer);
       return;
     }
     unlessRemembered(
         () -> {
           shard.memories().keep(memoryKey(), call.method(), answer);
-          attempt.answerAfterCommit(answer);
+          tell(Attempt::answerAfterCommit, answer);
         });
+  }
+
+  private void tell(BiConsumer<Attempt, Answer> how, Answer answer) {
+    how.accept(attempt, answer);
+    if (retries != null) {
+      retries.forEach(retry -> how.accept(retry, answer));
+    }
   }
 
   private Answer success(byte @Nullable [] result) {
@@ -211,7 +233,7 @@ final class Task implements TaskContext {
               if (memory == null) {
                 otherwise.run();
               } else {
-                attempt.answerAfterCommit(memory.answerTo(call));
+                tell(Attempt::answerAfterCommit, memory.answerTo(call));
               }
             });
   }

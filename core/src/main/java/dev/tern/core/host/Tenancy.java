@@ -34,6 +34,7 @@ final class Tenancy {
   private final Shard shard;
   private final Catalog catalog;
   private final Caller caller;
+  private final SlowTasks slowTasks;
   private final Ownership ownership;
   private final Activations<Copy> copies;
   private @Nullable Departure departure;
@@ -48,6 +49,7 @@ final class Tenancy {
     this.shard = shard;
     this.catalog = catalog;
     this.caller = caller;
+    this.slowTasks = new SlowTasks(shard.site().loop());
     this.ownership = new Ownership(shard, catalog, caller);
     this.copies = new Activations<>(shard, Keys.Role.COPY, Copy::new);
     for (Outbox.Sender sender : senders) {
@@ -73,7 +75,7 @@ final class Tenancy {
     ActorType<?> type = attempt.method().type();
     attempt.enter(shard);
     if (attempt.method().kind() == ActorMethod.Kind.TASK) {
-      new Task(shard, caller, catalog.services(), attempt).start();
+      new Task(shard, caller, catalog.services(), slowTasks, attempt).start();
     } else if (type.instances() == Instances.SINGLE
         || (attempt.isQuery() && call.view() == View.LATEST)) {
       ownership.call(attempt);

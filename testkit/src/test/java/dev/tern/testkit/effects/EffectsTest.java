@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 final class EffectsTest {
   private static final byte[] NOTHING = {};
 
-  private final SimulatedTern tern = start(Services.NONE.with(Greeter.class, new Greeter()));
+  private final Greeter greeter = new Greeter();
+  private final SimulatedTern tern = start(Services.NONE.with(Greeter.class, greeter));
   private final String ana = tern.in("west").mintKey();
   private final String bo = tern.in("east").mintKey();
   private final DiaryRef anas = DiaryRef.of(tern.in("west"), ana);
@@ -116,6 +117,17 @@ final class EffectsTest {
     assertThat(linesOf(anas)).containsExactly("hello cy");
     assertFails(anas.lookUp("nobody"), Rejected.class, "there is nobody");
     assertFails(anas.lookUp("offline"), InDoubt.class, "retry");
+  }
+
+  @Test
+  void aRetryWaitsForBlockingWorkThatIsUnderWay() {
+    DiaryRef once = anas.withIdempotencyKey("look");
+    List<CompletableFuture<Void>> attempts = List.of(once.lookUp("cy"), once.lookUp("cy"));
+
+    attempts.forEach(CompletableFuture::join);
+
+    assertThat(greeter.greeted).containsOnlyOnce("cy");
+    assertThat(linesOf(anas)).containsExactly("hello cy");
   }
 
   private static SimulatedTern start(Services services) {
