@@ -66,6 +66,13 @@
     </resources>
     <plugins>
       <plugin>
+        <!-- A cluster for every eight cores, side by side. -->
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <forkCount>0.125C</forkCount>
+        </configuration>
+      </plugin>
+      <plugin>
         <!-- The launcher runs the command line with this classpath. -->
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.11.0</version>

@@ -1,9 +1,12 @@
 package dev.tern.local;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -12,6 +15,7 @@ import java.util.stream.IntStream;
  * protocols from its middle. The two ports between them in the first block are the link emulator's.
  */
 record Ports(int base) {
+  private static final Queue<DatagramSocket> RESERVED = new ConcurrentLinkedQueue<>();
   static final String HOST = "127.0.0.1";
 
   private static final int BLOCK = 100;
@@ -52,11 +56,24 @@ record Ports(int base) {
         .ints(100, FIRST_FREE_BLOCK, FIRST_EPHEMERAL_BLOCK)
         .map(block -> block * BLOCK)
         .filter(first -> IntStream.range(first, first + BLOCK).allMatch(Ports::isFree))
+        .filter(Ports::reserve)
         .findFirst()
         .orElseThrow(
             () ->
                 new LocalClusterException(
                     "Found no 100 free ports in a row. Stop some servers first."));
+  }
+
+  /**
+   * A cluster's ports look free while it is down. So the block's first UDP port, which nothing else
+   * uses, is held until this process ends, to warn off others that are choosing.
+   */
+  private static boolean reserve(int first) {
+    try {
+      return RESERVED.add(new DatagramSocket(new InetSocketAddress(HOST, first)));
+    } catch (IOException taken) {
+      return false;
+    }
   }
 
   private static boolean isFree(int port) {
