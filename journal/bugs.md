@@ -32,7 +32,7 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | the repeated audit | A view showed a keyed update whose own answer was waiting for the journal. The host was replaced, and the retry landed behind later updates. | Such a view waits with the answer. | `RetentionTest` |
 | reading | `staleMs` counted from when the host noticed a silence. After a restart inside a partition, or in a copy that had unsubscribed, the state was older than it said. | A copy stores when it was last current. | `RetentionTest` |
 | reading; a node that exited in `lobby.toml` | A copy kept every verdict that its client had not acknowledged as objects, and wrote them all with each save. A dead client's five million would have wedged the shard. | Beyond 64, a client's verdicts go to pages under keys of their own, once. | `ManyVerdictsTest` |
-| reading against the largest message | A sequencer that owed six regions 12 MiB of verdicts each could not be handed over, and its region could not leave. | A leaving region lets its copies catch up first, and gives the actor up once it owes 24 MiB or less. | `ManyVerdictsTest` |
+| reading against the largest message | A sequencer that owed its regions over 64 MiB of verdicts could not be handed over, and its region could not leave. | A leaving region lets its copies catch up first, and gives the actor up once it owes 24 MiB or less. | `ManyVerdictsTest` |
 | reading | After a partition of over 4 minutes, a receipt whose client had moved on said "expired" less than 15 minutes after its verdict. | A rejection is kept for a term from when the client's floor passes it, so age no longer counts from the receipt's issue. | `RetentionTest` |
 
 ## Known, and not fixed

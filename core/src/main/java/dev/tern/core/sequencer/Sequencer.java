@@ -190,7 +190,7 @@ public final class Sequencer {
         idle++;
         continue;
       }
-      if (shard.batchFull()) {
+      if (shard.batchFull() || shard.site().unconfirmed().halfUsed()) {
         shard.afterCommit(activation.pinned(this::scheduleSlice));
         return;
       }

@@ -18,6 +18,11 @@ public final class Budget {
     return usedBytes > limitBytes;
   }
 
+  /** Whether work that can wait should, so that there is room for work that cannot. */
+  public boolean halfUsed() {
+    return usedBytes > limitBytes / 2;
+  }
+
   public long usedBytes() {
     return usedBytes;
   }

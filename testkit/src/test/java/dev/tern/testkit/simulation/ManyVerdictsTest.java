@@ -198,18 +198,19 @@ final class ManyVerdictsTest {
   @Test
   void aSequencerThatOwesMoreVerdictsThanAMessageHoldsIsStillHandedOver() {
     List<SimRegion> far = new ArrayList<>();
-    for (String name : List.of("a", "b", "c", "d", "e", "f")) {
+    for (String name : List.of("a", "b", "c", "d", "e")) {
       far.add(scenario.cluster.start(new RegionShape(name, 1, 1, 1, 1 << 20)));
     }
     scenario.world.runForMs(10_000);
-    List<SimClient> clients = far.stream().map(this::connect).toList();
+    // Three of the seven, so that the directory still has a majority and the leave can begin.
+    Set<String> cutOff = Set.of("a", "b", "c");
+    List<SimClient> clients = far.stream().limit(cutOff.size()).map(this::connect).toList();
     clients.forEach(client -> scenario.call(client, built(Requests.sum("w"))));
     scenario.world.runForMs(2000);
-    Set<String> near = Set.of("west", "east");
-    Links.Cut deaf = (from, to) -> from.region().equals("west") && !near.contains(to.region());
+    Links.Cut deaf = (from, to) -> from.region().equals("west") && cutOff.contains(to.region());
     scenario.cluster.links().add(deaf);
     List<Long> versions = new ArrayList<>();
-    for (int i = 0; i < 12; i++) {
+    for (int i = 0; i < 23; i++) {
       for (SimClient client : clients) {
         client
             .caller()
@@ -223,7 +224,7 @@ final class ManyVerdictsTest {
       }
     }
     scenario.world.runForMs(3000);
-    assertThat(scenario.cluster.count(Stats.Event.UPDATE_SEQUENCED)).isEqualTo(72);
+    assertThat(scenario.cluster.count(Stats.Event.UPDATE_SEQUENCED)).isEqualTo(69);
 
     scenario.west.nodes().getFirst().requestLeave("east");
     scenario.world.runForMs(5000);
@@ -232,7 +233,7 @@ final class ManyVerdictsTest {
     scenario.world.runForMs(10_000);
 
     assertThat(versions)
-        .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(1, 72).boxed().toList());
+        .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(1, 69).boxed().toList());
   }
 
   /** Makes the calls, and returns what each has heard and will hear. */
