@@ -21,6 +21,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the verdicts on a region's numbered updates of one actor, and finds them again. */
 final class Bookkeeper {
+  static final Answer TOO_MANY_CLIENTS =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "too many clients have updated this actor lately; share clients, or use an idempotency key");
+
+  /** Each has an account in the header, and together they must fit a batch. */
+  private static final int MOST_CLIENTS = 100_000;
+
+  /** The accounts share room in the header for this many verdicts, or two each if that is more. */
+  private static final int VERDICTS_IN_HEADER = 65_536;
+
   /** Bounds the work that one {@link Track} makes. The client asks again for the rest. */
   private static final int PAGES_A_TRACK = 32;
 
@@ -34,26 +45,25 @@ final class Bookkeeper {
   private final QueuedIds queued;
   private final Deliveries deliveries;
   private final Archive archive;
-  private final Runnable saveNow;
+  private final Saves saves;
   private Accounts accounts = new Accounts(1);
 
   /** Whether the outbox holds the mark that keeps the copy awake until its archive is swept. */
   private boolean marked;
 
-  /** {@code saveNow} adds the copy's header to the open batch. */
   Bookkeeper(
       Shard shard,
       ActorId id,
       Activation activation,
       QueuedIds queued,
       Deliveries deliveries,
-      Runnable saveNow) {
+      Saves saves) {
     this.shard = shard;
     this.id = id;
     this.queued = queued;
     this.deliveries = deliveries;
     this.archive = new Archive(shard, id, activation);
-    this.saveNow = saveNow;
+    this.saves = saves;
   }
 
   void restore(Accounts stored) {
@@ -64,6 +74,20 @@ final class Bookkeeper {
   /** Whether the copy must be saved now and then, so that what has expired is deleted. */
   boolean hasArchive() {
     return marked;
+  }
+
+  /** Whether a client has an account, or may open one. */
+  boolean admits(long client) {
+    if (accounts.all().size() < MOST_CLIENTS || accounts.find(client) != null) {
+      return true;
+    }
+    // Accounts expire only when they are saved.
+    saves.soon();
+    return false;
+  }
+
+  boolean isQueued(CallId call) {
+    return queued.contains(call);
   }
 
   /** Notes a client's floor, and the connection that its verdicts go to. */
@@ -114,7 +138,15 @@ final class Bookkeeper {
 
   /** Sends a client the verdicts that it asks for, as far as there are any. */
   void track(Track track, Peer from) {
-    Account account = hear(track.client(), 0, from, shard.clockS());
+    if (!admits(track.client())) {
+      return;
+    }
+    long floor = track.onlyFloor() ? track.from() : 0;
+    Account account = hear(track.client(), floor, from, shard.clockS());
+    if (track.onlyFloor()) {
+      saves.soon();
+      return;
+    }
     if (account.tracking) {
       return;
     }
@@ -133,7 +165,9 @@ final class Bookkeeper {
     // A sealed shard keeps everything, so that its heir can tell what it would have known.
     boolean forgets = !shard.sealed();
     accounts.all().removeIf(it -> forgets && it.tidy(nowS, queued.lowest(it.client)));
-    int mostInHeader = shard.site().queued().exceeded() ? 0 : Account.MOST_IN_HEADER;
+    int share =
+        Math.clamp(VERDICTS_IN_HEADER / (accounts.all().size() + 1), 2, Account.MOST_IN_HEADER);
+    int mostInHeader = shard.site().queued().exceeded() ? 0 : share;
     for (Account account : accounts.all()) {
       List<VerdictRun> overflow = account.takeOverflow(mostInHeader);
       if (!overflow.isEmpty()) {
@@ -179,7 +213,7 @@ final class Bookkeeper {
     }
     // These verdicts leave with this batch, and a late repeat must find them there.
     if (decidedAny) {
-      saveNow.run();
+      saves.now();
     }
     deliveries.release();
   }

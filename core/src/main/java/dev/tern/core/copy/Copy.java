@@ -9,7 +9,6 @@ import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
-import dev.tern.core.call.VerdictRun;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Cached;
@@ -20,12 +19,10 @@ import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.Batch;
 import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This region's copy of one multi-instance actor. */
@@ -71,8 +68,8 @@ public final class Copy extends Activation {
     early = new EarlyVerdicts(journal);
     deliveries = new Deliveries(shard, id);
     saves = new Saves(shard, this, deliveries, this::persist);
-    numbered = new Bookkeeper(shard, id, this, journal.ids(), deliveries, saves::now);
-    receipts = new Receipts(shard, id, numbered, deliveries);
+    numbered = new Bookkeeper(shard, id, this, journal.ids(), deliveries, saves);
+    receipts = new Receipts(shard, id, this, numbered, deliveries);
     anteroom = new Anteroom(shard, this, subscription, this::serve);
   }
 
@@ -87,31 +84,12 @@ public final class Copy extends Activation {
   }
 
   public void track(CallMessage.Track track, Peer from) {
-    if (track.onlyFloor()) {
-      numbered.hear(track.client(), track.from(), from, shard.clockS());
-      saves.soon();
-    } else {
-      numbered.track(track, from);
-    }
+    numbered.track(track, from);
   }
 
   public void inquire(Attempt attempt, UpdateReceipt receipt) {
-    CallId call = receipt.id();
-    if (call.named()) {
-      recall(
-          call,
-          memory -> tell(attempt, receipt, memory == null ? untraced(receipt) : memory.answer()));
-    } else {
-      numbered.lookUp(
-          call,
-          archived ->
-              tell(
-                  attempt,
-                  receipt,
-                  journal.ids().contains(call)
-                      ? stillQueued()
-                      : numbered.outcomeOf(receipt, archived, prefix.version())));
-    }
+    new Inquiries(shard, receipts, numbered, deliveries, saves, this::stillQueued)
+        .answer(attempt, receipt);
   }
 
   /** Takes a hint of where the sequencer is. */
@@ -232,7 +210,7 @@ public final class Copy extends Activation {
     if (attempt.isQuery()) {
       receipts.show(attempt, query(attempt.call()));
     } else if (call.named()) {
-      recall(
+      receipts.recall(
           call,
           memory -> {
             if (memory == null) {
@@ -241,6 +219,8 @@ public final class Copy extends Activation {
               update(attempt, memory.answerTo(attempt.call()), memory.keptAtS());
             }
           });
+    } else if (!numbered.admits(call.client())) {
+      attempt.answer(Bookkeeper.TOO_MANY_CLIENTS);
     } else if (numbered.atHand(call)) {
       updateNumbered(attempt, null);
     } else {
@@ -248,14 +228,10 @@ public final class Copy extends Activation {
     }
   }
 
-  private void recall(CallId named, Consumer<@Nullable Memory> then) {
-    shard.memories().recall(receipts.key(named), pinned(then));
-  }
-
   private void updateNumbered(Attempt attempt, @Nullable Runs archived) {
     CallId call = attempt.call().id();
     Account account = numbered.hear(call.client(), attempt.call().floor(), attempt.from(), usedAtS);
-    boolean queued = journal.ids().contains(call);
+    boolean queued = numbered.isQueued(call);
     update(
         attempt,
         queued ? stillQueued() : Bookkeeper.recall(account, call.sequence(), archived),
@@ -332,32 +308,9 @@ public final class Copy extends Activation {
         null);
   }
 
-  private Answer stillQueued() {
+  private Answer.Tentative stillQueued() {
     return new Answer.Tentative(
         prefix.version(), null, null, shard.epoch(), 0, subscription.staleMs(), null);
-  }
-
-  private @Nullable Answer untraced(UpdateReceipt named) {
-    return Estate.recent(named.issuedAtS(), shard.clockS()) ? null : Estate.FORGOTTEN;
-  }
-
-  /** Answers an inquiry. {@code standing} is null if no epoch journaled the update. */
-  private void tell(Attempt attempt, UpdateReceipt receipt, @Nullable Answer standing) {
-    if (standing instanceof Answer.Tentative) {
-      deliveries.watch(receipt.id(), attempt.from());
-      attempt.answer(standing, receipt.issuedAtS());
-    } else if (standing != null && receipt.id().named()) {
-      attempt.answerAfterCommit(standing);
-    } else if (standing != null) {
-      saves.then(() -> attempt.answer(standing));
-    } else if (shard.backlog() instanceof Answer.Refused refusal) {
-      attempt.answer(refusal);
-    } else {
-      receipts.lose(receipt.id(), receipt.method());
-      // Not paced, because a late repeat of the update must find the rejection from now on.
-      saves.now();
-      attempt.answerAfterCommit(VerdictRun.LOST);
-    }
   }
 
   private void take(Push push) {
@@ -415,8 +368,8 @@ public final class Copy extends Activation {
     return true;
   }
 
-  /** Caches the prefix and trims the journal in one batch. */
-  private void persist() {
+  /** Caches the prefix and trims the journal in one batch, and returns the header's size. */
+  private int persist() {
     savedUsedAtS = usedAtS;
     tidyAtS = shard.clockS() + TIDY_EVERY_S;
     CopyHeader header =
@@ -432,6 +385,7 @@ public final class Copy extends Activation {
     save(header.toBytes(site.scratch()), prefix.state(), change);
     journal.trim();
     acknowledge();
+    return image().header().length;
   }
 
   /** Tells the sequencer what is saved, once it is. */

@@ -3,13 +3,17 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.activation.Activation;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.port.Loop;
 import dev.tern.core.sequencer.Verdicts;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Issues the receipts for a region's updates of one actor, and records how each ended. */
 final class Receipts {
@@ -18,15 +22,18 @@ final class Receipts {
 
   private final Shard shard;
   private final ActorId id;
+  private final Activation activation;
   private final Bookkeeper numbered;
   private final Deliveries deliveries;
 
   /** How many updates have an answer that waits for the journal. */
   private int unanswered;
 
-  Receipts(Shard shard, ActorId id, Bookkeeper numbered, Deliveries deliveries) {
+  Receipts(
+      Shard shard, ActorId id, Activation activation, Bookkeeper numbered, Deliveries deliveries) {
     this.shard = shard;
     this.id = id;
+    this.activation = activation;
     this.numbered = numbered;
     this.deliveries = deliveries;
   }
@@ -34,6 +41,10 @@ final class Receipts {
   /** Where a named update's outcome is remembered. */
   byte[] key(CallId call) {
     return Keys.memory(id, shard.site().cluster().region(), call);
+  }
+
+  void recall(CallId named, Consumer<@Nullable Memory> then) {
+    shard.memories().recall(key(named), activation.pinned(then));
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.shard.Shard;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * When a copy is saved, and what waits for that.
@@ -15,7 +16,10 @@ import java.util.List;
  * the time of the save their clients' floors have passed them, and they need never be written.
  */
 final class Saves {
-  private static final int PAUSE_AFTER_HEAVY_MS = 400;
+  /** After a save of heavy news, or of a header that has very many clients to encode. */
+  private static final int LONGEST_PAUSE_MS = 400;
+
+  private static final int HEADER_BYTES_A_MS = 4 << 10;
 
   /** For a commit, and for the clients' next calls to bring their floors. */
   private static final int FLOORS_WAIT_MS = 30;
@@ -24,14 +28,15 @@ final class Saves {
 
   private final Shard shard;
   private final Deliveries deliveries;
-  private final Runnable write;
+  private final IntSupplier write;
   private final Pace pace;
   private final List<Runnable> waiting = new ArrayList<>(1);
   private boolean dirty;
+  private int headerBytes;
   private long deadlineMs = NO_DEADLINE;
 
-  /** {@code write} adds the copy as it stands to the open batch. */
-  Saves(Shard shard, Activation activation, Deliveries deliveries, Runnable write) {
+  /** {@code write} adds the copy as it stands to the open batch, and gives its header's size. */
+  Saves(Shard shard, Activation activation, Deliveries deliveries, IntSupplier write) {
     this.shard = shard;
     this.deliveries = deliveries;
     this.write = write;
@@ -51,7 +56,7 @@ final class Saves {
   void now() {
     dirty = false;
     deadlineMs = NO_DEADLINE;
-    write.run();
+    headerBytes = write.getAsInt();
     deliveries.release();
     waiting.forEach(shard::afterCommit);
     waiting.clear();
@@ -83,6 +88,6 @@ final class Saves {
     if (dirty) {
       now();
     }
-    return heavy ? PAUSE_AFTER_HEAVY_MS : 0;
+    return heavy ? LONGEST_PAUSE_MS : Math.min(headerBytes / HEADER_BYTES_A_MS, LONGEST_PAUSE_MS);
   }
 }

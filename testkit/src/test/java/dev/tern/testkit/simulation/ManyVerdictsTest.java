@@ -183,6 +183,21 @@ final class ManyVerdictsTest {
   }
 
   @Test
+  void aCopyTurnsNewClientsAwayBeforeItsHeaderOutgrowsABatch() {
+    List<Answer> heard = new ArrayList<>();
+    for (int client = 1; client <= 101_000; client++) {
+      scenario.inEast.caller().call(update, CallId.numbered(client, 1), 0, heard::add);
+      if (client % 1000 == 0) {
+        scenario.world.runForMs(20);
+      }
+    }
+    scenario.world.runForMs(5000);
+
+    assertThat(heard).filteredOn(Answer.Refused.class::isInstance).hasSize(1000);
+    assertThat(sum(scenario.inWest)).isEqualTo(100_000);
+  }
+
+  @Test
   void anHeirAnswersFromTheArchive() {
     scenario.partition();
     List<List<Answer>> calls = send(scenario.inEast, 5000, i -> i % 1000 == 7 ? doomed : update);
