@@ -92,8 +92,9 @@ describe("on two regions of three nodes", () => {
       assert.rejects(elsewhere, new Rejected("seat 7 is taken by ana")),
       cluster.fault("heal"),
     ]);
-    await eventually("the confirmed seat", () => seen.at(-1)?.result[7] === "ana");
-    assert.equal(seen.at(-1)?.tentative, false);
+    // In between, the view may show Ana's seat while Bo's doomed update is still pending.
+    await eventually("the confirmed view", () => seen.at(-1)?.tentative === false);
+    assert.deepEqual(seen.at(-1)?.result, { 1: "first", 7: "ana" });
   });
 
   test("hundreds of sockets all come to the latest value", async (t) => {

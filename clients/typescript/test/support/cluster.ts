@@ -1,7 +1,7 @@
 import { execFile } from "node:child_process";
-import { randomInt } from "node:crypto";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { createServer } from "node:net";
+import { createServer, type Server } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -68,18 +68,20 @@ export async function eventually(what: string, holds: () => unknown): Promise<vo
   }
 }
 
+/** Test files run side by side, so each holds the port after its block for as long as it runs. */
 async function freeBasePort(): Promise<number> {
-  if (process.env["BASE_PORT"]) return Number(process.env["BASE_PORT"]);
-  for (;;) {
-    const base = PORTS_A_CLUSTER * randomInt(210, 320);
+  for (let base = Number(process.env["BASE_PORT"] ?? 21_000); ; base += PORTS_A_CLUSTER + 1) {
+    if (!(await listen(base + PORTS_A_CLUSTER))) continue;
     const ports = Array.from({ length: PORTS_A_CLUSTER }, (_, offset) => base + offset);
-    if ((await Promise.all(ports.map(isFree))).every(Boolean)) return base;
+    const probes = await Promise.all(ports.map(listen));
+    await Promise.all(probes.map((probe) => probe && once(probe.close(), "close")));
+    if (probes.every(Boolean)) return base;
   }
 }
 
-function isFree(port: number): Promise<boolean> {
+function listen(port: number): Promise<Server | undefined> {
   return new Promise((resolve) => {
-    const server = createServer().once("error", () => resolve(false));
-    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+    const server = createServer().once("error", () => resolve(undefined));
+    server.listen(port, "127.0.0.1", () => resolve(server.unref()));
   });
 }

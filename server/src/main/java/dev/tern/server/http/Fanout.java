@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pushes changes to one loop's sockets. The loop also runs actors, so the sockets take turns in
  * short slices, with rests in between. While one waits its turn, newer values replace older ones:
- * too many watchers get fewer values, and the actors never get less than two thirds of the loop.
+ * too many watchers get fewer values, and writing to them takes about a third of the loop.
  */
 final class Fanout {
   private static final long SLICE_NANOS = 500_000;

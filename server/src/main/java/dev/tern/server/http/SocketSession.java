@@ -101,7 +101,7 @@ final class SocketSession {
     }
     Routes routes = door.gateway().routes();
     Topology.Region region = routes.topology().region(routes.region());
-    if (region == null || region.standing() == Topology.Standing.LEFT) {
+    if (region == null || routes.topology().gone(routes.region())) {
       return Response.unavailable("this node is in no region just now; connect to another");
     }
     pass = door.doorman().admit(token);
