@@ -23,13 +23,13 @@ final class RaftFuzzTest {
     return switch (envelope.kind()) {
       case ANSWER -> Standing.read(body);
       case SALVAGE -> Position.read(body);
-      case APPEND -> Calls.parse(RpcRequests.AppendEntriesRequest.parser(), body);
-      case VOTE -> Calls.parse(RpcRequests.RequestVoteRequest.parser(), body);
-      case TIMEOUT_NOW -> Calls.parse(RpcRequests.TimeoutNowRequest.parser(), body);
-      case INSTALL_SNAPSHOT -> Calls.parse(RpcRequests.InstallSnapshotRequest.parser(), body);
-      case GET_FILE -> Calls.parse(RpcRequests.GetFileRequest.parser(), body);
-      case RESPONSE -> Calls.parse(RpcRequests.AppendEntriesResponse.parser(), body);
-      case ERROR -> Calls.parse(RpcRequests.ErrorResponse.parser(), body);
+      case APPEND -> Protobufs.parseInPlace(RpcRequests.AppendEntriesRequest.parser(), body);
+      case VOTE -> Protobufs.parse(RpcRequests.RequestVoteRequest.parser(), body);
+      case TIMEOUT_NOW -> Protobufs.parse(RpcRequests.TimeoutNowRequest.parser(), body);
+      case INSTALL_SNAPSHOT -> Protobufs.parse(RpcRequests.InstallSnapshotRequest.parser(), body);
+      case GET_FILE -> Protobufs.parse(RpcRequests.GetFileRequest.parser(), body);
+      case RESPONSE -> Protobufs.parse(RpcRequests.AppendEntriesResponse.parser(), body);
+      case ERROR -> Protobufs.parse(RpcRequests.ErrorResponse.parser(), body);
       default -> envelope;
     };
   }

@@ -59,9 +59,9 @@ public final class GroupClient {
       case Status status -> {
         finder.heard(status);
         requests.flush();
+        questions.flushSoon();
       }
     }
-    questions.flushSoon();
   }
 
   public void disconnected(Address address) {
@@ -78,6 +78,7 @@ public final class GroupClient {
       return;
     }
     requests.add(action, body, result -> done.accept(decode(result, reader)));
+    questions.accompany();
     used();
   }
 

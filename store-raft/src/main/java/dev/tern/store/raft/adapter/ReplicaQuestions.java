@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of a group. Those of one turn leave in one message, for the nearest replica. One that
+ * The reads of a group. Those of a moment leave in one message, for the nearest replica. One that
  * finds it behind goes on to the leader, and one whose replica is lost goes to the next nearest.
  */
 final class ReplicaQuestions {
@@ -29,6 +29,15 @@ final class ReplicaQuestions {
 
   /** Small enough that a burst spreads over a replica's reader threads. */
   private static final int PACK_SIZE = 256;
+
+  /**
+   * A message of questions wakes four threads, which costs as much as answering a dozen. So a few
+   * questions wait this long after the last message, a little over a busy host's time between
+   * commits.
+   */
+  private static final long LINGER_NANOS = 7_000_000;
+
+  private static final int WORTH_A_MESSAGE = 32;
 
   private static final long WAITING_TIMEOUT_MS = 1500;
   private static final long REPLY_TIMEOUT_MS = 5000;
@@ -45,11 +54,14 @@ final class ReplicaQuestions {
   private final Long2ObjectLinkedOpenHashMap<Sent> sent = new Long2ObjectLinkedOpenHashMap<>();
   private long nextId;
   private boolean flushDue;
+  private Loop.@Nullable Timer lingering;
+  private long lingerUntilNanos;
 
   ReplicaQuestions(Loop loop, int group, Finder finder) {
     this.loop = loop;
     this.group = group;
     this.finder = finder;
+    lingerUntilNanos = loop.nanos();
   }
 
   boolean idle() {
@@ -66,18 +78,37 @@ final class ReplicaQuestions {
       return;
     }
     (leaderFirst ? forLeader : forNearest).add(new Asked(body, loop.millis(), done));
-    flushSoon();
+    long waitNanos = lingerUntilNanos - loop.nanos();
+    if (flushDue || waitNanos <= 0 || forNearest.size() + forLeader.size() >= WORTH_A_MESSAGE) {
+      flushSoon();
+    } else if (lingering == null) {
+      lingering = loop.schedule(waitNanos, this::flushSoon);
+    }
   }
 
+  /** Has what waits leave in this turn, with whatever else does. */
   void flushSoon() {
+    if (lingering != null) {
+      lingering.cancel();
+      lingering = null;
+    }
     if (!flushDue && !(forNearest.isEmpty() && forLeader.isEmpty())) {
       flushDue = true;
       loop.execute(this::flush);
     }
   }
 
+  /**
+   * A request has left for the leader. Questions go with it, and the next few wait for the next.
+   */
+  void accompany() {
+    flushSoon();
+    lingerUntilNanos = loop.nanos() + LINGER_NANOS;
+  }
+
   private void flush() {
     flushDue = false;
+    lingerUntilNanos = loop.nanos() + LINGER_NANOS;
     if (finder.leader() == null) {
       forNearest.addAll(forLeader);
       forLeader.clear();
@@ -124,6 +155,10 @@ final class ReplicaQuestions {
         question.to().shun();
         forNearest.add(asked);
       }
+    }
+    // One that must be asked again has waited enough, and so has a backlog.
+    if (reply.verdict() != Reply.Verdict.DONE || lingering == null) {
+      flushSoon();
     }
   }
 

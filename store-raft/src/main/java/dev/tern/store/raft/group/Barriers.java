@@ -15,6 +15,8 @@ import java.util.function.Supplier;
  * Raft's ReadIndex, on the loop. A barrier passes once a majority has said, after it began, that it
  * knows no later term. JRaft's own takes two more threads, and during a change of members counts
  * only the new ones, who may not know that the old ones have elected another leader.
+ *
+ * <p>The reply to an append says as much, so a round that has entries needs no question of its own.
  */
 final class Barriers {
   private static final int MAX_WAITING = 1 << 16;
@@ -57,27 +59,36 @@ final class Barriers {
     roundDue = true;
   }
 
-  /** Repeats the question, which may have been lost. */
+  /** Asks again: the question may have been lost, or have ridden with entries to a slow disk. */
   void tick() {
     if (!waiting.isEmpty() && wire.nowMs() - sentMs >= wire.tickMs()) {
-      sendRound();
+      beginRound(true);
     }
   }
 
-  /** Asks once for all the barriers that have been added. */
-  void flush() {
+  /**
+   * Begins one round for all the barriers that have been added.
+   *
+   * @param appending whether entries are about to be sent
+   */
+  void flush(boolean appending) {
     if (roundDue) {
-      sendRound();
+      beginRound(!appending);
     }
   }
 
-  private void sendRound() {
+  /** The last round that has begun. A request that leaves now can confirm it. */
+  long round() {
+    return sentRound;
+  }
+
+  private void beginRound(boolean ask) {
     roundDue = false;
     sentRound++;
     sentMs = wire.nowMs();
     if (!waiting.isEmpty()) {
       for (Address member : roster.get().everyone()) {
-        if (!member.equals(wire.self())) {
+        if (ask && !member.equals(wire.self())) {
           wire.send(member, Kind.CONFIRM, sentRound, out -> {});
         }
       }
@@ -86,11 +97,10 @@ final class Barriers {
     }
   }
 
-  void take(Envelope confirmed) {
-    if (!waiting.isEmpty()
-        && confirmed.id() <= sentRound
-        && confirmed.body().readVarLong() <= waiting.element().term()) {
-      confirmedRounds.merge(confirmed.sender(), confirmed.id(), Math::max);
+  /** A member named its term, in reply to something sent during a round. */
+  void confirm(Address member, long round, long term) {
+    if (!waiting.isEmpty() && round <= sentRound && term <= waiting.element().term()) {
+      confirmedRounds.merge(member, round, Math::max);
       release();
     }
   }

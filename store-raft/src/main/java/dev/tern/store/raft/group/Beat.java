@@ -1,53 +1,60 @@
 package dev.tern.store.raft.group;
 
 import dev.tern.core.port.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a task when asked, but no sooner than a gap after its last run. A round of replication costs
- * the same wake-ups and fsyncs whatever it carries, so a busy leader gathers all that arrives in a
- * gap into one; an idle leader does not wait.
+ * Gathers requests into rounds. A round of replication costs the same wake-ups and fsyncs whatever
+ * it carries, so a busy leader leaves a gap between two; an idle leader does not wait.
+ *
+ * <p>Busy hosts commit on the same beat. So after the first request a leader waits a little for as
+ * many as the last rounds had, and goes as soon as it has them.
  */
 final class Beat {
   /** A leader that has had a round within this many gaps expects more than one host to ask. */
-  private static final int BUSY_GAPS = 4;
-
-  /**
-   * Busy hosts commit on the same beat, so after the first the rest come within this part of a gap.
-   */
-  private static final int GATHER_SHARE = 6;
+  private static final int BUSY_GAPS = 8;
 
   private final Loop loop;
   private final long gapNanos;
-  private final Runnable task;
+  private final Runnable round;
   private long nextNanos;
-  private boolean due;
+  private int requests;
+  private int requestsLastRound;
+  private int expected;
+  private Loop.@Nullable Timer gathering;
 
-  Beat(Loop loop, long gapNanos, Runnable task) {
+  Beat(Loop loop, long gapNanos, Runnable round) {
     this.loop = loop;
     this.gapNanos = gapNanos;
-    this.task = task;
+    this.round = round;
     nextNanos = loop.nanos();
   }
 
   void request() {
-    if (due) {
-      return;
-    }
-    due = true;
-    long waitNanos = nextNanos - loop.nanos();
-    if (waitNanos > -BUSY_GAPS * gapNanos) {
-      waitNanos = Math.max(waitNanos, gapNanos / GATHER_SHARE);
-    }
-    if (waitNanos > 0) {
-      loop.schedule(waitNanos, this::run);
-    } else {
-      loop.execute(this::run);
+    requests++;
+    long gapLeftNanos = nextNanos - loop.nanos();
+    if (requests == 1 && expected > 1 && gapLeftNanos > -BUSY_GAPS * gapNanos) {
+      gathering = loop.schedule(Math.max(gapLeftNanos, gapNanos * 2 / 3), this::run);
+    } else if (requests == 1 || (gathering != null && requests == expected)) {
+      if (gathering != null) {
+        gathering.cancel();
+        gathering = null;
+      }
+      if (gapLeftNanos > 0) {
+        loop.schedule(gapLeftNanos, this::run);
+      } else {
+        loop.execute(this::run);
+      }
     }
   }
 
   private void run() {
-    due = false;
+    gathering = null;
+    // Of two rounds, so that one late host does not lower the count for the next.
+    expected = Math.max(requests, requestsLastRound);
+    requestsLastRound = requests;
+    requests = 0;
     nextNanos = loop.nanos() + gapNanos;
-    task.run();
+    round.run();
   }
 }

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands other replicas' requests to JRaft, as far as the guard allows. */
 final class Callee {
-  static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
+  static final int SNAPSHOT_CHUNK_BYTES = 4 << 20;
 
-  /** A follower fetches one chunk at a time, so this holds an install to 125 MiB a second. */
+  /** A follower fetches one chunk at a time, so this holds an install to 500 MiB a second. */
   private static final int SNAPSHOT_CHUNK_GAP_MS = 8;
 
   /** Followers apply in batches this far apart, instead of waking up for every entry. */
@@ -52,7 +52,8 @@ final class Callee {
   }
 
   void append(Envelope envelope) {
-    AppendEntriesRequest request = Calls.parse(AppendEntriesRequest.parser(), envelope.body());
+    AppendEntriesRequest request =
+        Protobufs.parseInPlace(AppendEntriesRequest.parser(), envelope.body());
     long unclaimedBytes = request.getData().size();
     for (EntryMeta entry : request.getEntriesList()) {
       if (entry.getDataLen() < 0 || entry.getDataLen() > unclaimedBytes) {
@@ -74,7 +75,7 @@ final class Callee {
   }
 
   void vote(Envelope envelope) {
-    RequestVoteRequest request = Calls.parse(RequestVoteRequest.parser(), envelope.body());
+    RequestVoteRequest request = Protobufs.parse(RequestVoteRequest.parser(), envelope.body());
     if (!admission.mayVoteFor(new Position(request.getLastLogTerm(), request.getLastLogIndex()))) {
       refuse(wire, envelope, "this replica has not caught up, or the candidate has not");
       return;
@@ -90,7 +91,7 @@ final class Callee {
   }
 
   void timeoutNow(Envelope envelope) {
-    TimeoutNowRequest request = Calls.parse(TimeoutNowRequest.parser(), envelope.body());
+    TimeoutNowRequest request = Protobufs.parse(TimeoutNowRequest.parser(), envelope.body());
     if (!admission.isVoter()) {
       refuse(wire, envelope, "this replica has not caught up");
       return;
@@ -101,7 +102,8 @@ final class Callee {
   }
 
   void installSnapshot(Envelope envelope) {
-    InstallSnapshotRequest request = Calls.parse(InstallSnapshotRequest.parser(), envelope.body());
+    InstallSnapshotRequest request =
+        Protobufs.parse(InstallSnapshotRequest.parser(), envelope.body());
     if (install != null && install.id == envelope.id() && !install.sent) {
       return; // A repeat, and the install is still under way.
     }
@@ -110,7 +112,7 @@ final class Callee {
   }
 
   void getFile(Envelope envelope) {
-    GetFileRequest asked = Calls.parse(GetFileRequest.parser(), envelope.body());
+    GetFileRequest asked = Protobufs.parse(GetFileRequest.parser(), envelope.body());
     GetFileRequest request =
         asked.toBuilder().setCount(Math.min(asked.getCount(), SNAPSHOT_CHUNK_BYTES)).build();
     Runnable read =
@@ -157,7 +159,7 @@ final class Callee {
     void send(Message response) {
       sent = true;
       Kind kind = response instanceof ErrorResponse ? Kind.ERROR : Kind.RESPONSE;
-      wire.send(to, kind, id, out -> out.writeRaw(response.toByteArray()));
+      wire.send(to, kind, id, out -> Protobufs.write(response, out));
     }
 
     @Override

@@ -14,11 +14,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.alipay.sofa.jraft.util.Endpoint;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import dev.tern.api.spi.Input;
-import dev.tern.api.spi.Malformed;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.jraft.CourierOptions.Courier;
@@ -55,12 +52,19 @@ final class Calls implements Courier {
   private static final int FAR_BEHIND_ENTRIES = 256;
 
   private record Call(
-      long id, Address to, Kind kind, Parser<?> parser, InvokeCallback callback, long deadlineMs) {}
+      long id,
+      Address to,
+      Kind kind,
+      Parser<?> parser,
+      InvokeCallback callback,
+      long deadlineMs,
+      long round) {}
 
   final Laggards laggards;
   private final Wire wire;
   private final Disk disk;
   private final Patience patience;
+  private final Barriers barriers;
   private final Consumer<IOException> onFailure;
   private final Map<Endpoint, Address> addresses = new HashMap<>();
   private final Map<Long, Call> pending = new LinkedHashMap<>();
@@ -73,13 +77,15 @@ final class Calls implements Courier {
   private long verifiedUntilMs = Long.MIN_VALUE;
   private boolean closed;
 
-  Calls(Wire wire, Disk disk, Patience patience, Consumer<IOException> onFailure) {
+  Calls(
+      Wire wire, Disk disk, Patience patience, Barriers barriers, Consumer<IOException> onFailure) {
+    this.barriers = barriers;
     this.patience = patience;
     this.wire = wire;
     this.disk = disk;
     this.onFailure = onFailure;
     nextId = wire.freshId();
-    laggards = new Laggards(wire.timeoutMs());
+    laggards = new Laggards(wire.self());
   }
 
   @Override
@@ -127,16 +133,14 @@ final class Calls implements Courier {
 
   private void send(Call call, Message request) {
     if (closed
-        || !wire.send(
-            call.to(), call.kind(), call.id(), out -> out.writeRaw(request.toByteArray()))) {
+        || !wire.send(call.to(), call.kind(), call.id(), out -> Protobufs.write(request, out))) {
       failAll(it -> it.id() == call.id(), "is unreachable");
     }
   }
 
   /** The receiver would refuse a damaged snapshot too, and then be sent it again for ever. */
   private void offer(Call call, InstallSnapshotRequest install) {
-    Long heard = heardMs.get(call.to());
-    if (heard == null || wire.nowMs() - heard > wire.timeoutMs()) {
+    if (!answers(call.to())) {
       failAll(it -> it.id() == call.id(), "does not answer heartbeats");
       return;
     }
@@ -185,7 +189,8 @@ final class Calls implements Courier {
 
   private Call open(
       Address to, Kind kind, Parser<?> parser, InvokeCallback callback, int timeoutMs) {
-    return new Call(nextId++, to, kind, parser, callback, wire.nowMs() + timeoutMs);
+    return new Call(
+        nextId++, to, kind, parser, callback, wire.nowMs() + timeoutMs, barriers.round());
   }
 
   /** Those of the members, other than this one, to whom JRaft has sent nothing of late. */
@@ -194,6 +199,17 @@ final class Calls implements Courier {
     return members.stream()
         .filter(it -> appendedMs.getOrDefault(it, Long.MAX_VALUE) < sinceMs)
         .toList();
+  }
+
+  /** Whether a follower that still answers is fetching the snapshot. */
+  boolean isSendingSnapshot() {
+    return pending.values().stream()
+        .anyMatch(call -> call.kind() == Kind.INSTALL_SNAPSHOT && answers(call.to()));
+  }
+
+  private boolean answers(Address member) {
+    Long heard = heardMs.get(member);
+    return heard != null && wire.nowMs() - heard <= wire.timeoutMs();
   }
 
   /** The highest index that any follower has been told is committed. */
@@ -207,7 +223,7 @@ final class Calls implements Courier {
       return;
     }
     Parser<?> parser = envelope.kind() == Kind.ERROR ? ErrorResponse.parser() : call.parser();
-    Object response = parse(parser, envelope.body());
+    Object response = Protobufs.parse(parser, envelope.body());
     pending.remove(call.id());
     if (envelope.kind() == Kind.RESPONSE) {
       heardMs.put(call.to(), wire.nowMs());
@@ -215,7 +231,10 @@ final class Calls implements Courier {
     Runnable complete = () -> call.callback().complete(response, null);
     if (call.kind() == Kind.APPEND) {
       if (response instanceof AppendEntriesResponse append && append.hasLastLogIndex()) {
-        laggards.heard(call.to(), append.getLastLogIndex(), wire.nowMs());
+        laggards.heard(call.to(), append.getLastLogIndex());
+      }
+      if (response instanceof AppendEntriesResponse append && append.getSuccess()) {
+        barriers.confirm(call.to(), call.round(), append.getTerm());
       }
       if (response instanceof AppendEntriesResponse append && !append.getSuccess()) {
         // JRaft handles responses in order, and would wait out an earlier request that was lost.
@@ -231,14 +250,6 @@ final class Calls implements Courier {
     } else if (wire.nowMs() < call.deadlineMs()) {
       // Asking went ahead of the fsync of our own vote; winning may not.
       var _ = disk.ballot.saved().thenRunAsync(complete, wire.background());
-    }
-  }
-
-  static <T> T parse(Parser<T> parser, Input body) {
-    try {
-      return parser.parseFrom(body.array(), body.position(), body.remaining());
-    } catch (InvalidProtocolBufferException e) {
-      throw new Malformed("a Raft message does not parse: " + e.getMessage());
     }
   }
 

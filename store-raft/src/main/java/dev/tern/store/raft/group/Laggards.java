@@ -1,31 +1,27 @@
 package dev.tern.store.raft.group;
 
 import dev.tern.core.port.Address;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 
-/**
- * How far each follower that still answers has come. Under heavy writing, a follower that is sent a
- * snapshot would find the log cut past it by the time it had arrived, and so never catch up.
- */
+/** How far each follower's log has come. One that has not been heard from may need anything. */
 final class Laggards {
-  private record Heard(long lastIndex, long atMs) {}
+  private final Address self;
+  private final Map<Address, Long> lastIndexes = new HashMap<>();
 
-  private final Map<Address, Heard> followers = new HashMap<>();
-  private final long silentAfterMs;
-
-  /** A follower that is installing a snapshot, or has a slow disk, still answers heartbeats. */
-  Laggards(long silentAfterMs) {
-    this.silentAfterMs = silentAfterMs;
+  Laggards(Address self) {
+    this.self = self;
   }
 
-  void heard(Address follower, long lastIndex, long nowMs) {
-    followers.put(follower, new Heard(lastIndex, nowMs));
+  void heard(Address follower, long lastIndex) {
+    lastIndexes.put(follower, lastIndex);
   }
 
-  /** Whether some follower would be cut off if the log were dropped up to this index. */
-  boolean need(long index, long nowMs) {
-    followers.values().removeIf(it -> nowMs - it.atMs() > silentAfterMs);
-    return followers.values().stream().anyMatch(it -> it.lastIndex() < index);
+  /** Whether some member would be cut off if the log were dropped up to this index. */
+  boolean need(long index, Collection<Address> members) {
+    lastIndexes.keySet().retainAll(members);
+    return members.stream()
+        .anyMatch(member -> !member.equals(self) && lastIndexes.getOrDefault(member, 0L) < index);
   }
 }

@@ -14,8 +14,8 @@ final class Member {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final int SNAPSHOT_RETRY_MS = 5_000;
 
-  /** How many intervals of log are kept for a follower that lags, if half as much disk is free. */
-  private static final int INTERVALS_FOR_LAGGARDS = 16;
+  /** The log may take one part in this many of the free disk, for the sake of a follower. */
+  private static final int FREE_DISK_PARTS = 4;
 
   private static final int LARGE_ENTRY_BYTES = 2 << 20;
 
@@ -53,12 +53,12 @@ final class Member {
     applier = new Applier(wire, disk, onFailure, onProgress);
     engine = new Engine(jraftId, wire, disk, applier);
     patience = new Patience(wire.loop(), wire.timeoutMs(), wire.tickMs());
-    calls = new Calls(wire, disk, patience, onFailure::accept);
     elections = new Elections(wire, disk, engine, admission, patience, !verdict.leaderless());
     callee = new Callee(wire, disk.ballot, engine.node, admission, elections);
     leadership = new Leadership(wire, disk, engine);
     proposals = new Proposals(wire.loop(), engine.node, elections::leader);
-    barriers = new Barriers(wire, engine, applier, leadership::roster, calls::announcedCommit);
+    barriers = new Barriers(wire, engine, applier, leadership::roster, this::announcedCommit);
+    calls = new Calls(wire, disk, patience, barriers, onFailure::accept);
     beat = new Beat(wire.loop(), wire.settings().batchGapUs() * 1000L, this::flush);
     schedule =
         new SnapshotSchedule(
@@ -92,15 +92,19 @@ final class Member {
     }
   }
 
+  private long announcedCommit() {
+    return calls.announcedCommit();
+  }
+
   void barrier(long term, Consumer<Outcome> callback) {
     barriers.add(term, callback);
     beat.request();
   }
 
-  /** In one turn, so that each follower gets one write for both. */
+  /** The barriers' round begins first, so that the appends belong to it. */
   private void flush() {
+    barriers.flush(proposals.hasUnsent());
     proposals.flush();
-    barriers.flush();
   }
 
   void receive(Envelope envelope) {
@@ -120,7 +124,8 @@ final class Member {
       case STILL_LEADING ->
           elections.stillLeads(
               envelope.sender(), envelope.body().readVarLong(), envelope.body().readVarInt());
-      case CONFIRMED -> barriers.take(envelope);
+      case CONFIRMED ->
+          barriers.confirm(envelope.sender(), envelope.id(), envelope.body().readVarLong());
       case ANSWER -> {
         elections.take(envelope);
         leadership.take(envelope);
@@ -153,14 +158,21 @@ final class Member {
     return schedule.isDue(disk.log.writtenBytes(), last == null ? 0 : last.bytes(), wire.nowMs());
   }
 
-  /** The next snapshot drops the log up to this one, so it waits a while for those behind that. */
+  /**
+   * The next snapshot drops the log up to this one. It waits for a member that is behind that, for
+   * as long as the log is the shorter way to catch up, and for one that is fetching this snapshot.
+   */
   private boolean logStillNeeded() {
     Snapshot last = disk.snapshot();
-    long mostBytes = INTERVALS_FOR_LAGGARDS * wire.settings().snapshotLogBytes();
-    return last != null
-        && calls.laggards.need(last.position().index(), wire.nowMs())
-        && disk.log.sizeBytes() < mostBytes
-        && disk.snapshots.toFile().getUsableSpace() > mostBytes / 2;
+    if (last == null || !engine.holdsOffice()) {
+      return false;
+    }
+    long logBytes = disk.log.sizeBytes();
+    boolean wanted =
+        calls.isSendingSnapshot()
+            || (logBytes < last.bytes() / 2
+                && calls.laggards.need(last.position().index(), leadership.roster().everyone()));
+    return wanted && logBytes < disk.snapshots.toFile().getUsableSpace() / FREE_DISK_PARTS;
   }
 
   /** Whether a leader has had this replica apply all that its log held when it became a voter. */

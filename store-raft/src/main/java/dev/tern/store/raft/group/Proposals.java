@@ -48,6 +48,10 @@ final class Proposals {
     unsent.add(new Task(ByteBuffer.wrap(entry), proposal, term));
   }
 
+  boolean hasUnsent() {
+    return !unsent.isEmpty();
+  }
+
   /** Appends what has been added, as one batch. */
   void flush() {
     if (!unsent.isEmpty()) {

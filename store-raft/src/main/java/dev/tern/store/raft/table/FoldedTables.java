@@ -34,7 +34,7 @@ public final class FoldedTables implements Tables {
    * What a reader looks through, newest first. The base is pinned from before the fold, or an
    * append would be seen twice: frozen, and folded.
    */
-  private record Layers(Overlay open, Overlay frozen, Database.View base) {}
+  private record Layers(Overlay open, Overlay frozen, Database.View base, Census census) {}
 
   private static final byte[] LOWEST_KEY = new byte[0];
   private static final long UNUSED_MEMTABLE_BYTES = 1 << 20;
@@ -47,6 +47,7 @@ public final class FoldedTables implements Tables {
   private final Database database;
   private final Progress progress;
   private final long overlayBytes;
+  private final Census.Demand demand = new Census.Demand();
   private final Slabs slabs = new Slabs();
   private final Overlay empty = new Overlay(slabs);
 
@@ -75,7 +76,7 @@ public final class FoldedTables implements Tables {
     // A little different on each replica, so that they do not all fold at the same entry.
     overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.4, 0.5));
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
-    layers = new Layers(new Overlay(slabs), empty, database.pin());
+    layers = new Layers(new Overlay(slabs), empty, database.pin(), Census.NONE);
     try {
       progress = new Progress(database);
     } catch (IOException e) {
@@ -243,7 +244,7 @@ public final class FoldedTables implements Tables {
   }
 
   private void freeze() {
-    Layers frozen = new Layers(new Overlay(slabs), layers.open(), layers.base());
+    Layers frozen = new Layers(new Overlay(slabs), layers.open(), layers.base(), layers.census());
     List<Entry> progressRows = progress.rows();
     long filledInNanos = System.nanoTime() - openedNanos;
     long spanNanos = Math.min(filledInNanos / 2, frozen.frozen().bytes() * FOLD_NANOS_A_BYTE);
@@ -257,14 +258,16 @@ public final class FoldedTables implements Tables {
   }
 
   private @Nullable IOException fold(Layers from, List<Entry> progressRows, Trickle trickle) {
+    Census census = from.census().copy();
     try {
-      database.ingest(rows -> writeRun(from.frozen(), progressRows, rows, trickle));
+      database.ingest(rows -> writeRun(from.frozen(), progressRows, census.noting(rows), trickle));
+      census.widen(demand, database);
     } catch (IOException e) {
       return e;
     } catch (RuntimeException e) {
       return new IOException("a fold failed", e);
     }
-    Layers folded = new Layers(from.open(), empty, database.pin());
+    Layers folded = new Layers(from.open(), empty, database.pin(), census);
     reading.writeLock().lock();
     try {
       layers = folded;
@@ -305,7 +308,14 @@ public final class FoldedTables implements Tables {
       return false;
     }
     try {
-      return !layers.frozen().holds(shard, key) && !database.mayHold(Database.rowKey(shard, key));
+      byte[] row = Database.rowKey(shard, key);
+      if (layers.frozen().holds(shard, key)) {
+        return false;
+      } else if (layers.census().covers(row)) {
+        return !layers.census().holds(row);
+      }
+      demand.add(row);
+      return !database.mayHold(row);
     } finally {
       reading.readLock().unlock();
     }

@@ -3,27 +3,30 @@ package dev.tern.store.raft.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Address;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LaggardsTest {
-  private static final Address SLOW = new Address("here", "slow", 1, 1000);
-  private static final Address QUICK = new Address("here", "quick", 1, 1000);
+  private static final Address SELF = new Address("here", "127.0.0.1", 1, 1000);
+  private static final Address QUICK = new Address("here", "127.0.0.1", 2, 1000);
+  private static final Address SLOW = new Address("here", "127.0.0.1", 3, 1000);
+  private static final List<Address> ALL = List.of(SELF, QUICK, SLOW);
 
-  private final Laggards laggards = new Laggards(400);
+  private final Laggards laggards = new Laggards(SELF);
 
   @Test
-  void theLogIsNeededUntilTheSlowestFollowerHasIt() {
-    laggards.heard(QUICK, 900, 0);
-    laggards.heard(SLOW, 99, 0);
-    assertThat(laggards.need(100, 50)).isTrue();
-
-    laggards.heard(SLOW, 100, 50);
-    assertThat(laggards.need(100, 100)).isFalse();
+  void theLogIsNeededUntilEveryFollowerHasPassedIt() {
+    laggards.heard(QUICK, 900);
+    laggards.heard(SLOW, 499);
+    assertThat(laggards.need(500, ALL)).isTrue();
+    laggards.heard(SLOW, 500);
+    assertThat(laggards.need(500, ALL)).isFalse();
   }
 
   @Test
-  void aSilentFollowerHoldsNothingBack() {
-    laggards.heard(SLOW, 1, 0);
-    assertThat(laggards.need(100, 401)).isFalse();
+  void aSilentMemberNeedsItUntilItIsRemoved() {
+    laggards.heard(QUICK, 900);
+    assertThat(laggards.need(500, ALL)).isTrue();
+    assertThat(laggards.need(500, List.of(SELF, QUICK))).isFalse();
   }
 }

@@ -118,6 +118,30 @@ class TablesTest {
     }
   }
 
+  /** Few keys and many deletes, so that the census of their family decides about tombstones. */
+  @Test
+  void aDeletedKeyStaysDeletedWhicheverFoldItWasWrittenIn() throws IOException {
+    Random random = new Random(2);
+    TreeMap<String, String> model = new TreeMap<>();
+    try (Tables tables = open(WritePath.FOLDED, "live")) {
+      for (int index = 1; index <= 3000; index++) {
+        String key = "x" + random.nextInt(60);
+        if (random.nextBoolean()) {
+          apply(tables, index, new Write(Operation.DELETE, key, ""));
+          model.remove(key);
+        } else {
+          apply(tables, index, new Write(Operation.APPEND, key, "v"));
+          model.merge(key, "v", String::concat);
+        }
+        if (index % 100 == 0) {
+          tables.checkpoint(folder.resolve("saved" + index));
+        }
+        assertThat(get(tables, key)).isEqualTo(model.get(key));
+      }
+      assertThat(scanAll(tables, "", "z", 1000)).containsExactlyElementsOf(model.entrySet());
+    }
+  }
+
   @Test
   void reopensAtTheLastFoldSoThatTheLogCanBeReplayedFromThere() throws IOException {
     try (Tables tables = open(WritePath.FOLDED, "live")) {

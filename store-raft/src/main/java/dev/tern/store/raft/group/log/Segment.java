@@ -38,6 +38,7 @@ final class Segment implements Closeable {
 
   private long[] terms = new long[256];
   private int count;
+  private long writeAt;
 
   private Segment(Path path, OpenOption... options) throws IOException {
     this.path = path;
@@ -107,7 +108,7 @@ final class Segment implements Closeable {
 
   /** Writes frames through the staging buffer, and fdatasyncs once. */
   void append(List<Frame> frames, ByteBuffer staging) throws IOException {
-    file.position(usedBytes());
+    writeAt = usedBytes();
     staging.clear();
     for (Frame frame : frames) {
       stage(frame.header(salt), staging);
@@ -131,7 +132,7 @@ final class Segment implements Closeable {
   private void drain(ByteBuffer staging) throws IOException {
     staging.flip();
     while (staging.hasRemaining()) {
-      file.write(staging);
+      writeAt += file.write(staging, writeAt);
     }
     staging.clear();
   }

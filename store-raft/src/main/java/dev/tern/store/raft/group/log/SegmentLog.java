@@ -22,6 +22,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * JRaft's log, with one write and one fdatasync a batch. JRaft's disk thread is the only writer,
@@ -40,6 +42,15 @@ public final class SegmentLog implements LogStorage, Closeable {
 
   private record Listed(long term, Roster roster) {}
 
+  /**
+   * The kernel caches a file in pieces as large as the writes that first filled it, and walks a
+   * whole piece for each later write and fsync within it.
+   */
+  static final int WRITE_BYTES = 64 << 10;
+
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+  private static final long ALARMING_SYNC_MS = 1_000;
+
   private final Path folder;
   private final int segmentBytes;
   private final Consumer<IOException> onFailure;
@@ -47,7 +58,7 @@ public final class SegmentLog implements LogStorage, Closeable {
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private final NavigableMap<Long, Listed> rosters = new ConcurrentSkipListMap<>();
   private final RecentEntries recent = new RecentEntries();
-  private final ByteBuffer staging = ByteBuffer.allocateDirect(512 << 10);
+  private final ByteBuffer staging = ByteBuffer.allocateDirect(WRITE_BYTES);
 
   /** Null when the next append must start a segment. */
   private @Nullable Segment tail;
@@ -210,6 +221,9 @@ public final class SegmentLog implements LogStorage, Closeable {
     tail.append(frames, staging);
     lastSyncNanos = System.nanoTime() - syncStartNanos;
     syncing = false;
+    if (syncMs() >= ALARMING_SYNC_MS) {
+      LOG.warn("Syncing {} took {} ms; check the disk", folder, syncMs());
+    }
     frames.forEach(this::noteRoster);
     recent.addAll(entries);
     writtenBytes = writtenBytes() + tail.usedBytes() - usedBefore;

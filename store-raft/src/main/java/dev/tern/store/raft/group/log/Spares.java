@@ -108,7 +108,7 @@ final class Spares {
   private void fill() {
     Path path = freshName();
     try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
-      ByteBuffer zeros = ByteBuffer.allocate(Math.min(segmentBytes, 256 << 10));
+      ByteBuffer zeros = ByteBuffer.allocate(Math.min(segmentBytes, SegmentLog.WRITE_BYTES));
       while (file.position() < segmentBytes) {
         file.write(zeros.clear());
         if (file.position() % FILL_STEP_BYTES == 0 && !closing) {
