@@ -8,6 +8,12 @@
   </parent>
   <artifactId>tern-store-raft</artifactId>
 
+  <properties>
+    <!-- These tests mostly wait for elections, so classes run side by side, one for every four cores. -->
+    <forkCount>0.25C</forkCount>
+    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g -Dtern.fork=${surefire.forkNumber}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.alipay.sofa</groupId>

@@ -21,8 +21,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** The directory, as regions race, fail, join and leave. */
+@Execution(ExecutionMode.CONCURRENT)
 class DirectoryIT {
   private static final ActorId ANA = ActorId.of(1, "ana");
 

@@ -19,8 +19,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A region's store, as its nodes stop, lose their disks, come and go. */
+@Execution(ExecutionMode.CONCURRENT)
 class RegionStoreIT {
   private static final String GROUP = "shards-0";
 

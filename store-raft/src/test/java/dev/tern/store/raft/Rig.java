@@ -11,17 +11,13 @@ import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -62,7 +58,7 @@ final class Rig implements AutoCloseable {
   private final Map<Node, StoreSettings> settings = new LinkedHashMap<>();
   private final Map<Node, Running> running = new LinkedHashMap<>();
   private final List<Transport> callers = new ArrayList<>();
-  private final Set<Integer> ports = new HashSet<>();
+  private int named;
 
   Rig(Path root) {
     this.root = root;
@@ -74,9 +70,9 @@ final class Rig implements AutoCloseable {
         .mapToObj(
             i ->
                 new Node(
-                    region + "-" + ports.size(),
+                    region + "-" + named++,
                     "zone" + i % 3,
-                    new Address(region, HOST, freePort(), 0)))
+                    new Address(region, HOST, Ports.free(), 0)))
         .toList();
   }
 
@@ -145,7 +141,7 @@ final class Rig implements AutoCloseable {
 
   /** A caller in a process of its own, which knows only the seeds, all of its own region. */
   Caller caller(List<Node> seeds, int groups) {
-    Transport transport = listen(seeds.getFirst().address().region(), freePort());
+    Transport transport = listen(seeds.getFirst().address().region(), Ports.free());
     callers.add(transport);
     return connect(transport.endpoint(0), seeds, groups);
   }
@@ -200,19 +196,5 @@ final class Rig implements AutoCloseable {
 
   private static Transport listen(String region, int port) {
     return Transport.listening(TransportSettings.of("test", region), HOST, port);
-  }
-
-  /** Below the ports that the system hands out, so that one stays free while its node is down. */
-  private int freePort() {
-    while (true) {
-      int port = ThreadLocalRandom.current().nextInt(24_000, 32_000);
-      try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        if (ports.add(probe.getLocalPort())) {
-          return port;
-        }
-      } catch (IOException taken) {
-        ports.add(port);
-      }
-    }
   }
 }

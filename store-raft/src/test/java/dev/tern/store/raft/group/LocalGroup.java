@@ -7,6 +7,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
+import dev.tern.store.raft.Ports;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
@@ -57,7 +58,7 @@ final class LocalGroup implements AutoCloseable {
   Node addNode() {
     Address address;
     do {
-      address = new Address("here", "127.0.0.1", Await.freePort(), 1000);
+      address = new Address("here", "127.0.0.1", Ports.free(), 1000);
     } while (addresses(nodes).contains(address));
     nodes.add(new Node(address, new Folder(root.resolve("node" + nodes.size()))));
     return nodes.getLast();

@@ -2,6 +2,7 @@ package dev.tern.store.raft.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.store.raft.Ports;
 import dev.tern.store.raft.group.Health.Phase;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -127,7 +128,7 @@ final class ProcessGroup implements AutoCloseable {
 
     volatile Phase phase = Phase.STOPPED;
     volatile long term;
-    private final int port = Await.freePort();
+    private final int port = Ports.free();
     private volatile long[] ledger = {};
     private Process process;
     private Thread listener;
