@@ -1,15 +1,10 @@
 package dev.tern.core.effects;
 
-import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
-import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
-import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
-import dev.tern.core.CallId;
-import dev.tern.core.Limits;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Shard;
@@ -19,7 +14,6 @@ import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -48,18 +42,16 @@ public final class Affairs {
   /** From here on, callers' updates that would add more are refused. */
   public static final int ROOM_BYTES = 1 << 20;
 
-  /** From here on, other actors' letters wait with their senders, who thus slow down in turn. */
-  private static final int BACKED_UP_BYTES = 2 * ROOM_BYTES;
+  /** From here on, letters that would add more wait with their senders, who slow down in turn. */
+  private static final int LETTERS_ROOM_BYTES = 2 * ROOM_BYTES;
 
-  /** Letters and reminders cannot be asked to come again, so theirs is the larger bound. */
-  private static final int UTMOST_BYTES = Limits.STATE_BYTES;
+  /**
+   * For the actor's own letters, and those of one that it writes to: neither may await the other.
+   */
+  private static final int UTMOST_ROOM_BYTES = 8 * ROOM_BYTES;
 
   private static final int FIRINGS_A_TURN = 16;
   private static final int TRY_AGAIN_MS = 5000;
-
-  private record Arrival(Attempt attempt, Delivery delivery) {}
-
-  private record Opened(ActorId from, long number, Update update) {}
 
   private final Shard shard;
   private final ActorType<?> type;
@@ -67,10 +59,10 @@ public final class Affairs {
   private final Activation activation;
   private final Seat seat;
   private final Mailbag mailbag;
-  private final Senders senders = new Senders();
+  private final Letterbox letterbox;
+  private final Turns turns;
   private final Agenda agenda;
   private final Timers timers;
-  private final List<Arrival> arrivals = new ArrayList<>(0);
   private boolean wanted;
   private boolean rung;
   private boolean retired;
@@ -82,20 +74,21 @@ public final class Affairs {
     this.activation = activation;
     this.seat = seat;
     this.mailbag = new Mailbag(post, id, activation, this::want);
+    this.letterbox = new Letterbox(shard, type);
+    this.turns = new Turns(shard, seat);
     this.agenda = new Agenda(post.alarms(), id);
     this.timers = new Timers(shard, activation, this::want);
   }
 
   public void readHeader(Input in) {
     mailbag.read(in);
-    senders.read(in);
+    letterbox.read(in);
     agenda.read(in);
   }
 
   public void writeHeader(Output out) {
-    senders.forget(wallMs());
     mailbag.write(out);
-    senders.write(out);
+    letterbox.write(out);
     agenda.write(out);
   }
 
@@ -137,12 +130,8 @@ public final class Affairs {
 
   /** Takes another actor's {@link Delivery}. */
   public void receive(Attempt attempt) {
-    try {
-      arrivals.add(new Arrival(attempt, Delivery.of(attempt.call().arguments())));
-      want();
-    } catch (Malformed e) {
-      attempt.answer(new Answer.Invalid(Answer.Flaw.MALFORMED, "this is no delivery of letters"));
-    }
+    letterbox.add(attempt);
+    want();
   }
 
   /** Returns false if the alarm is not the actor's current one. */
@@ -174,7 +163,8 @@ public final class Affairs {
   /** Clears those marks and stops, because the actor is being handed over. Save its header next. */
   public void retire() {
     retired = true;
-    refuseArrivals(new Answer.Refused(Answer.Cause.TIMED_OUT, "the actor is moving; try again"));
+    letterbox.refuseAll(
+        new Answer.Refused(Answer.Cause.TIMED_OUT, "the actor is moving; try again"));
     timers.clear();
     agenda.clearAlarm();
     mailbag.mark(false);
@@ -192,9 +182,9 @@ public final class Affairs {
     }
     boolean unsaved = mailbag.takeReplies() || rung;
     Answer.Refused unreadable =
-        rung || timers.anyDue() || !arrivals.isEmpty() ? seat.live().unreadable() : null;
+        rung || timers.anyDue() || !letterbox.isEmpty() ? seat.live().unreadable() : null;
     if (unreadable != null) {
-      refuseArrivals(unreadable);
+      letterbox.refuseAll(unreadable);
       timers.clear();
     }
     if (rung) {
@@ -205,7 +195,11 @@ public final class Affairs {
       fire(timers.takeDue());
       unsaved = true;
     }
-    if (openLetters() || unsaved) {
+    if (!letterbox.isEmpty()) {
+      letterbox.open(turns, this::roomBytesFor);
+      unsaved = true;
+    }
+    if (unsaved) {
       save();
       mailbag.dispatch();
     }
@@ -239,101 +233,38 @@ public final class Affairs {
   }
 
   private void fire(Send letter) {
-    if (!letter.to().equals(id)) {
+    if (!letter.to().equals(id)
+        || (letter.method() != Update.DELETE && !letterbox.canOpen(letter.method()))) {
       mailbag.add(letter);
       return;
     }
-    CallId seed = CallId.numbered(id.hashCode(), seat.live().version());
-    Update update = update(seed, letter.method(), letter.arguments());
-    if (run(List.of(update)).getFirst() instanceof Answer.Confirmed) {
+    Turns.Turn turn =
+        new Turns.Turn(
+            id, seat.live().version(), letter.method(), letter.arguments(), roomBytesFor(id));
+    Answer answer = turns.run(List.of(turn)).getFirst();
+    if (answer instanceof Answer.Confirmed) {
       save();
     } else if (letter.method() != Update.DELETE) {
+      postAgain(letter, answer);
+    }
+  }
+
+  /** A letter that found no room waits for some, as another actor's would. */
+  private void postAgain(Send letter, Answer failure) {
+    if (failure instanceof Answer.Refused) {
+      mailbag.add(letter);
+    } else {
       mailbag.rejected(letter);
     }
   }
 
-  /** Gives each new letter its turn, and returns whether any delivery was admitted. */
-  private boolean openLetters() {
-    arrivals.removeIf(arrival -> arrival.attempt().answered());
-    if (arrivals.isEmpty()) {
-      return false;
-    }
-    senders.forget(wallMs());
-    List<Arrival> admitted = new ArrayList<>();
-    List<Opened> opened = new ArrayList<>();
-    for (Arrival arrival : arrivals) {
-      if (hasRoomFor(arrival.delivery())) {
-        admitted.add(arrival);
-        open(arrival.delivery(), opened);
-      } else {
-        arrival.attempt().refuse(Answer.Cause.OVERLOADED, "the actor has too much mail; wait");
-      }
-    }
-    arrivals.clear();
-    List<Answer> answers = run(opened.stream().map(Opened::update).toList());
-    for (int i = 0; i < answers.size(); i++) {
-      if (!(answers.get(i) instanceof Answer.Confirmed)) {
-        senders.noteRejected(opened.get(i).from(), opened.get(i).number());
-      }
-    }
-    for (Arrival arrival : admitted) {
-      Delivery.Acknowledgement answer = senders.acknowledge(arrival.delivery(), wallMs());
-      shard.site().stats().add(Stats.Event.DELIVERY_RESTAMPED, Long.signum(answer.restampMs()));
-      arrival.attempt().answerAfterCommit(new Answer.Confirmed(0, answer.toBytes()));
-    }
-    return !admitted.isEmpty();
-  }
-
-  private boolean hasRoomFor(Delivery delivery) {
-    return delivery.items().isEmpty()
-        || delivery.from().equals(id)
-        || (mailbag.weightBytes() < BACKED_UP_BYTES && senders.hasRoomFor(delivery));
-  }
-
-  private void open(Delivery delivery, List<Opened> opened) {
-    List<Delivery.Item> fresh = senders.admit(delivery);
-    shard.site().stats().add(Stats.Event.LETTER_REPEATED, delivery.items().size() - fresh.size());
-    for (Delivery.Item item : fresh) {
-      if (type.method(item.method()) instanceof ActorMethod it
-          && it.kind() == ActorMethod.Kind.UPDATE) {
-        CallId seed = CallId.numbered(delivery.from().hashCode(), item.number());
-        opened.add(
-            new Opened(
-                delivery.from(), item.number(), update(seed, item.method(), item.arguments())));
-      } else {
-        senders.noteRejected(delivery.from(), item.number());
-      }
-    }
-  }
-
-  /** Runs updates on the saved state, and leaves a running state that can be saved. */
-  private List<Answer> run(List<Update> updates) {
-    List<Answer> answers = updates.stream().map(roomyState()::apply).toList();
-    if (seat.live().encode() != null) {
-      return answers;
-    }
-    shard.site().stats().add(Stats.Event.STATE_TOO_LARGE);
-    seat.revert();
-    return updates.stream().map(roomyState()::applyAndEncode).toList();
-  }
-
-  private LiveState roomyState() {
-    LiveState live = seat.live();
-    live.keepEffects(UTMOST_BYTES - weightBytes());
-    return live;
+  private long roomBytesFor(ActorId sender) {
+    boolean close = sender.equals(id) || mailbag.hasLettersFor(sender);
+    return (close ? UTMOST_ROOM_BYTES : LETTERS_ROOM_BYTES) - weightBytes();
   }
 
   private void save() {
     seat.saveAside(Objects.requireNonNull(seat.live().encode()));
-  }
-
-  private void refuseArrivals(Answer.Refused refusal) {
-    arrivals.forEach(arrival -> arrival.attempt().answer(refusal));
-    arrivals.clear();
-  }
-
-  private Update update(CallId seed, int method, byte[] arguments) {
-    return new Update(seed, method, Request.ANY_VERSION, wallMs(), arguments, 0, arguments.length);
   }
 
   private long wallMs() {

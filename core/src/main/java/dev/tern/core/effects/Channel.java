@@ -54,6 +54,10 @@ final class Channel {
     stampMs = Math.max(stampMs, wallMs);
   }
 
+  boolean hasLetters() {
+    return !letters.isEmpty();
+  }
+
   boolean due(long nowMs) {
     return !underWay && nowMs >= dueMs;
   }
@@ -87,6 +91,11 @@ final class Channel {
   boolean acknowledged(Delivery sent, Acknowledgement ack, long nowMs, Consumer<Send> onRejected) {
     if (sent.items().isEmpty() && letters.isEmpty()) {
       return true;
+    }
+    if (!sent.items().isEmpty() && ack.through() < sent.floor() && ack.restampMs() == 0) {
+      // The receiver cannot give the first letter its turn yet.
+      failed(nowMs);
+      return false;
     }
     Set<Long> rejected = new HashSet<>(ack.rejected());
     while (!letters.isEmpty() && letters.element().number <= ack.through()) {

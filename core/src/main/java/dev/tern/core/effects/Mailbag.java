@@ -61,6 +61,10 @@ final class Mailbag {
     return weightBytes;
   }
 
+  boolean hasLettersFor(ActorId receiver) {
+    return channels.get(receiver) instanceof Channel channel && channel.hasLetters();
+  }
+
   /** Adds a letter. The header must be saved in the same turn. */
   void add(Send letter) {
     shard.site().stats().add(Stats.Event.LETTER_SENT);

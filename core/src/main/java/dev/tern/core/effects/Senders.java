@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * How far an actor has got with each sender's letters.
@@ -33,33 +34,26 @@ final class Senders {
   private final Map<ActorId, Sender> senders = new LinkedHashMap<>();
   private long horizonMs;
 
-  boolean hasRoomFor(Delivery delivery) {
-    return senders.size() < MAX_SENDERS || senders.containsKey(delivery.from());
-  }
-
-  /** Takes note of a delivery, and returns its letters that must now have their one turn. */
+  /** Takes note of a delivery, and returns its letters that are due their turn. */
   List<Delivery.Item> admit(Delivery delivery) {
     if (!senders.containsKey(delivery.from())
-        && (delivery.items().isEmpty() || delivery.stampMs() <= horizonMs)) {
+        && (delivery.items().isEmpty()
+            || delivery.stampMs() <= horizonMs
+            || senders.size() >= MAX_SENDERS)) {
       return List.of();
     }
     Sender sender = senders.computeIfAbsent(delivery.from(), _ -> new Sender());
     sender.floor = Math.max(sender.floor, delivery.floor());
     sender.stampMs = Math.max(sender.stampMs, delivery.stampMs());
     sender.rejected.removeIf(number -> number < sender.floor);
-    List<Delivery.Item> fresh = new ArrayList<>();
-    for (Delivery.Item item : delivery.items()) {
-      if (item.number() > sender.through) {
-        sender.through = item.number();
-        fresh.add(item);
-      }
-    }
-    return fresh;
+    return delivery.items().stream().filter(item -> item.number() > sender.through).toList();
   }
 
-  void noteRejected(ActorId from, long number) {
-    Sender sender = senders.get(from);
-    if (sender != null) {
+  /** Takes note of the next letter of an admitted delivery. */
+  void hadTurn(ActorId from, long number, boolean applied) {
+    Sender sender = Objects.requireNonNull(senders.get(from));
+    sender.through = number;
+    if (!applied) {
       sender.rejected.add(number);
     }
   }
@@ -69,11 +63,11 @@ final class Senders {
     if (sender != null) {
       return new Acknowledgement(sender.through, List.copyOf(sender.rejected), 0);
     }
-    return new Acknowledgement(
-        0, List.of(), delivery.items().isEmpty() ? 0 : Math.max(horizonMs + 1, wallMs));
+    boolean tooOld = !delivery.items().isEmpty() && delivery.stampMs() <= horizonMs;
+    return new Acknowledgement(0, List.of(), tooOld ? Math.max(horizonMs + 1, wallMs) : 0);
   }
 
-  /** Forgets those who said farewell a while ago. */
+  /** Forgets those who finished with their letters a while ago. */
   void forget(long wallMs) {
     for (var each = senders.values().iterator(); each.hasNext(); ) {
       Sender sender = each.next();

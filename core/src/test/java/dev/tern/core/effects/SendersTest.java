@@ -27,7 +27,8 @@ final class SendersTest {
   void aSenderIsKeptWithItsRejectionsUntilItsFarewellHoweverLate() {
     Delivery delivery = letters(NOW_MS, 1, 2);
     senders.admit(delivery);
-    senders.noteRejected(ANA, 2);
+    senders.hadTurn(ANA, 1, true);
+    senders.hadTurn(ANA, 2, false);
     senders.forget(NOW_MS + YEAR_MS);
     Senders reloaded = reloaded();
 
@@ -39,7 +40,7 @@ final class SendersTest {
   @Test
   void aStaleDeliveryIsTurnedAwayOnceItsSenderIsForgotten() {
     Delivery stale = letters(NOW_MS, 1);
-    senders.admit(stale);
+    admit(senders, stale);
     senders.admit(new Delivery(ANA, 2, NOW_MS, List.of()));
     senders.forget(NOW_MS + YEAR_MS);
     Senders reloaded = reloaded();
@@ -50,7 +51,7 @@ final class SendersTest {
 
   @Test
   void aSenderWithASlowClockIsToldAStampThatWillDo() {
-    senders.admit(letters(NOW_MS, 1));
+    admit(senders, letters(NOW_MS, 1));
     senders.admit(new Delivery(ANA, 2, NOW_MS, List.of()));
     senders.forget(NOW_MS + YEAR_MS);
     Delivery slow = letters(5, 2);
@@ -69,7 +70,9 @@ final class SendersTest {
   }
 
   private static List<Long> admit(Senders senders, Delivery delivery) {
-    return senders.admit(delivery).stream().map(Delivery.Item::number).toList();
+    List<Long> fresh = senders.admit(delivery).stream().map(Delivery.Item::number).toList();
+    fresh.forEach(number -> senders.hadTurn(ANA, number, true));
+    return fresh;
   }
 
   private static Delivery letters(long stampMs, long... numbers) {

@@ -62,6 +62,11 @@ public class Diary {
   }
 
   @Update
+  public void writeThrough(UpdateContext context, String hub, String to, String line, int bytes) {
+    context.send(DiaryRef.to(hub).write(to, line, bytes));
+  }
+
+  @Update
   public void noteLater(UpdateContext context, String to, String line, Duration delay) {
     context.remind(line, delay, DiaryRef.to(to).note(line, new byte[0]));
   }

@@ -12,6 +12,7 @@ import dev.tern.api.Services;
 import dev.tern.testkit.junit.SimulatedTern;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +102,26 @@ final class EffectsTest {
 
     assertThat(linesOf(bos)).isEqualTo(lines);
     anas.write(bo, "6", 200_000).join();
+  }
+
+  @Test
+  void twoHubsThatAreFullOfLettersForEachOtherHoldBackTheirSendersAndThenDrain() {
+    DiaryRef westerner = DiaryRef.of(tern.in("west"), tern.in("west").mintKey());
+    DiaryRef easterner = DiaryRef.of(tern.in("east"), tern.in("east").mintKey());
+    List<String> lines = IntStream.range(0, 30).mapToObj(String::valueOf).toList();
+    tern.cutOff("east");
+    for (String line : lines) {
+      westerner.writeThrough(ana, bo, line, 400_000).join();
+      easterner.writeThrough(bo, ana, line, 400_000).join();
+    }
+    tern.advance(ofSeconds(10));
+    assertThat(anas.withVersion().lines().join().version()).as("letters taken").isEqualTo(5);
+
+    tern.heal();
+    tern.advance(ofSeconds(60));
+
+    assertThat(linesOf(anas)).isEqualTo(lines);
+    assertThat(linesOf(bos)).isEqualTo(lines);
   }
 
   @Test

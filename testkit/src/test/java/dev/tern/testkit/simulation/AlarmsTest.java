@@ -18,8 +18,11 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,7 +74,7 @@ final class AlarmsTest {
             scenario.call(scenario.inWest, MayflyRef.Requests.books(key)).getFirst()
                 instanceof Answer.Rejected;
 
-    scenario.deploy(new Catalog(List.of(mayflyThatLives(termMs))));
+    scenario.deploy(new Catalog(List.of(altered(MayflyType.INSTANCE, "expiryMs", _ -> termMs))));
 
     scenario.world.runForMs(10_000);
     assertThat(deleted.getAsBoolean()).isEqualTo(soon);
@@ -79,14 +82,45 @@ final class AlarmsTest {
     assertThat(deleted.getAsBoolean()).isEqualTo(later);
   }
 
-  private static ActorType<?> mayflyThatLives(long termMs) {
+  @Test
+  void aReminderForAMethodThatTheBuildLacksWaitsForOneThatHasIt() {
+    Scenario scenario = new Scenario(Wiring.DIRECT);
+    scenario.deploy(new Catalog(Market.TYPES));
+    String key = scenario.inWest.caller().mintKey();
+    scenario.call(
+        scenario.inWest, SingleTraderRef.Requests.plan(key, new Plan(1, "a", 9000, true)));
+    LongSupplier version =
+        () ->
+            ((Answer.Confirmed)
+                    scenario.call(scenario.inWest, SingleTraderRef.Requests.books(key)).getFirst())
+                .version();
+    ActorType<?> older =
+        altered(
+            SingleTraderType.INSTANCE,
+            "method",
+            id ->
+                id[0].equals(SingleTraderType.CARRY_OUT.id())
+                    ? null
+                    : SingleTraderType.INSTANCE.method((int) id[0]));
+
+    scenario.deploy(new Catalog(List.of(older)));
+    scenario.world.runForMs(15_000);
+    assertThat(version.getAsLong()).isEqualTo(1);
+
+    scenario.deploy(new Catalog(Market.TYPES));
+    assertThat(version.getAsLong()).isEqualTo(2);
+  }
+
+  /** Another build of a type, which differs in the answer to one question. */
+  private static ActorType<?> altered(
+      ActorType<?> type, String question, Function<Object[], @Nullable Object> answer) {
     InvocationHandler build =
-        (self, method, arguments) ->
-            switch (method.getName()) {
-              case "expiryMs" -> termMs;
-              case "with" -> self;
-              default -> method.invoke(MayflyType.INSTANCE, arguments);
-            };
+        (self, method, arguments) -> {
+          if (method.getName().equals(question)) {
+            return answer.apply(arguments);
+          }
+          return method.getName().equals("with") ? self : method.invoke(type, arguments);
+        };
     return (ActorType<?>)
         Proxy.newProxyInstance(
             ActorType.class.getClassLoader(), new Class<?>[] {ActorType.class}, build);

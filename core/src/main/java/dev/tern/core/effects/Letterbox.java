@@ -1,0 +1,124 @@
+package dev.tern.core.effects;
+
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The deliveries that have reached one actor. They are opened together, to share one save. */
+final class Letterbox {
+  private static final Logger LOG = LoggerFactory.getLogger(Letterbox.class);
+
+  private record Arrival(Attempt attempt, Delivery delivery) {}
+
+  private final Shard shard;
+  private final ActorType<?> type;
+  private final Senders senders = new Senders();
+  private final List<Arrival> arrivals = new ArrayList<>(0);
+
+  Letterbox(Shard shard, ActorType<?> type) {
+    this.shard = shard;
+    this.type = type;
+  }
+
+  boolean isEmpty() {
+    return arrivals.isEmpty();
+  }
+
+  void add(Attempt attempt) {
+    try {
+      arrivals.add(new Arrival(attempt, Delivery.of(attempt.call().arguments())));
+    } catch (Malformed e) {
+      attempt.answer(new Answer.Invalid(Answer.Flaw.MALFORMED, "this is no delivery of letters"));
+    }
+  }
+
+  void refuseAll(Answer.Refused refusal) {
+    arrivals.forEach(arrival -> arrival.attempt().answer(refusal));
+    arrivals.clear();
+  }
+
+  /**
+   * Gives each new letter its turn, and holds the acknowledgements at the gate. The actor must be
+   * saved in the same turn.
+   *
+   * @param roomBytes for a sender, what its letters may have the actor send and schedule
+   */
+  void open(Turns turns, ToLongFunction<ActorId> roomBytes) {
+    long wallMs = shard.site().loop().wallMs();
+    senders.forget(wallMs);
+    List<Turns.Turn> letters = freshLetters(roomBytes);
+    List<Answer> answers = turns.run(letters);
+    for (int i = 0; i < letters.size(); i++) {
+      if (!(answers.get(i) instanceof Answer.Refused)) {
+        Turns.Turn letter = letters.get(i);
+        senders.hadTurn(letter.from(), letter.number(), answers.get(i) instanceof Answer.Confirmed);
+      }
+    }
+    for (Arrival arrival : arrivals) {
+      Delivery.Acknowledgement answer = senders.acknowledge(arrival.delivery(), wallMs);
+      shard.site().stats().add(Stats.Event.DELIVERY_RESTAMPED, answer.restampMs() == 0 ? 0 : 1);
+      arrival.attempt().answerAfterCommit(new Answer.Confirmed(0, answer.toBytes()));
+    }
+    arrivals.clear();
+  }
+
+  void read(Input in) {
+    senders.read(in);
+  }
+
+  void write(Output out) {
+    senders.forget(shard.site().loop().wallMs());
+    senders.write(out);
+  }
+
+  /**
+   * From one delivery of each sender, since two may overlap. The other is sent again if need be.
+   */
+  private List<Turns.Turn> freshLetters(ToLongFunction<ActorId> roomBytes) {
+    List<Turns.Turn> letters = new ArrayList<>();
+    Set<ActorId> heard = new HashSet<>();
+    for (Arrival arrival : arrivals) {
+      Delivery delivery = arrival.delivery();
+      List<Delivery.Item> fresh = senders.admit(delivery);
+      shard.site().stats().add(Stats.Event.LETTER_REPEATED, delivery.items().size() - fresh.size());
+      if (!fresh.isEmpty() && heard.add(delivery.from())) {
+        long room = roomBytes.applyAsLong(delivery.from());
+        for (Delivery.Item item : fresh) {
+          if (!canOpen(item.method())) {
+            break;
+          }
+          letters.add(
+              new Turns.Turn(
+                  delivery.from(), item.number(), item.method(), item.arguments(), room));
+        }
+      }
+    }
+    return letters;
+  }
+
+  /** A letter for a method that this build lacks waits for one that has it, as in an upgrade. */
+  boolean canOpen(int method) {
+    boolean known =
+        type.method(method) instanceof ActorMethod it && it.kind() == ActorMethod.Kind.UPDATE;
+    if (!known) {
+      LOG.warn(
+          "a letter awaits an update that this build of {} lacks; deploy one that has it",
+          type.name());
+    }
+    return known;
+  }
+}

@@ -1,0 +1,76 @@
+# Effects: letters, reminders and deletion live in the header
+
+**The problem.** A gift of gold made with a task can stop between `spend` and `earn`. A game also needs things to
+happen later, and actors to end. Each must survive what state survives (crashes, handovers, a leave, a restore), and
+cost nothing where it is not used. [The guide](../docs/effects.md) says what was built.
+
+## Where letters and reminders are kept
+
+| option | for | against |
+| --- | --- | --- |
+| a key for each, in the shard's outbox | a long backlog is not encoded again | a handover, a leave and a backup must each learn to page through them |
+| **in the actor's header**, with one mark in the outbox and one alarm key | all of those already carry the header | the header is encoded at each save, so the backlog is bounded at megabytes |
+
+Only the second was built. Neither `Handover` nor `Departure` changed. An actor with no effects has no byte more on
+disk: a boolean of its header became a set of flags. A host whose types have no effects never looks for alarms.
+
+## Exactly once, without keeping every sender for ever
+
+The outcomes of calls are kept for twenty minutes, and a partition can last longer, so ids of calls would not do. The
+receiver must keep each sender's last number, and a treasury has millions of senders.
+
+| option | verdict |
+| --- | --- |
+| keep every sender | Correct and cheapest, but a popular actor's header grows without end. |
+| forget after a time | Wrong. Planted, it broke 144 of 300 seeds. |
+| forget after the sender's farewell | Wrong, for a stale delivery can follow the farewell. Planted, it broke 4 of 300 seeds. |
+| a handshake for each burst | Correct, but a round trip before every first letter. Not built. |
+| **a farewell, and a horizon on stamps** | Correct under any clocks, and one round trip unless they are seconds apart. |
+
+The last is the at-most-once protocol of Liskov, Shrira and Wroclawski (1991), with the stamp made durable so that a
+sender that is turned away can safely raise it.
+
+What the farewell costs: one region of three nodes, 20,000 players, 8 s a row, on a machine that was busy with other
+work and with its data in memory. Each cell is the CPU of all nodes for one call, in microseconds, from the second of
+two passes. The first row is the same code in all three columns, and shows the noise.
+
+| | farewell, run 1 | farewell, run 2 | keep every sender |
+| --- | --- | --- | --- |
+| `earn`, 10,000 a second | 86 | 89 | 101 |
+| `give` to many, 10,000 a second | 226 | 196 | 174 |
+| `give`, all to one, 5,000 a second | 403 | 477 | 288 |
+
+So a gift costs two to three plain updates, and the farewell is perhaps a fifth of that. It was kept, because the
+other column's header never shrinks. I expected the one receiver to fall behind, with some 17,000 senders in its
+header; its last gift arrived within 40 ms in every run. On an idle cluster a gift was seen by its receiver after
+11 to 16 ms (medians).
+
+## Deleting is a state
+
+Removing the record would let a stale pointer, an unused claim or a minted key create the actor again. Planted, that
+is caught by seed 27. A new standing in the ownership protocol would have needed its own rules for pulls, handovers,
+leaves and copies. Instead the state becomes five bytes that reject everything, and no protocol changed. The price is
+that a key is never free again, and its mark never goes.
+
+## Hooks
+
+An idle actor is bytes, decoded for each burst, so Orleans's `OnActivate` would run before most calls and
+`OnDeactivate` would be skipped by every crash. The hooks with a meaning are those that are part of a confirmed update,
+`@OnCreate` and `@OnDelete`. `@OnLoad` is what remains, and the compiler keeps it from changing state.
+
+## What was wrong at first
+
+None of these was found by the seeds, which do not reach megabytes or change builds. Each came from rereading, and has
+a scripted test.
+
+- A receiver with 2 MiB of letters took no more. Two hubs that filled up during a partition would have waited for each
+  other for ever. Now only a letter that would add to the backlog waits, and an actor has more room for one it writes to.
+- Removing `@Expires` left the old reminders, which would have deleted actors in use.
+- A letter for a method that the receiver's build lacked was rejected, so a rolling upgrade could lose it. It waits.
+- Each retry of a slow task started its blocking work again beside the first.
+
+## Not done
+
+- A letter cannot start a task, so an update cannot durably cause I/O.
+- There are no periodic reminders. One that asks for itself again stops if its update is rejected.
+- If a build has no effects at all, reminders set by an earlier one wait until a build has some.
