@@ -34,6 +34,10 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | reading; a node that exited in `lobby.toml` | A copy kept every verdict that its client had not acknowledged as objects, and wrote them all with each save. A dead client's five million would have wedged the shard. | Beyond 64, a client's verdicts go to pages under keys of their own, once. | `ManyVerdictsTest` |
 | reading against the largest message | A sequencer that owed its regions over 64 MiB of verdicts could not be handed over, and its region could not leave. | A leaving region lets its copies catch up first, and gives the actor up once it owes 24 MiB or less. | `ManyVerdictsTest` |
 | reading | After a partition of over 4 minutes, a receipt whose client had moved on said "expired" less than 15 minutes after its verdict. | A rejection is kept for a term from when the client's floor passes it, so age no longer counts from the receipt's issue. | `RetentionTest` |
+| the audit's record, counting nodes that start | Thousands of HTTP calls were answered after 2 to 3.7 s. A node that knew no region held each for its whole deadline, which began only once the request was read. | Such a node refuses at once, and time in the socket counts; see [two-seconds.md](two-seconds.md). | `HttpServerTest` |
+| the audit's `ownership` | In a region cut off from the directory, each first use of a name waited 1.7 s to be refused, 70,000 times over. | After 3 s of silence they are refused at once. | `SilentDirectoryTest` |
+| the logs of a five-site audit | A machine whose network stalled for about a second now and then was dropped, and given its shards back, again and again. | A process that was back within 2 s is allowed that much for a while. | `FailoverTest` |
+| `workloads/overload-cheap.toml` | A host counted the reading of a flood as other work, and gave calls twice that time, so the flood stayed in its sockets for seconds. It also stopped shedding whenever its queue was empty for an instant. | Reading is discounted, and shedding ends only after 250 ms of calm. | `IntakeTest` for the second; that workload for the first |
 
 ## Known, and not fixed
 

@@ -13,7 +13,8 @@ import java.util.ArrayDeque;
  * <p>Calls run as they are read until they have had one slice of the turn. The rest queue here, and
  * get a slice in each later turn. A burst only waits. Once the wait is so long that callers are
  * about to give up, the host sheds: it refuses whatever it cannot start promptly, until the queue
- * has emptied. The queue's size is bounded by the budget for unanswered attempts.
+ * has emptied and all has been calm for a moment. The queue's size is bounded by the budget for
+ * unanswered attempts.
  */
 final class Intake {
   private static final long MS = 1_000_000;
@@ -22,6 +23,11 @@ final class Intake {
 
   /** Short, so that a call that gets through at its third retry is still of use to its caller. */
   private static final long WAIT_WHILE_SHEDDING_NANOS = 50 * MS;
+
+  private static final long CALM_AFTER_NANOS = 250 * MS;
+
+  /** More than reading a call and refusing it costs, even before that path is compiled. */
+  private static final long NANOS_A_READ = 5000;
 
   /** A longer stretch is taken for a pause of the process, which says nothing about the load. */
   private static final long LONGEST_STRETCH_NANOS = 100 * MS;
@@ -37,6 +43,8 @@ final class Intake {
   private boolean inTurn;
   private long turnBeganNanos;
   private boolean shedding;
+  private long shedAtNanos;
+  private int readSinceSlice;
 
   /** How long the queue has lately taken to move up by one, the loop's other work included. */
   private long nanosACall;
@@ -56,6 +64,8 @@ final class Intake {
     boolean hopeless = shedding && queue.size() * nanosACall > WAIT_WHILE_SHEDDING_NANOS * 3 / 4;
     if (hopeless) {
       stats.add(Stats.Event.CALL_SHED);
+      readSinceSlice++;
+      shedAtNanos = lastReadingNanos;
     }
     return hopeless;
   }
@@ -79,26 +89,30 @@ final class Intake {
     stats.add(Stats.Event.CALL_DEFERRED);
     if (queue.isEmpty()) {
       lastReadingNanos = loop.nanos();
+      shedding &= lastReadingNanos - shedAtNanos < CALM_AFTER_NANOS;
       loop.schedule(0, this::runSlice);
     }
+    readSinceSlice++;
     queue.add(new Waiting(attempt, start, unpausedNanos));
   }
 
   private void runSlice() {
     long beganNanos = unpausedNanos;
+    // Calls get twice the time of the loop's other work, or a sequencer that catches up would
+    // starve them. Reading calls is no such work: long slices would leave a flood in the sockets.
+    long otherNanos = advanceClock() - readSinceSlice * NANOS_A_READ;
+    long endNanos = unpausedNanos + Math.clamp(2 * otherNanos, SLICE_NANOS, LONGEST_STRETCH_NANOS);
+    readSinceSlice = 0;
     int started = 0;
-    // Calls get two thirds of the loop at least, or a sequencer that catches up would starve them.
-    long sliceNanos = Math.clamp(2 * advanceClock(), SLICE_NANOS, LONGEST_STRETCH_NANOS);
-    long endNanos = unpausedNanos + sliceNanos;
     try {
       while (!queue.isEmpty() && unpausedNanos < endNanos) {
         started += startOrShed(queue.remove()) ? 1 : 0;
       }
     } finally {
-      nanosACall += ((unpausedNanos - beganNanos) / Math.max(1, started) - nanosACall) / 4;
-      if (queue.isEmpty()) {
-        shedding = false;
-      } else {
+      if (started > 0) {
+        nanosACall += ((unpausedNanos - beganNanos) / started - nanosACall) / 8;
+      }
+      if (!queue.isEmpty()) {
         loop.schedule(0, this::runSlice);
       }
     }
@@ -110,6 +124,7 @@ final class Intake {
     shedding |= waitedNanos > SHED_FROM_NANOS;
     if (shedding && waitedNanos > WAIT_WHILE_SHEDDING_NANOS) {
       stats.add(Stats.Event.CALL_SHED);
+      shedAtNanos = lastReadingNanos;
       next.attempt().answer(SHED);
       return false;
     }

@@ -70,6 +70,16 @@ final class IntakeTest {
   }
 
   @Test
+  void aFloodThatComesInWavesIsNotQueuedAnewWithEach() {
+    offer(4000, 2000);
+    for (int wave = 0; wave < 20; wave++) {
+      offer(10, 100);
+      offer(4000, 100);
+      assertThat(lastWaitMs).isLessThan(60);
+    }
+  }
+
+  @Test
   void longTurnsOfOtherWorkDoNotStarveCalls() {
     loop.otherWorkMs = 40;
     offer(500, 10_000);
