@@ -23,7 +23,7 @@ final class FrameWriter {
   static final int LARGEST_FRAME_BYTES = FULL_FRAME_BYTES + Integer.BYTES + Limits.MESSAGE_BYTES;
 
   /** A buffer that grew past this is let go once it is empty. */
-  static final int KEPT_BUFFER_BYTES = 1 << 20;
+  static final int KEPT_BUFFER_BYTES = 2 << 20;
 
   private final CRC32C checksum = new CRC32C();
   private Output out = new Output();

@@ -131,8 +131,13 @@ public final class Output {
 
   private void reserve(int more) {
     if (more > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
+      grow(Math.addExact(size, more));
     }
+  }
+
+  /** With some room to spare, or the few bytes after a large array would double it. */
+  private void grow(int needed) {
+    bytes = Arrays.copyOf(bytes, Math.max(needed, Math.max(needed + needed / 8, bytes.length * 2)));
   }
 
   /** What to write along with the structs that it was read for, if anything. */

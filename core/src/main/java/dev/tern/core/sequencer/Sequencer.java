@@ -67,6 +67,9 @@ public final class Sequencer {
   /** Every region stores each saved state, so a save is followed by a pause that fits its size. */
   private static final int SAVED_BYTES_A_MS = 4 << 10;
 
+  /** However little has changed, a save encodes the whole state, and every copy decodes it. */
+  private static final int ENCODED_BYTES_A_MS = 8 << 10;
+
   private static final int LONGEST_PAUSE_MS = 250;
 
   /** After a search for a delta has failed, so many saves of many updates skip it. */
@@ -298,7 +301,9 @@ public final class Sequencer {
     if (feed.followers().stream().anyMatch(follower -> !follower.inbox.isEmpty())) {
       scheduleSlice();
     }
-    return Math.min(writtenBytes / SAVED_BYTES_A_MS, LONGEST_PAUSE_MS);
+    int encodedBytes = writtenBytes == 0 ? 0 : seat.savedState().length;
+    int pauseMs = Math.max(writtenBytes / SAVED_BYTES_A_MS, encodedBytes / ENCODED_BYTES_A_MS);
+    return Math.min(pauseMs, LONGEST_PAUSE_MS);
   }
 
   private int save() {
