@@ -11,7 +11,6 @@
   <properties>
     <!-- These tests mostly wait for elections, so classes run side by side, one for every four cores. -->
     <forkCount>0.25C</forkCount>
-    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g -Dtern.fork=${surefire.forkNumber}</argLine>
   </properties>
 
   <dependencies>
@@ -58,4 +57,21 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>${argLine} -Xmx4g -Dtern.fork=${surefire.forkNumber}</argLine>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <argLine>${argLine} -Xmx4g -Dtern.fork=${surefire.forkNumber}</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
  * alive, so the interval follows the size of the data, and so does the disk that a replica needs.
  */
 final class SnapshotSchedule {
-  private static final int DATA_OVER_INTERVAL = 16;
+  private static final int DATA_OVER_INTERVAL = 12;
   private static final long LEAST_INTERVAL_BYTES = 32 << 20;
 
   /** Heavy writing of little data is mostly overwritten, and the later it is saved the cheaper. */

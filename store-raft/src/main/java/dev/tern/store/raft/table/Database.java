@@ -17,6 +17,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
@@ -56,6 +57,17 @@ final class Database implements AutoCloseable {
 
   private static final int SHARD_BYTES = 2;
   private static final int TIERS = 8;
+
+  /**
+   * Merging costs more CPU for a byte than all else that the store does with it. So runs wait for
+   * as long as they take no more than half the disk, and are few enough for a read to look through.
+   */
+  private static final int UNMERGED_PARTS = 2;
+
+  private static final int FEWEST_RUNS = 6;
+  private static final int MOST_RUNS = 16;
+  private static final int BLOCK_BYTES = 8 << 10;
+
   private static final long MERGE_BYTES_A_SECOND = 4 << 20;
   private static final long FIRST_LEVEL_BYTES = 4L << 30;
   private static final int LEVEL_MULTIPLIER = 8;
@@ -76,12 +88,14 @@ final class Database implements AutoCloseable {
   private final int filesInRun;
   private final Options options;
   private final RocksDB rocks;
+  private int unmergedRuns;
   private long lastFoldNanos = System.nanoTime();
 
   Database(Path folder, BlockCache cache, long memtableBytes, Compaction compaction, boolean folded)
       throws IOException {
     this.folder = folder;
     filesInRun = folded && compaction == Compaction.LEVELED ? PARTS : 1;
+    unmergedRuns = filesInRun > 1 ? MOST_RUNS : TIERS;
     options = options(cache, memtableBytes);
     if (filesInRun > 1) {
       // The part with the oldest file has the most runs. So the parts come to take turns.
@@ -108,6 +122,7 @@ final class Database implements AutoCloseable {
     BlockBasedTableConfig format =
         new BlockBasedTableConfig()
             .setBlockCache(cache.rocks())
+            .setBlockSize(BLOCK_BYTES)
             .setFilterPolicy(filter)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setCacheIndexAndFilterBlocksWithHighPriority(true);
@@ -119,9 +134,9 @@ final class Database implements AutoCloseable {
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(2)
         .setLevelCompactionDynamicLevelBytes(true)
-        .setLevel0FileNumCompactionTrigger(TIERS * filesInRun)
-        .setLevel0SlowdownWritesTrigger(3 * TIERS * filesInRun)
-        .setLevel0StopWritesTrigger(5 * TIERS * filesInRun)
+        .setLevel0FileNumCompactionTrigger(unmergedRuns * filesInRun)
+        .setLevel0SlowdownWritesTrigger(3 * unmergedRuns * filesInRun)
+        .setLevel0StopWritesTrigger(5 * unmergedRuns * filesInRun)
         .setMaxBytesForLevelMultiplier(LEVEL_MULTIPLIER)
         .setTargetFileSizeBase(MERGED_FILE_BYTES)
         .setMaxBytesForLevelBase(FIRST_LEVEL_BYTES)
@@ -210,20 +225,29 @@ final class Database implements AutoCloseable {
       run.write(files);
       List<String> written = files.finish();
       rocks.ingestExternalFile(written, moving);
-      paceMerging(files.bytes());
+      steerMerging(files.bytes());
     } catch (RocksDBException e) {
       throw failure(e);
     }
   }
 
-  /**
-   * Merges a few times as fast as runs arrive, and twice as fast for each step that it falls
-   * behind.
-   */
-  private void paceMerging(long foldedBytes) throws RocksDBException {
+  /** Sets when to merge and how fast, from the fold that has just been added. */
+  private void steerMerging(long foldedBytes) throws RocksDBException {
+    if (filesInRun > 1) {
+      long dataBytes = rocks.getLongProperty("rocksdb.live-sst-files-size");
+      int wanted = Math.clamp(dataBytes / UNMERGED_PARTS / foldedBytes, FEWEST_RUNS, MOST_RUNS);
+      if (wanted != unmergedRuns) {
+        unmergedRuns = wanted;
+        rocks.setOptions(
+            MutableColumnFamilyOptions.builder()
+                .setLevel0FileNumCompactionTrigger(wanted * filesInRun)
+                .build());
+      }
+    }
+    // A few times as fast as runs arrive, and twice as fast for each step that it falls behind.
     long runs = Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0")) / filesInRun;
     long owedBytes = rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
-    long stepsBehind = Math.max(runs - TIERS - 1, owedBytes / (4 * FIRST_LEVEL_BYTES));
+    long stepsBehind = Math.max(runs - unmergedRuns - 1, owedBytes / (4 * FIRST_LEVEL_BYTES));
     long sinceMs = Math.max(1, (System.nanoTime() - lastFoldNanos) / 1_000_000);
     lastFoldNanos = System.nanoTime();
     long usual =
