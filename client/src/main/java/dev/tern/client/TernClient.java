@@ -4,6 +4,7 @@ import dev.tern.api.Invalid;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.Trace;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.access.Scope;
@@ -34,6 +35,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,7 @@ public final class TernClient implements Tern, AutoCloseable {
   private final Endpoint endpoint;
   private final Routes routes;
   private final Scope scope;
+  private final Supplier<@Nullable String> traceparent;
   private final Caller caller;
   private final CompletableFuture<Boolean> routed = new CompletableFuture<>();
   private final AtomicInteger handedOver = new AtomicInteger();
@@ -71,8 +74,10 @@ public final class TernClient implements Tern, AutoCloseable {
       Endpoint endpoint,
       List<Address> seeds,
       CallerSettings settings,
-      Scope scope) {
+      Scope scope,
+      Supplier<@Nullable String> traceparent) {
     this.scope = scope;
+    this.traceparent = traceparent;
     this.transport = transport;
     this.endpoint = endpoint;
     this.routes = new RemoteRoutes(endpoint, endpoint, seeds);
@@ -91,7 +96,8 @@ public final class TernClient implements Tern, AutoCloseable {
   }
 
   @Override
-  public void call(Request request, Consumer<Answer> given) {
+  public void call(Request asked, Consumer<Answer> given) {
+    Request request = asked.withTrace(Trace.parse(traceparent.get()));
     Consumer<Answer> listener = labelling(given);
     if (endpoint.inLoop() && !closed.get()) {
       caller.call(request, listener);
@@ -218,6 +224,7 @@ public final class TernClient implements Tern, AutoCloseable {
     private Duration linger = Duration.ZERO;
     private @Nullable Tls tls;
     private String token = "";
+    private Supplier<@Nullable String> traceparent = () -> null;
     private Duration connectTimeout = Duration.ofSeconds(30);
 
     private Builder() {}
@@ -274,6 +281,15 @@ public final class TernClient implements Tern, AutoCloseable {
       return this;
     }
 
+    /**
+     * Joins calls to the application's traces. The supplier is asked at each call, on the calling
+     * thread, for the current W3C {@code traceparent}, or null.
+     */
+    public Builder tracing(Supplier<@Nullable String> current) {
+      traceparent = current;
+      return this;
+    }
+
     public Builder connectTimeout(Duration time) {
       connectTimeout = time;
       return this;
@@ -302,7 +318,9 @@ public final class TernClient implements Tern, AutoCloseable {
         TernClient client =
             endpoint
                 .submit(
-                    () -> new TernClient(transport, endpoint, List.copyOf(seeds), settings, scope))
+                    () ->
+                        new TernClient(
+                            transport, endpoint, List.copyOf(seeds), settings, scope, traceparent))
                 .join();
         client.routed.completeOnTimeout(false, connectTimeout.toMillis(), TimeUnit.MILLISECONDS);
         CompletableFuture.anyOf(client.routed, refused).join();

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey names the call, so that a repeat by any caller is applied once
  * @param ifVersion the version at which alone an update applies, or {@link #ANY_VERSION}
  * @param moveHere asks that a single-instance actor first move to the caller's region
+ * @param trace the span that the call belongs under, if it is traced
  */
 public record Request(
     ActorMethod method,
@@ -18,8 +19,21 @@ public record Request(
     View view,
     @Nullable String idempotencyKey,
     long ifVersion,
-    boolean moveHere) {
+    boolean moveHere,
+    @Nullable Trace trace) {
   public static final long ANY_VERSION = -1;
+
+  /** A call that is not traced. */
+  public Request(
+      ActorMethod method,
+      String key,
+      byte[] arguments,
+      View view,
+      @Nullable String idempotencyKey,
+      long ifVersion,
+      boolean moveHere) {
+    this(method, key, arguments, view, idempotencyKey, ifVersion, moveHere, null);
+  }
 
   /** A call with no options. */
   public static Request of(ActorMethod method, String key, byte[] arguments) {
@@ -27,18 +41,24 @@ public record Request(
   }
 
   public Request withView(View newView) {
-    return new Request(method, key, arguments, newView, idempotencyKey, ifVersion, moveHere);
+    return new Request(method, key, arguments, newView, idempotencyKey, ifVersion, moveHere, trace);
   }
 
   public Request withIdempotencyKey(String name) {
-    return new Request(method, key, arguments, view, name, ifVersion, moveHere);
+    return new Request(method, key, arguments, view, name, ifVersion, moveHere, trace);
   }
 
   public Request withIfVersion(long version) {
-    return new Request(method, key, arguments, view, idempotencyKey, version, moveHere);
+    return new Request(method, key, arguments, view, idempotencyKey, version, moveHere, trace);
   }
 
   public Request withMoveHere() {
-    return new Request(method, key, arguments, view, idempotencyKey, ifVersion, true);
+    return new Request(method, key, arguments, view, idempotencyKey, ifVersion, true, trace);
+  }
+
+  public Request withTrace(@Nullable Trace parent) {
+    return parent == null
+        ? this
+        : new Request(method, key, arguments, view, idempotencyKey, ifVersion, moveHere, parent);
   }
 }

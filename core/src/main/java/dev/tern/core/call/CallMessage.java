@@ -5,11 +5,13 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Trace;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Protocol#CALL} protocol. A caller sends to the owner of the actor's shard in its own
@@ -39,16 +41,39 @@ public sealed interface CallMessage extends Message {
       View view,
       long ifVersion,
       boolean moveHere,
-      byte[] arguments)
+      byte[] arguments,
+      @Nullable Trace trace)
       implements CallMessage {
     private static final View[] VIEWS = View.values();
+    private static final int MOVE_HERE = 1;
+    private static final int TRACED = 2;
+
+    /** A call that is not traced. */
+    public Call(
+        long ticket,
+        ActorId actor,
+        int method,
+        CallId id,
+        long floor,
+        View view,
+        long ifVersion,
+        boolean moveHere,
+        byte[] arguments) {
+      this(ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, null);
+    }
+
+    public Call withTrace(Trace other) {
+      return new Call(
+          ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, other);
+    }
 
     public Call withTicket(long other) {
-      return new Call(other, actor, method, id, floor, view, ifVersion, moveHere, arguments);
+      return new Call(other, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace);
     }
 
     public Call withId(CallId other) {
-      return new Call(ticket, actor, method, other, floor, view, ifVersion, moveHere, arguments);
+      return new Call(
+          ticket, actor, method, other, floor, view, ifVersion, moveHere, arguments, trace);
     }
 
     public static Call readFields(Input in) {
@@ -57,16 +82,23 @@ public sealed interface CallMessage extends Message {
       int method = in.readInt();
       CallId id = CallId.read(in);
       long floor = id.sequence() - in.readVarLong();
+      View view = in.readEnum(VIEWS);
+      long ifVersion = in.readVarLong() - 1;
+      int flags = in.readByte();
+      if ((flags & ~(MOVE_HERE | TRACED)) != 0) {
+        throw new Malformed("a call has unknown flags");
+      }
       return new Call(
           ticket,
           actor,
           method,
           id,
           floor,
-          in.readEnum(VIEWS),
-          in.readVarLong() - 1,
-          in.readBoolean(),
-          in.readBytes());
+          view,
+          ifVersion,
+          (flags & MOVE_HERE) != 0,
+          in.readBytes(),
+          (flags & TRACED) == 0 ? null : Trace.read(in));
     }
 
     public void writeFields(Output out) {
@@ -75,7 +107,11 @@ public sealed interface CallMessage extends Message {
       out.writeInt(method);
       id.write(out);
       out.writeVarLong(id.named() ? 0 : id.sequence() - floor).writeByte(view.ordinal());
-      out.writeVarLong(ifVersion + 1).writeBoolean(moveHere).writeBytes(arguments);
+      int flags = (moveHere ? MOVE_HERE : 0) | (trace == null ? 0 : TRACED);
+      out.writeVarLong(ifVersion + 1).writeByte(flags).writeBytes(arguments);
+      if (trace != null) {
+        trace.write(out);
+      }
     }
   }
 

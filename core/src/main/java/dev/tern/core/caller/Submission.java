@@ -51,7 +51,8 @@ class Submission extends Exchange {
         it.view(),
         it.ifVersion(),
         it.moveHere(),
-        it.arguments());
+        it.arguments(),
+        it.trace());
   }
 
   @Override

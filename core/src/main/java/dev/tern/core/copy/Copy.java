@@ -20,6 +20,7 @@ import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.Batch;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Stats;
+import dev.tern.core.sight.Dossier;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
@@ -102,6 +103,17 @@ public final class Copy extends Activation {
       journal.rewind();
       anteroom.thaw();
     }
+  }
+
+  /** Null if the region has never used the actor. */
+  public Dossier.@Nullable Copy describe() {
+    return subscription.number() == 0 && prefix.version() == 0
+        ? null
+        : new Dossier.Copy(
+            prefix.version(),
+            journal.accepted() - journal.resolved(),
+            journal.waitedMs(),
+            subscription.current() ? subscription.staleMs() : 0);
   }
 
   /** Where the copy takes its sequencer to be. */
@@ -360,6 +372,9 @@ public final class Copy extends Activation {
       return false;
     }
     if (news) {
+      if (push.position() > journal.resolved()) {
+        site.stats().confirmed(push.sequencer().region(), journal.waitedMs());
+      }
       early.takeThrough(push.position()).forEach(receipts::decide);
       journal.resolve(push.position(), push.creditBytes());
       view.prefixChanged();

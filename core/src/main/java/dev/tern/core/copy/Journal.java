@@ -42,11 +42,13 @@ final class Journal {
     final long first;
     final long last;
     final int sizeBytes;
+    final long closedAtMs;
     @Nullable Batch batch;
     @Nullable Entry next;
     boolean journaled;
 
-    Entry(Batch batch) {
+    Entry(Batch batch, long nowMs) {
+      this.closedAtMs = nowMs;
       this.first = batch.first();
       this.last = batch.last();
       this.sizeBytes = batch.bytes().length;
@@ -125,6 +127,11 @@ final class Journal {
     return shard.backlog();
   }
 
+  /** How long the oldest unresolved batch has been with this host. */
+  long waitedMs() {
+    return oldest == null ? 0 : shard.site().loop().millis() - oldest.closedAtMs;
+  }
+
   boolean spilled() {
     return residentBytes < totalBytes;
   }
@@ -168,6 +175,7 @@ final class Journal {
     if (position == resolved) {
       return;
     }
+    shard.site().stats().addBacklog(resolved - position);
     resolved = position;
     for (; oldest != null && oldest.last <= position; oldest = oldest.next) {
       obsolete.add(oldest.first);
@@ -212,10 +220,12 @@ final class Journal {
 
   void discard() {
     reside(-residentBytes);
+    shard.site().stats().addBacklog(resolved - accepted);
   }
 
   private void note(Update update) {
     accepted++;
+    shard.site().stats().addBacklog(1);
     if (!update.id().named()) {
       ids.add(update.id());
     }
@@ -238,10 +248,11 @@ final class Journal {
   }
 
   private Entry link(Batch batch) {
-    Entry entry = new Entry(batch);
+    long nowMs = shard.site().loop().millis();
+    Entry entry = new Entry(batch, nowMs);
     if (newest == null) {
       oldest = entry;
-      retry.restart(shard.site().loop().millis());
+      retry.restart(nowMs);
     } else {
       newest.next = entry;
     }

@@ -6,6 +6,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
@@ -38,6 +39,8 @@ import dev.tern.core.shard.Shelf;
 import dev.tern.core.shard.Silence;
 import dev.tern.core.shard.Site;
 import dev.tern.core.shard.Stats;
+import dev.tern.core.sight.Dossier;
+import dev.tern.core.sight.Meters;
 import dev.tern.core.state.Image;
 import dev.tern.core.store.Store;
 import dev.tern.core.watch.Topics;
@@ -73,6 +76,7 @@ public final class Host implements Tenant {
   private final Lane[] lanes;
   private final @Nullable Slot[] slots = new Slot[Limits.SHARDS];
   private final Intake intake;
+  private final Meters meters;
   private final Topics.Desk desk;
   private final Attempts ownAttempts;
   private final Attempts forwardedAttempts;
@@ -115,6 +119,7 @@ public final class Host implements Tenant {
             new Budget(working),
             new Output(4096),
             settings.leaseMs());
+    meters = new Meters(loop);
     intake = new Intake(loop, stats);
     Budget unanswered = new Budget(LEAST_WORKING_BYTES);
     ownAttempts = new Attempts(loop, stats, CallMessage.REPLY_WITHIN_MS, unanswered);
@@ -143,6 +148,18 @@ public final class Host implements Tenant {
 
   public Stats stats() {
     return site.stats();
+  }
+
+  public Meters meters() {
+    return meters;
+  }
+
+  /**
+   * Looks an actor up without creating, claiming or moving it. Does nothing if its shard is
+   * elsewhere.
+   */
+  public void inspect(ActorId actor, Consumer<Dossier> then) {
+    deliver(actor.shard(), tenancy -> tenancy.inspect(actor, then));
   }
 
   /** The bytes that idle actors take. Other threads may read it loosely, as they may the next. */
@@ -301,7 +318,10 @@ public final class Host implements Tenant {
       return;
     }
     makeRoom();
-    Attempt attempt = new Attempt(call, Objects.requireNonNull(method), from, forwardedIn);
+    Meters.Probe probe = meters.probe(call, Objects.requireNonNull(method), forwardedIn != null);
+    Attempt attempt =
+        new Attempt(probe == null ? call : probe.adopt(call), method, from, forwardedIn);
+    attempt.report(probe);
     (forwardedIn == null ? ownAttempts : forwardedAttempts).open(attempt);
     if (intake.hasRoom()) {
       start(attempt, turn);
@@ -350,11 +370,11 @@ public final class Host implements Tenant {
           Answer.Flaw.MALFORMED, "a call's floor must lie between 0 and its own number");
     }
     if (intake.turnsAway()) {
-      site.stats().add(Stats.Event.CALL_REFUSED);
+      site.stats().refused(Answer.Cause.OVERLOADED);
       return Intake.SHED;
     }
     if (ownAttempts.full()) {
-      site.stats().add(Stats.Event.CALL_REFUSED);
+      site.stats().refused(Answer.Cause.OVERLOADED);
       return new Answer.Refused(
           Answer.Cause.OVERLOADED, "this host has too many calls in hand; slow down");
     }

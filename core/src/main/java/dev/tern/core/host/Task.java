@@ -89,7 +89,8 @@ final class Task implements TaskContext {
   }
 
   @Override
-  public void call(Request request, Consumer<Answer> listener) {
+  public void call(Request asked, Consumer<Answer> listener) {
+    Request request = asked.withTrace(call.trace());
     ActorType<?> type = request.method().type();
     ActorId callee = ActorId.of(type.id(), request.key());
     Consumer<Answer> watched =

@@ -24,6 +24,7 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Outbox;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.sight.Dossier;
 import dev.tern.core.watch.Topics;
 import java.util.List;
 import java.util.function.Consumer;
@@ -127,6 +128,20 @@ final class Tenancy {
       topics = new Topics(shard, desk, ownership);
     }
     return topics;
+  }
+
+  void inspect(ActorId actor, Consumer<Dossier> then) {
+    ownership.visit(
+        actor,
+        home -> {
+          Dossier.Seat seat = home.describe();
+          if (catalog.type(actor.type()) instanceof ActorType<?> it
+              && it.instances() == Instances.MULTI) {
+            visitCopy(actor, copy -> then.accept(new Dossier(seat, copy.describe())));
+          } else {
+            then.accept(new Dossier(seat, null));
+          }
+        });
   }
 
   void track(CallMessage.Track track, Peer from) {

@@ -19,6 +19,7 @@ import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Stats;
+import dev.tern.core.sight.Dossier;
 import dev.tern.core.state.Image;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -275,6 +276,11 @@ public final class Home extends Activation {
    */
   boolean orphaned() {
     return site.cluster().topology().passesLoss(location.region()) && region() == ownRegion();
+  }
+
+  public Dossier.Seat describe() {
+    return new Dossier.Seat(
+        occupied(), region(), location.generation(), occupied() ? resident().savedVersion() : 0);
   }
 
   boolean singleInstance() {

@@ -15,5 +15,7 @@ public enum Protocol {
   /** From a client, with a token that takes over from its last. */
   TOKEN,
   /** Between an operator's backup or restore and a host. */
-  RECOVERY
+  RECOVERY,
+  /** Between nodes, while an operator looks at the cluster. */
+  SIGHT
 }

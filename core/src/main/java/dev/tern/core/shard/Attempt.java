@@ -9,6 +9,7 @@ import dev.tern.core.link.Envelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
+import dev.tern.core.sight.Meters;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class Attempt implements Runnable {
 
   private @Nullable Shard shard;
   private @Nullable Answer staged;
+  private Meters.@Nullable Probe probe;
   private boolean exposed;
   private boolean exposedForGood;
 
@@ -69,6 +71,11 @@ public final class Attempt implements Runnable {
     return forwardedIn != null && forwardedIn.body() instanceof ShardMessage.Forward it
         ? it.believed()
         : Location.UNKNOWN;
+  }
+
+  /** Has the answer reported to a probe, if there is one. */
+  public void report(Meters.@Nullable Probe to) {
+    probe = to;
   }
 
   public boolean answered() {
@@ -168,6 +175,9 @@ public final class Attempt implements Runnable {
     }
     list.close(this, answer);
     list = null;
+    if (probe != null) {
+      probe.end(answer);
+    }
     return true;
   }
 }

@@ -75,8 +75,8 @@ public final class Attempts {
     attempt.older = null;
     attempt.newer = null;
     held.take(-attempt.weightBytes());
-    if (answer instanceof Answer.Refused) {
-      stats.add(Stats.Event.CALL_REFUSED);
+    if (answer instanceof Answer.Refused refused) {
+      stats.refused(refused.cause());
     } else if (answer instanceof Answer.InDoubt) {
       stats.add(Stats.Event.CALL_IN_DOUBT);
     }

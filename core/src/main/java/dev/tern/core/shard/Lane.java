@@ -222,6 +222,9 @@ public final class Lane {
   private void confirm(Flight flight) {
     site.unconfirmed().take(-flight.commit.bytes().length);
     long tookNanos = site.loop().nanos() - flight.sealedNanos;
+    if (flight.writes) {
+      site.stats().commits().record(tookNanos / 1000, 1);
+    }
     if (flight.writes && !flight.resent) {
       site.stats().add(Stats.Event.COMMIT_MICROS, tookNanos / 1000);
       // Quick to fall and slow to rise, so that one hiccup does not slow the commits after it.

@@ -1,5 +1,10 @@
 package dev.tern.core.shard;
 
+import dev.tern.api.spi.Answer;
+import dev.tern.core.sight.Histogram;
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Running counts of what one host has done. Written on its loop; other threads read them loosely.
  */
@@ -67,6 +72,10 @@ public final class Stats {
   }
 
   private final long[] counts = new long[Event.values().length];
+  private final long[] refusals = new long[Answer.Cause.values().length];
+  private final Histogram commits = new Histogram();
+  private final Map<Integer, Histogram> confirmations = new HashMap<>();
+  private long backlog;
 
   public void add(Event event) {
     counts[event.ordinal()]++;
@@ -78,5 +87,38 @@ public final class Stats {
 
   public long count(Event event) {
     return counts[event.ordinal()];
+  }
+
+  public void refused(Answer.Cause cause) {
+    add(Event.CALL_REFUSED);
+    refusals[cause.ordinal()]++;
+  }
+
+  public long refusals(Answer.Cause cause) {
+    return refusals[cause.ordinal()];
+  }
+
+  /** From the sealing of each commit to its confirmation. */
+  public Histogram commits() {
+    return commits;
+  }
+
+  /** Notes how long a tentative update waited for the verdict of a sequencer in a region. */
+  public void confirmed(int region, long waitedMs) {
+    confirmations.computeIfAbsent(region, _ -> new Histogram()).record(1000 * waitedMs, 1);
+  }
+
+  /** Those waits, by region. Only the host's loop may read them. */
+  public Map<Integer, Histogram> confirmations() {
+    return confirmations;
+  }
+
+  public void addBacklog(long updates) {
+    backlog += updates;
+  }
+
+  /** How many tentative updates in this host's copies have no verdict. */
+  public long backlog() {
+    return backlog;
   }
 }

@@ -1,0 +1,61 @@
+package dev.tern.core.sight;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.ActorId;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SamplingTest {
+  private final Sampler sampler = new Sampler();
+  private final Heat heat = new Heat();
+
+  @Test
+  void fewCallsAreAllPickedAgainOnceASurgeIsOver() {
+    LongStream.range(0, 1_000_000).forEach(_ -> sampler.weigh());
+    sampler.nextPeriod();
+    sampler.nextPeriod();
+    sampler.weigh();
+
+    assertThat(LongStream.range(0, 100).map(_ -> sampler.weigh())).containsOnly(1L);
+  }
+
+  @Test
+  void aSurgeIsPickedThinlyAndItsWeightsAddUp() {
+    long[] weights =
+        LongStream.range(0, 1_000_000).map(_ -> sampler.weigh()).filter(it -> it > 0).toArray();
+
+    assertThat(weights.length).isLessThan(4000);
+    assertThat(LongStream.of(weights).sum()).isBetween(990_000L, 1_000_000L);
+  }
+
+  @Test
+  void aHotActorStandsOutOfACrowdThoughItsCallsComeInARhythm() {
+    ActorId hot = ActorId.of(1, "hot");
+    for (int period = 0; period < 2; period++) {
+      heat.take();
+      sampler.nextPeriod();
+      for (int call = 0; call < 511 * 200; call++) {
+        long weight = sampler.weigh();
+        if (weight > 0) {
+          heat.add(call % 4 == 0 ? hot : ActorId.of(1, "player-" + call), weight);
+        }
+      }
+    }
+
+    List<Heat.Spot> hottest = heat.take();
+    assertThat(hottest).extracting(Heat.Spot::actor).containsExactly(hot);
+    assertThat(hottest.getFirst().calls()).isBetween(20_000L, 31_000L);
+  }
+
+  @Test
+  void aBucketHoldsItsUpperBound() {
+    Histogram histogram = new Histogram();
+    histogram.record(500, 2);
+    histogram.record(501, 3);
+    histogram.record(3_600_000_000L, 1);
+
+    assertThat(histogram.counts()).startsWith(2, 3, 0).endsWith(0, 1);
+  }
+}
