@@ -39,6 +39,8 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | the logs of a five-site audit | A machine whose network stalled for about a second now and then was dropped, and given its shards back, again and again. | A process that was back within 2 s is allowed that much for a while. | `FailoverTest` |
 | `workloads/overload-cheap.toml` | A host counted the reading of a flood as other work, and gave calls twice that time, so the flood stayed in its sockets for seconds. It also stopped shedding whenever its queue was empty for an instant. | Reading is discounted, and shedding ends only after 250 ms of calm. | `IntakeTest` for the second; that workload for the first |
 
+Two ways in which a slow HTTP client could exhaust a node's heap are in [security.md](security.md#one-clients-share).
+
 ## Known, and not fixed
 
 These were found by reading, and have no test:

@@ -12,7 +12,8 @@ import io.netty.channel.Channel;
 /** A client that connected to this endpoint. Unlike a node, it is trusted with nothing. */
 final class ClientPeer extends PackingPeer implements Connection.Owner {
   /** Room for a full frame that ends in a call with the largest arguments. */
-  private static final int LARGEST_FRAME_BYTES = 2 * Limits.ARGUMENT_BYTES;
+  private static final int LARGEST_FRAME_BYTES =
+      Limits.ARGUMENT_BYTES + 2 * FrameWriter.FULL_FRAME_BYTES;
 
   /** For this long after its token lapses, a client is told so, and may renew it. */
   private static final long GRACE_MS = 10_000;
@@ -37,6 +38,14 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
     this.share =
         endpoint.hoard().join(channel, () -> connection.bufferBytes() + frames.bufferBytes());
     share.identify(Crowd.Client.servedAs(pass.identity().subject(), channel));
+    // Whoever owes this client a verdict may remember it for long after it has gone.
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              frames.clear();
+              frames.trim();
+            });
   }
 
   @Override

@@ -61,6 +61,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   static Connection open(Endpoint endpoint, Channel channel, Owner owner, String region) {
     Connection connection = new Connection(endpoint, channel, owner, region);
     channel.pipeline().addLast(connection);
+    channel.closeFuture().addListener(_ -> connection.reader.discard());
     endpoint.watch(connection);
     return connection;
   }

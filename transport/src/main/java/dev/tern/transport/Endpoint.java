@@ -49,9 +49,11 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
    */
   private static final long FAR_LINGER_NANOS = 10_000_000;
 
-  /** Above what a few healthy clients can have queued, which is 32 MiB each. */
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** If the heap allows, above what a few healthy clients can have queued, which is 32 MiB each. */
   private static final long HOARD_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 96 << 20, 512 << 20);
+      Math.clamp(HEAP_BYTES / 16, Math.min(96 << 20, HEAP_BYTES / 8), 512 << 20);
 
   private final BlockingWork blockingWork = new BlockingWork();
   private final Transport transport;

@@ -43,7 +43,7 @@ final class FrameReader {
     bytes.readBytes(buffer, size, more);
     size += more;
     int used = deliver(buffer, size);
-    if (used == 0) {
+    if (used == 0 || size == 0) {
       return;
     }
     size -= used;
@@ -56,6 +56,12 @@ final class FrameReader {
 
   int bufferBytes() {
     return buffer.length;
+  }
+
+  /** Forgets the stream. A receiver may cause this in the middle of a delivery. */
+  void discard() {
+    buffer = new byte[0];
+    size = 0;
   }
 
   /** Lets go of the room that is not in use. */

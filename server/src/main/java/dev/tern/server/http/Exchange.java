@@ -13,6 +13,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class Exchange {
   private static final int LARGEST_BODY_BYTES = 2 * Limits.ARGUMENT_BYTES;
 
   private static final int OVERHEAD_BYTES = 2048;
+  private static final int PIECE_OVERHEAD_BYTES = 32;
   private static final int LARGE_RESPONSE_BYTES = 16 << 10;
 
   private static final Response NO_ROOM =
@@ -32,7 +35,13 @@ final class Exchange {
 
   private final HttpRequest request;
   private final Budget budget;
-  private Output body = new Output(0);
+
+  /**
+   * In the pieces that it came in, because one growing array would take up to four times the room.
+   */
+  private List<byte[]> body = new ArrayList<>(1);
+
+  private int bodyBytes;
   private int requestBytes;
   private int responseBytes;
   private boolean continueOwed;
@@ -57,13 +66,16 @@ final class Exchange {
   /** Adds to the body. Once there is a response, the rest of the body is read and dropped. */
   void append(ByteBuf more) {
     continueOwed = false;
-    if (response == null && charge(body.size() + (long) more.readableBytes(), 0)) {
-      body.writeRaw(ByteBufUtil.getBytes(more));
+    if (response == null
+        && more.isReadable()
+        && charge(bodyBytes + (long) more.readableBytes(), 0)) {
+      bodyBytes += more.readableBytes();
+      body.add(ByteBufUtil.getBytes(more));
     }
   }
 
-  private boolean charge(long bodyBytes, int moreBytes) {
-    if (bodyBytes > LARGEST_BODY_BYTES) {
+  private boolean charge(long wholeBytes, int moreBytes) {
+    if (wholeBytes > LARGEST_BODY_BYTES) {
       String reason = "the body is too large; send at most " + LARGEST_BODY_BYTES + " bytes";
       respond(BadRequest.tooLarge(reason).response());
     } else if (budget.requests().tryAcquire(moreBytes)) {
@@ -79,18 +91,24 @@ final class Exchange {
    * sender holds none of it.
    */
   int partialBytes() {
-    return body.array().length;
+    return bodyBytes + body.size() * PIECE_OVERHEAD_BYTES;
   }
 
   /** Charges for the whole body, and returns whether the request is to be served. */
   boolean complete() {
-    return response == null && charge(body.size(), body.size());
+    return response == null && charge(bodyBytes, bodyBytes);
   }
 
   byte[] takeBody() {
-    byte[] whole = body.toBytes();
-    body = new Output(0);
-    return whole;
+    Output whole = new Output(bodyBytes);
+    body.forEach(whole::writeRaw);
+    dropBody();
+    return whole.array();
+  }
+
+  private void dropBody() {
+    body = new ArrayList<>(0);
+    bodyBytes = 0;
   }
 
   /** True at most once, if the client waits for leave to send its body. */
@@ -104,7 +122,6 @@ final class Exchange {
   void respond(Response given) {
     if (response == null) {
       release();
-      body = new Output(0);
       int bytes = given.body().length;
       boolean charged = bytes >= LARGE_RESPONSE_BYTES && isCall();
       boolean fits = !charged || budget.largeResponses().tryAcquire(bytes);
@@ -114,6 +131,7 @@ final class Exchange {
   }
 
   void release() {
+    dropBody();
     budget.requests().release(requestBytes);
     budget.largeResponses().release(responseBytes);
     requestBytes = 0;

@@ -7,6 +7,7 @@ import dev.tern.transport.Endpoint;
 import dev.tern.transport.Hoard;
 import dev.tern.transport.Tls;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -44,8 +45,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** A connection is closed if a whole such period passes without a request being completed. */
   private static final long IDLE_MS = 120_000;
 
-  /** One read can bring many more than that. Those beyond this many are refused. */
+  /** A socket that its client has shut is read all the same. Those beyond this many are refused. */
   private static final int MOST_OPEN = 1024;
+
+  /** All the requests in one read are started, so this caps a connection's share of a turn. */
+  private static final int READ_BYTES = 8192;
 
   private final Channel channel;
   private final Endpoint loop;
@@ -70,7 +74,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.router = router;
     this.budget = budget;
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-    channel.closeFuture().addListener(_ -> closed.complete(null));
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(256, 2048, READ_BYTES).maxMessagesPerRead(16));
+    channel.closeFuture().addListener(_ -> letGo());
+  }
+
+  /** At once, and not when the pipeline hears of it: one turn may drop hundreds of connections. */
+  private void letGo() {
+    open.forEach(Exchange::release);
+    // Calls that are still running would otherwise pile their responses up here, uncounted.
+    open.clear();
+    reading = null;
+    finishing = true;
+    closed.complete(null);
   }
 
   /** Answers the requests that are open, starts no more, and closes. Any thread may call this. */
@@ -159,7 +177,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     reading = new Exchange(request, budget);
     open.add(reading);
-    if (open.size() > MOST_OPEN) {
+    if (open.size() == MOST_PIPELINED) {
+      pace();
+    } else if (open.size() > MOST_OPEN) {
       reading.respond(Response.overloaded("this connection has too many requests open"));
     }
     finishing = !HttpUtil.isKeepAlive(request);
@@ -254,7 +274,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    open.forEach(Exchange::release);
     if (idleCheck != null) {
       idleCheck.cancel();
     }

@@ -2,6 +2,7 @@ package dev.tern.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
@@ -33,6 +34,17 @@ class ExchangeTest {
     assertThat(open("/healthz").answered()).isFalse();
     first.release();
     assertThat(open("/v1/receipts/r").answered()).isFalse();
+  }
+
+  @Test
+  void aReleasedExchangeLetsGoOfItsBodyAtOnce() {
+    Exchange halfSent = open("/v1/receipts/r");
+    halfSent.append(Unpooled.wrappedBuffer(new byte[1 << 20]));
+    assertThat(halfSent.partialBytes()).isGreaterThan(1 << 20);
+
+    halfSent.release();
+
+    assertThat(halfSent.partialBytes()).isZero();
   }
 
   @Test
