@@ -20,7 +20,7 @@ import picocli.CommandLine.ScopeType;
     name = "tern",
     description = "Virtual actors that stay correct and responsive across distant regions.",
     synopsisSubcommandLabel = "COMMAND",
-    footer = "%n./tern test runs every test.",
+    footer = "%n./tern test runs every test, and ./tern release builds the release archive.",
     subcommands = {
       DemoCommand.class,
       NewCommand.class,
@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       DownCommand.class,
       FaultCommand.class,
       RegionCommand.class,
+      UpgradeCommand.class,
       BackupCommand.class,
       LoseCommand.class,
       RestoreCommand.class,

@@ -4,6 +4,7 @@ import dev.tern.server.NodeMain;
 import dev.tern.server.config.BadConfig;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -25,6 +26,11 @@ final class NodeCommand implements Callable<Integer> {
   boolean check;
 
   @Spec CommandSpec command;
+
+  /** A release's launcher starts here, since the other commands need the sample's actors. */
+  static void main(String[] arguments) {
+    System.exit(new CommandLine(new NodeCommand()).execute(arguments));
+  }
 
   @Override
   public Integer call() {

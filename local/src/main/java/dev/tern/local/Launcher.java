@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -44,12 +45,7 @@ final class Launcher {
 
   /** Copies the code that the processes will run, so that a rebuild cannot change it under them. */
   void install(Ledger ledger) {
-    for (Path app : ledger.spec.apps()) {
-      if (!Files.exists(app)) {
-        throw new LocalClusterException(
-            "There is no " + app + ". Build it, or name another jar with --app.");
-      }
-    }
+    requireAll(ledger.spec.apps());
     Path lib = FileTrees.renew(folder.lib());
     Stream<Path> own =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
@@ -66,6 +62,32 @@ final class Launcher {
     ledger.classPath = copies;
     if (ledger.spec.faultShim()) {
       compileShim();
+    }
+  }
+
+  /** Copies other apps beside the code that runs, for the processes that start from now on. */
+  void replaceApps(Ledger ledger, List<Path> apps) {
+    requireAll(apps);
+    var copies = new ArrayList<String>();
+    for (Path app : apps) {
+      Path copy = folder.lib().resolve(UUID.randomUUID() + "-" + app.getFileName());
+      FileTrees.copy(app, copy);
+      copies.add(copy.toString());
+    }
+    ledger.classPath.stream()
+        .skip(ledger.spec.apps().size())
+        .filter(entry -> !holdsActors(Path.of(entry)))
+        .forEach(copies::add);
+    ledger.classPath = copies;
+    ledger.spec = ledger.spec.withApps(apps);
+  }
+
+  private static void requireAll(List<Path> apps) {
+    for (Path app : apps) {
+      if (!Files.exists(app)) {
+        throw new LocalClusterException(
+            "There is no " + app + ". Build it, or name another jar with --app.");
+      }
     }
   }
 

@@ -291,6 +291,10 @@ public final class LocalCluster {
     return links;
   }
 
+  public Rollout rollout() {
+    return new Rollout(this, folder, launcher);
+  }
+
   public Growth growth() {
     return new Growth(this, folder, launcher);
   }

@@ -59,6 +59,13 @@ public final class Envoy {
     return askAnyHost(new Errand.Look());
   }
 
+  /** Whether any of the hosts that the topology lists for a region answers as one of it. */
+  CompletableFuture<Boolean> reaches(Topology.Region region) {
+    return Sweep.together(
+            region.seeds(), seed -> send(seed, new Place(region.id(), 0), new Errand.Look()))
+        .thenApply(findings -> findings.stream().anyMatch(Finding.Outlook.class::isInstance));
+  }
+
   /** Changes the topology, starting again if another change comes first. */
   CompletableFuture<Topology> amend(Function<Topology, List<Topology.Region>> change) {
     return Persistence.retry(

@@ -1,5 +1,8 @@
 package dev.tern.recovery;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.tern.core.directory.Topology;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,27 +11,45 @@ import java.util.concurrent.CompletableFuture;
 public final class Losses {
   private Losses() {}
 
-  /**
-   * Declares a region lost, which cannot be undone. A name that is lost already stays so, and a
-   * region that has joined under it since is a new one, to be declared on its own.
-   */
+  /** Declares a region lost, which cannot be undone. Repeating it changes nothing. */
   public static CompletableFuture<Topology> declare(Envoy envoy, String name) {
-    return envoy.amend(
-        topology -> {
-          List<Topology.Region> named =
-              topology.regions().stream().filter(it -> it.name().equals(name)).toList();
-          if (!named.isEmpty() && named.getLast().standing().lost()) {
-            return topology.regions();
-          }
-          Topology.Region lost = member(topology, name);
-          if (topology.regions().stream()
-              .allMatch(it -> it.equals(lost) || it.standing() != Topology.Standing.ACTIVE)) {
-            throw new RecoveryFailed(
-                name
-                    + " is the last active region. Restore its backup into a new cluster instead.");
-          }
-          return topology.with(lost.with(Topology.Standing.LOST, 0)).regions();
-        });
+    return Persistence.retry(envoy.loop(), "reach the cluster", envoy::look)
+        .thenCompose(
+            topology -> {
+              List<Topology.Region> named =
+                  topology.regions().stream().filter(it -> it.name().equals(name)).toList();
+              if (!named.isEmpty() && named.getLast().standing().lost()) {
+                return completedFuture(topology);
+              }
+              Topology.Region region = member(topology, name);
+              return envoy
+                  .reaches(region)
+                  .thenCompose(
+                      alive -> {
+                        // This also spares a new region of the name, if the command is repeated
+                        // after it has joined.
+                        if (alive) {
+                          throw new RecoveryFailed(
+                              name
+                                  + " answers, so it is not lost. Have it leave, which loses nothing, or else stop its nodes first.");
+                        }
+                        return envoy.amend(latest -> lose(latest, region.id()));
+                      });
+            });
+  }
+
+  private static List<Topology.Region> lose(Topology topology, int id) {
+    Topology.Region region = requireNonNull(topology.region(id));
+    if (region.standing().gone()) {
+      return topology.regions();
+    }
+    if (topology.regions().stream()
+        .allMatch(it -> it.id() == id || it.standing() != Topology.Standing.ACTIVE)) {
+      throw new RecoveryFailed(
+          region.name()
+              + " is the last active region. Restore its backup into a new cluster instead.");
+    }
+    return topology.with(region.with(Topology.Standing.LOST, 0)).regions();
   }
 
   /** The regions that are lost and not yet recovered. */

@@ -143,6 +143,24 @@ final class RestoreTest {
   }
 
   @Test
+  void noActorMovesWhileARestoreIsUnfinished() {
+    drill.confirm("east", single("ana", 1));
+    drill.region("west").destroy();
+    drill.declareLost("west");
+    Links.Cut cut = (from, to) -> from.name().equals("operator") && to.region().equals("south");
+    drill.cluster.links().add(cut);
+    assertThatThrownBy(() -> drill.restore("east")).hasMessageContaining("repeat the command");
+
+    assertThat(drill.confirm("south", single("ana", 2).withMoveHere())).containsExactly(1L, 2L);
+    assertThat(drill.cluster.count(Stats.Event.HANDOVER_STARTED)).isZero();
+
+    drill.cluster.links().remove(cut);
+    drill.restore("east");
+    drill.confirm("south", single("ana", 3).withMoveHere());
+    assertThat(drill.cluster.count(Stats.Event.HANDOVER_STARTED)).isOne();
+  }
+
+  @Test
   void aRegionThatWasOnlyCutOffCannotComeBackWithItsActors() {
     List.of("ana", "bo").forEach(key -> drill.confirm("west", single(key, 1)));
     drill.client("south").caller().call(single("ana", 2).withMoveHere(), _ -> {});
@@ -219,6 +237,23 @@ final class RestoreTest {
   }
 
   @Test
+  void aSurvivorWithNoDirectoryCanBeBackedUpAndLosesNothing() {
+    drill.confirm("west", single("ana", 1));
+    BackupFolder all = drill.backUp(folder.resolve("all"));
+    drill.confirm("east", single("bo", 1));
+    drill.silence("west", "east");
+    drill.silence("south", "east");
+    assertThatThrownBy(() -> drill.declareLost("west")).hasMessageContaining("directory");
+    BackupFolder east = drill.backUp(folder.resolve("east"), "east");
+    Drill next = new Drill(2, "tern-2", 3, "east");
+
+    next.restore("east", all, east);
+
+    assertThat(next.confirm("east", single("ana", 2))).containsExactly(1L, 2L);
+    assertThat(next.confirm("east", single("bo", 2))).containsExactly(1L, 2L);
+  }
+
+  @Test
   void anHeirThatIsLostInTurnIsRestoredFromTheOlderBackup() {
     drill.confirm("west", single("ana", 1));
     BackupFolder backup = drill.backUp(folder, "west");
@@ -258,6 +293,7 @@ final class RestoreTest {
   void whatCouldDoHarmIsRefused() throws IOException {
     BackupFolder backup = drill.backUp(folder, "west");
     assertThatThrownBy(() -> drill.backUp(folder)).hasMessageContaining("not empty");
+    assertThatThrownBy(() -> drill.declareLost("west")).hasMessageContaining("west answers");
     assertThatThrownBy(() -> drill.restore("east", backup))
         .hasMessageContaining("declare it lost first");
     assertThatThrownBy(() -> new Drill(2, "tern", 3, "east").restore("east", backup))

@@ -49,14 +49,14 @@ record HttpEntrance(LocalNode node) implements Entrance {
     return send(HttpRequest.newBuilder(node.http().resolve("/v1/receipts/" + receipt)));
   }
 
-  private Reply update(String path, String entry) {
+  Reply update(String path, String entry) {
     return send(
         actor(path)
             .header("Idempotency-Key", entry)
             .POST(BodyPublishers.ofString("[\"" + entry + "\"]")));
   }
 
-  private Reply query(String path) {
+  Reply query(String path) {
     return send(actor(path).POST(BodyPublishers.ofString("[]")));
   }
 

@@ -9,6 +9,11 @@ public final class JvmOptions {
 
   private JvmOptions() {}
 
+  /** Prints the recommended options, for a script that launches a node. */
+  static void main() {
+    System.out.println(String.join(" ", recommended()));
+  }
+
   /** The recommended options, other than the size of the heap. */
   public static List<String> recommended() {
     return List.of(

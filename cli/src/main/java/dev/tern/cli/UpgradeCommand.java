@@ -1,0 +1,41 @@
+package dev.tern.cli;
+
+import dev.tern.cli.project.Project;
+import dev.tern.local.LocalCluster;
+import dev.tern.local.LocalNode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "upgrade",
+    description = "Restart a local cluster's nodes one by one on a new build, while it serves.")
+final class UpgradeCommand extends ClusterCommand implements Runnable {
+  @Option(
+      names = "--app",
+      required = true,
+      paramLabel = "JAR",
+      description = "The new build of the actors. May be repeated.")
+  List<Path> apps = new ArrayList<>();
+
+  @Option(
+      names = "--node",
+      paramLabel = "NODE",
+      description =
+          "Only this node, for now; any other follows when it next starts. May be repeated.")
+  List<String> nodes = new ArrayList<>();
+
+  @Override
+  public void run() {
+    LocalCluster cluster = cluster();
+    List<LocalNode> chosen =
+        nodes.isEmpty() ? cluster.nodes() : nodes.stream().map(cluster::node).toList();
+    cluster.rollout().stage(apps.stream().map(Project::jarOf).toList());
+    for (LocalNode node : chosen) {
+      cluster.rollout().restart(node.name());
+      say(node.name() + " runs the new build.");
+    }
+  }
+}

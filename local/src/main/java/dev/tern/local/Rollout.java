@@ -1,0 +1,38 @@
+package dev.tern.local;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Gives a running cluster another build of its actors, one node at a time, as an operator would.
+ */
+public final class Rollout {
+  private final LocalCluster cluster;
+  private final ClusterFolder folder;
+  private final Launcher launcher;
+
+  Rollout(LocalCluster cluster, ClusterFolder folder, Launcher launcher) {
+    this.cluster = cluster;
+    this.folder = folder;
+    this.launcher = launcher;
+  }
+
+  /** Every node that starts from now on hosts these jars. Those that run keep theirs. */
+  public void stage(List<Path> apps) {
+    folder.change(
+        ledger -> {
+          ledger.requireUp();
+          launcher.replaceApps(ledger, apps.stream().map(Path::toAbsolutePath).toList());
+        });
+  }
+
+  /**
+   * Stops a node in good order, but only while all others can stand in, and waits for its return.
+   */
+  public void restart(String node) {
+    cluster.awaitServing();
+    cluster.stop(node);
+    cluster.start(node);
+    cluster.awaitReady(node);
+  }
+}
