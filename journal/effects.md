@@ -47,8 +47,8 @@ header; its last gift arrived within 40 ms in every run. On an idle cluster a gi
 
 ## Deleting is a state
 
-Removing the record would let a stale pointer, an unused claim or a minted key create the actor again. Planted, that
-is caught by seed 27. A new standing in the ownership protocol would have needed its own rules for pulls, handovers,
+Removing the record would let a stale pointer, an unused claim or a minted key create the actor again. `PlantedBugTest`
+plants that. A new standing in the ownership protocol would have needed its own rules for pulls, handovers,
 leaves and copies. Instead the state becomes five bytes that reject everything, and no protocol changed. The price is
 that a key is never free again, and its mark never goes.
 
@@ -57,6 +57,13 @@ that a key is never free again, and its mark never goes.
 An idle actor is bytes, decoded for each burst, so Orleans's `OnActivate` would run before most calls and
 `OnDeactivate` would be skipped by every crash. The hooks with a meaning are those that are part of a confirmed update,
 `@OnCreate` and `@OnDelete`. `@OnLoad` is what remains, and the compiler keeps it from changing state.
+
+## Testing
+
+6,000 seeds with a market (3, 7, ... 23,999) passed on the code of commit `6400719`. Of an earlier 600, 501
+repeated a letter and 195 had a stamp turned away. Besides the four bugs that `PlantedBugTest` plants, three were
+planted by hand in the source: the two ways of forgetting above, and a handover that sets no alarm (56 of 300 seeds).
+`EffectsIT` runs the sample on real processes, with kills, cuts, a leave and a clock stepped by eight days.
 
 ## What was wrong at first
 

@@ -1,0 +1,58 @@
+package dev.tern.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.market.Books.Fate;
+import dev.tern.testkit.market.Books.Gift;
+import dev.tern.testkit.market.Books.Plan;
+import dev.tern.testkit.market.Market;
+import dev.tern.testkit.market.SingleTraderRef.Requests;
+import dev.tern.testkit.world.Links;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RestoredEffectsTest {
+  private final Drill drill = new Drill(1, "tern", 0, "east", "west", "south");
+
+  @Test
+  void aBackupHoldsRemindersUndeliveredLettersAndDeletions(@TempDir Path folder) {
+    drill.cluster.deploy(new Catalog(Market.TYPES));
+    drill.cluster.nodes().forEach(SimNode::crash);
+    drill.cluster.nodes().forEach(SimNode::start);
+    drill.world.runForMs(10_000);
+    String friend = drill.client("south").caller().mintKey();
+    confirm("west", Requests.plan("sleeper", new Plan(1, "wake", 120_000, true)));
+    confirm("west", Requests.close("gone", 0));
+    confirm("west", Requests.books("giver"));
+    confirm("east", Requests.books("fan"));
+    Links.Cut cut = drill.silence("west", "south");
+    confirm("west", Requests.give("giver", new Gift(2, "giver", friend, 30, Fate.WELCOME)));
+    BackupFolder backup = drill.backUp(folder, "west");
+    drill.region("west").destroy();
+    drill.cluster.links().remove(cut);
+    confirm("east", Requests.give("fan", new Gift(3, "fan", "giver", 5, Fate.WELCOME)));
+    drill.declareLost("west");
+
+    drill.restore("east", backup);
+    drill.world.runForMs(120_000);
+
+    assertThat(List.of(friend, "sleeper", "giver"))
+        .extracting(key -> confirm("south", Requests.books(key)).version())
+        .as("a gift taken; a plan made and carried out; a gift given and one taken")
+        .containsExactly(1L, 2L, 2L);
+    assertThat(drill.call("south", Requests.books("gone")))
+        .hasExactlyElementsOfTypes(Answer.Rejected.class);
+  }
+
+  private Answer.Confirmed confirm(String region, Request request) {
+    List<Answer> answers = drill.call(region, request);
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    return (Answer.Confirmed) answers.getFirst();
+  }
+}
