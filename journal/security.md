@@ -56,6 +56,9 @@ record. The guess was that BoringSSL would win clearly. It was behind in every r
 out again. Netty still uses it if its jar is on the class path, which may pay for large states or many new connections;
 neither was measured, nor was HTTPS. Handshakes run on two threads of their own, off the event loops.
 
+Reconnecting now takes a handshake, so `failover.toml` was run once secured (`6594fee`, scale 0.01, busy cores). It passed,
+and the longest wait through a pause, a kill, a power loss and a rolling restart was 983 ms.
+
 Development tokens are RSA, whose signatures are the cheapest to check, and a node remembers the tokens that it has verified.
 
 ## One client's share
