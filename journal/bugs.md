@@ -40,6 +40,7 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | `workloads/overload-cheap.toml` | A host counted the reading of a flood as other work, and gave calls twice that time, so the flood stayed in its sockets for seconds. It also stopped shedding whenever its queue was empty for an instant. | Reading is discounted, and shedding ends only after 250 ms of calm. | `IntakeTest` for the second; that workload for the first |
 
 Two ways in which a slow HTTP client could exhaust a node's heap are in [security.md](security.md#one-clients-share).
+| the slowest calls of `failover.toml` | After a kill or a drain, first calls to a copy in another region waited 0.9 s, and then got a stale view. Its subscription had gone to the sequencer's old host. | It is sent again as soon as that host changes. | `ForwardingTest` |
 
 ## Known, and not fixed
 

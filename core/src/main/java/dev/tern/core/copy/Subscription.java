@@ -6,7 +6,10 @@ import dev.tern.core.directory.Location;
 import dev.tern.core.link.Retry;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Subscribe;
+import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Shard;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy's standing with its sequencer. Both sides keep it durably, so a cached prefix stays
@@ -35,6 +38,7 @@ final class Subscription {
   private long currentAtWallS;
 
   private long askedAtMs;
+  private @Nullable Peer askedHost;
   private long nextGapReportMs = Long.MIN_VALUE;
 
   Subscription(Shard shard, ActorId id) {
@@ -122,7 +126,7 @@ final class Subscription {
   void pursue(long nowMs, long version) {
     if (!reachable()) {
       retry.expedite();
-    } else if (awaited() && retry.fire(nowMs)) {
+    } else if (awaited() && (retry.fire(nowMs) || !Objects.equals(askedHost, host()))) {
       ask(version);
     }
   }
@@ -136,7 +140,13 @@ final class Subscription {
   }
 
   void ask(long version) {
+    askedHost = host();
     send(new Subscribe(id, number, version));
+  }
+
+  /** What was sent to an earlier host of the sequencer's shard may be lost. */
+  private @Nullable Peer host() {
+    return shard.site().cluster().owner(region(), shard.number());
   }
 
   boolean reachable() {

@@ -9,6 +9,7 @@ import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -38,6 +39,26 @@ final class ForwardingTest {
     west.nodes().get(node).process().pause(10_000);
 
     updateAll(inEast, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aColdCopyAsksAgainAsSoonAsItsSequencerHasANewHost(int node) {
+    assertThat(cluster.awaitReady(10_000)).isTrue();
+    world.runForMs(3000);
+    for (int actor = 0; actor < ACTORS; actor++) {
+      inWest.caller().call(MultiProbeRef.Requests.append("m" + actor, 1, 0), _ -> {});
+    }
+    world.runForMs(3000);
+
+    west.nodes().get(node).crash();
+    List<Answer> answers = new ArrayList<>();
+    for (int actor = 0; actor < ACTORS; actor++) {
+      inEast.caller().call(MultiProbeRef.Requests.look("m" + actor), answers::add);
+    }
+    world.runForMs(750);
+
+    assertThat(answers).hasSize(ACTORS).noneMatch(Answer.Refused.class::isInstance);
   }
 
   /** Requires that each actor is taken to this version within the time allowed for a failover. */
