@@ -8,6 +8,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -35,6 +36,9 @@ final class NumberedUpdates {
    */
   private static final int FLOOR_EVERY_VERDICTS = 32_768;
 
+  private static final int FEW_VERDICTS = 4;
+  private static final int VERDICTS_A_SLICE = 512;
+
   private final Loop loop;
   private final Routes routes;
   private final Courier courier;
@@ -43,6 +47,9 @@ final class NumberedUpdates {
 
   /** Lanes that had a tentative update at the last sweep, or since. */
   private final Set<Lane> tracked = new LinkedHashSet<>();
+
+  /** Verdicts that have come. They are of open updates, so those bound them. */
+  private final ArrayDeque<CallMessage.Verdicts> unread = new ArrayDeque<>();
 
   private long highestIssued;
   private int tentative;
@@ -88,15 +95,23 @@ final class NumberedUpdates {
     }
   }
 
+  /** A backlog's verdicts come faster than listeners take them, so they take turns with calls. */
   void receive(CallMessage.Verdicts verdicts) {
-    Lane lane = lanes.get(verdicts.actor());
-    if (lane != null) {
-      verdicts.run().forEach((id, verdict) -> lane.decide(id.sequence(), verdict));
+    if (unread.isEmpty() && verdicts.run().count() <= FEW_VERDICTS) {
+      read(verdicts);
+      return;
     }
+    if (unread.isEmpty()) {
+      loop.schedule(0, this::readSlice);
+    }
+    unread.add(verdicts);
   }
 
   /** Gives every tentative update this answer in place of its verdict. */
   void abandonAll(Answer answer) {
+    while (!unread.isEmpty()) {
+      read(unread.remove());
+    }
     for (Lane lane : new ArrayList<>(tracked)) {
       for (long number = lane.window.first(); number <= lane.highestTentative; number++) {
         lane.decide(number, answer);
@@ -117,6 +132,24 @@ final class NumberedUpdates {
       if (address.equals(lane.host)) {
         lane.trackAtMs = Long.MIN_VALUE;
       }
+    }
+  }
+
+  private void readSlice() {
+    for (int count = 0; count < VERDICTS_A_SLICE && !unread.isEmpty(); ) {
+      CallMessage.Verdicts next = unread.remove();
+      count += next.run().count();
+      read(next);
+    }
+    if (!unread.isEmpty()) {
+      loop.schedule(0, this::readSlice);
+    }
+  }
+
+  private void read(CallMessage.Verdicts verdicts) {
+    Lane lane = lanes.get(verdicts.actor());
+    if (lane != null && verdicts.run().end() > lane.window.first()) {
+      verdicts.run().forEach((id, verdict) -> lane.decide(id.sequence(), verdict));
     }
   }
 
