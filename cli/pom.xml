@@ -70,6 +70,9 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <forkCount>0.125C</forkCount>
+          <systemPropertyVariables>
+            <tern.archive>${project.build.directory}/tern-${project.version}.tar.gz</tern.archive>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>
@@ -111,14 +114,6 @@
             </configuration>
           </execution>
         </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <systemPropertyVariables>
-            <tern.archive>${project.build.directory}/tern-${project.version}.tar.gz</tern.archive>
-          </systemPropertyVariables>
-        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -20,6 +20,7 @@ One page for each key decision: the problem, what was tried, and what failed.
 - [Reads: a fence check for each, or a lease](reads.md)
 - [The guard for a returning replica, and elections](replica-guard.md)
 - [A lost update that is sent again](resent-updates.md)
+- [Backup, restore and upgrades](recovery.md)
 - [Runs on many machines](scale.md)
 - [Security: judged at the door, and what TLS costs](security.md)
 - [Sequencing: copies follow by state deltas, not by replaying updates](sequencing.md)

@@ -38,6 +38,8 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | the audit's `ownership` | In a region cut off from the directory, each first use of a name waited 1.7 s to be refused, 70,000 times over. | After 3 s of silence they are refused at once. | `SilentDirectoryTest` |
 | the logs of a five-site audit | A machine whose network stalled for about a second now and then was dropped, and given its shards back, again and again. | A process that was back within 2 s is allowed that much for a while. | `FailoverTest` |
 | `workloads/overload-cheap.toml` | A host counted the reading of a flood as other work, and gave calls twice that time, so the flood stayed in its sockets for seconds. It also stopped shedding whenever its queue was empty for an instant. | Reading is discounted, and shedding ends only after 250 ms of calm. | `IntakeTest` for the second; that workload for the first |
+| planning a rolling upgrade | An older build **dropped the fields** that a newer one had stored, at its next update. | Unknown fields are carried, at any depth. | `EvolutionTest`, `UpgradeTest`, `UpgradeIT` |
+| the same | A tentative update was rejected if its sequencer's node had not yet been upgraded to know its method, and a call of such a method was *invalid*. | The update waits, and the call is refused. | `UpgradeTest` |
 
 Two ways in which a slow HTTP client could exhaust a node's heap are in [security.md](security.md#one-clients-share).
 | the slowest calls of `failover.toml` | After a kill or a drain, first calls to a copy in another region waited 0.9 s, and then got a stale view. Its subscription had gone to the sequencer's old host. | It is sent again as soon as that host changes. | `ForwardingTest` |
@@ -47,5 +49,6 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 These were found by reading, and have no test:
 
 - A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks.
+  It now says so, and goes on once the type is deployed (`UpgradeTest`).
 - An actor's header has an entry for each client of the last 20 minutes, and each calling task's actor
   counts as a client. Every update encodes them all, so tens of thousands make the actor slow.

@@ -29,7 +29,6 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
-      <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}-${artifact.version}${dashClassifier?}.jar</outputFileNameMapping>
       <excludes>
         <exclude>dev.tern:tern-lanternfall</exclude>
         <exclude>dev.tern:tern-bench</exclude>

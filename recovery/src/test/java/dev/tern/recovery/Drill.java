@@ -91,10 +91,13 @@ final class Drill {
     return cut;
   }
 
+  CompletableFuture<Manifest> beginBackup(BackupFolder to, String... regionNames) {
+    return Backup.take(envoy, name, List.of(regionNames), to, _ -> {});
+  }
+
   BackupFolder backUp(Path folder, String... regionNames) {
     BackupFolder backup = new BackupFolder(folder);
-    assertThat(await(Backup.take(envoy, name, List.of(regionNames), backup, _ -> {})).inTransit())
-        .isZero();
+    assertThat(await(beginBackup(backup, regionNames)).inTransit()).isZero();
     return backup;
   }
 

@@ -69,7 +69,7 @@ public final class Access implements Doorman, AutoCloseable {
 
   /** Not an error, because in a rolling upgrade the rules may be ahead of this node's jar. */
   private static void warnIfIdle(Rule rule, Catalog catalog) {
-    if (rule.actor().equals(Rule.ANY)) {
+    if (rule.actor().equals(Rule.ANY) || catalog.types().isEmpty()) {
       return;
     }
     ActorType<?> type = catalog.type(rule.actor());
