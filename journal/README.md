@@ -30,6 +30,7 @@ One page for each key decision: the problem, what was tried, and what failed.
 - [The store](store.md)
 - [The tail: why 5% of calls were late when the CPU was mostly idle](tail-latency.md)
 - [A test kit and a first project](test-kit.md)
+- [PostgreSQL as a second store](postgres.md)
 - [Two seconds: why answers were late](two-seconds.md)
 - [Watching: a standing query, and a mark that the watcher keeps](watching.md)
 - [The transport](transport.md)
