@@ -46,6 +46,9 @@ final class Layout {
   private static final double IDLE_NODE_BYTES = 0.4 * GIB;
   private static final double NODE_LOG_BYTES = 0.3 * GIB;
 
+  /** For what has been superseded and not yet merged away. */
+  private static final double DISK_OVER_DATA = 1.4;
+
   private final Workload workload;
   private final Scale scale;
   private final LocalOptions options;
@@ -70,7 +73,7 @@ final class Layout {
                 .sum()
             + generator;
     double disk =
-        REPLICAS * sum(stock -> scale.count(stock.stored()) * actorBytes(stock))
+        REPLICAS * DISK_OVER_DATA * sum(stock -> scale.count(stock.stored()) * actorBytes(stock))
             + nodes * NODE_LOG_BYTES;
     long available = Meter.procBytes(Path.of("/proc/meminfo"), "MemAvailable:");
     require("memory", memory, available == 0 ? Long.MAX_VALUE : available);

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class Callee {
   static final int SNAPSHOT_CHUNK_BYTES = 4 << 20;
 
-  /** A follower fetches one chunk at a time, so this holds an install to 500 MiB a second. */
-  private static final int SNAPSHOT_CHUNK_GAP_MS = 8;
+  /** Holds an install to 500 MB a second, which leaves a disk room for its logs. */
+  private static final int SNAPSHOT_NANOS_A_BYTE = 2;
 
   /** Followers apply in batches this far apart, instead of waking up for every entry. */
   private static final int COMMIT_GAP_MS = 20;
@@ -37,6 +37,7 @@ final class Callee {
   private final Admission admission;
   private final Elections elections;
   private @Nullable Reply install;
+  private volatile long nextChunkNanos;
   private long nextCommitMs = Long.MIN_VALUE;
 
   Callee(Wire wire, Ballot ballot, NodeImpl node, Admission admission, Elections elections) {
@@ -45,6 +46,7 @@ final class Callee {
     this.node = node;
     this.admission = admission;
     this.elections = elections;
+    nextChunkNanos = wire.loop().nanos();
   }
 
   static void refuse(Wire wire, Envelope request, String reason) {
@@ -115,11 +117,16 @@ final class Callee {
     GetFileRequest asked = Protobufs.parse(GetFileRequest.parser(), envelope.body());
     GetFileRequest request =
         asked.toBuilder().setCount(Math.min(asked.getCount(), SNAPSHOT_CHUNK_BYTES)).build();
-    Runnable read =
-        job(
-            new Reply(wire, envelope),
-            done -> FileService.getInstance().handleGetFile(request, done));
-    wire.loop().scheduleMs(SNAPSHOT_CHUNK_GAP_MS, () -> wire.background().execute(read));
+    Runnable read = job(new Reply(wire, envelope), done -> readChunk(request, done));
+    long waitNanos = Math.max(0, nextChunkNanos - wire.loop().nanos());
+    wire.loop().schedule(waitNanos, () -> wire.background().execute(read));
+  }
+
+  private Message readChunk(GetFileRequest request, RpcRequestClosure done) {
+    long startNanos = wire.loop().nanos();
+    Message response = FileService.getInstance().handleGetFile(request, done);
+    nextChunkNanos = startNanos + (long) response.getSerializedSize() * SNAPSHOT_NANOS_A_BYTE;
+    return response;
   }
 
   /** JRaft's handlers return the response, or null if they will send it themselves. */

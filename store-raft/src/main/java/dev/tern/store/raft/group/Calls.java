@@ -195,7 +195,7 @@ final class Calls implements Courier {
 
   /** Those of the members, other than this one, to whom JRaft has sent nothing of late. */
   List<Address> neglected(Collection<Address> members) {
-    long sinceMs = wire.nowMs() - 2L * wire.tickMs();
+    long sinceMs = wire.nowMs() - wire.tickMs();
     return members.stream()
         .filter(it -> appendedMs.getOrDefault(it, Long.MAX_VALUE) < sinceMs)
         .toList();

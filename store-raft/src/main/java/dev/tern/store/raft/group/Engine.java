@@ -25,6 +25,12 @@ final class Engine {
   /** JRaft's queues block when full, so fewer proposals than this are ever let in. */
   static final int QUEUE_SLOTS = 8192;
 
+  /**
+   * Each of JRaft's heartbeats wakes six threads. Between them, entries or a word from the loop
+   * tell followers that the leader lives.
+   */
+  private static final int HEARTBEAT_MS = 200;
+
   final NodeImpl node;
   private final Wire wire;
   private final Disk disk;
@@ -64,7 +70,7 @@ final class Engine {
     // The log and the wire carry a CRC32C each, which the processor computes. JRaft's CRC64 would
     // add a dozen passes in software over every entry; see journal/raft-log.md.
     options.setEnableLogEntryChecksum(false);
-    options.setElectionHeartbeatFactor(wire.timeoutMs() / wire.tickMs());
+    options.setElectionHeartbeatFactor(Math.max(2, wire.timeoutMs() / HEARTBEAT_MS));
     options.setMaxByteCountPerRpc(Callee.SNAPSHOT_CHUNK_BYTES);
     options.setDisruptorBufferSize(QUEUE_SLOTS);
     options.setMaxAppendBufferSize(32 << 20);

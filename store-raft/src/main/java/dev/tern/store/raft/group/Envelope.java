@@ -29,7 +29,7 @@ record Envelope(String group, Address sender, Kind kind, long id, Input body, Pe
     /** Asks for the entries after a position, from a sound log or a damaged one. */
     SALVAGE,
     SALVAGED,
-    /** Stands in for a heartbeat that is late, or about to be. */
+    /** A heartbeat that needs no answer, between JRaft's own. */
     STILL_LEADING
   }
 

@@ -143,7 +143,7 @@ final class Member {
     elections.tick(patience.tick());
     calls.tick();
     if (engine.holdsOffice()) {
-      // JRaft's heartbeats cross three threads and each waits for the answer to the last.
+      // JRaft's heartbeats are far apart, and each waits for the answer to the last.
       reassure(calls.neglected(leadership.roster().everyone()), 0);
     }
     leadership.tick();

@@ -55,7 +55,7 @@ record Wire(GroupSettings settings, Address self, Loop loop, Network network, Ex
     return settings.electionTimeoutMs();
   }
 
-  /** The time between heartbeats, and between all other repeated messages. */
+  /** The time between repeated messages. */
   int tickMs() {
     return timeoutMs() / 8;
   }

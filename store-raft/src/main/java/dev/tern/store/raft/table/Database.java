@@ -84,22 +84,22 @@ final class Database implements AutoCloseable {
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final RateLimiter merging = new RateLimiter(MERGE_BYTES_A_SECOND, MERGE_REFILL_MICROS);
   private final View latest = new View(null);
-  private final SstPartitionerFactory byPart = new SstPartitionerFixedPrefixFactory(1);
-  private final int filesInRun;
+  private final SstPartitionerFactory partitioner = new SstPartitionerFixedPrefixFactory(1);
+  private final boolean byParts;
   private final Options options;
   private final RocksDB rocks;
-  private int unmergedRuns;
+  private int unmergedFiles;
   private long lastFoldNanos = System.nanoTime();
 
   Database(Path folder, BlockCache cache, long memtableBytes, Compaction compaction, boolean folded)
       throws IOException {
     this.folder = folder;
-    filesInRun = folded && compaction == Compaction.LEVELED ? PARTS : 1;
-    unmergedRuns = filesInRun > 1 ? MOST_RUNS : TIERS;
+    byParts = folded && compaction == Compaction.LEVELED;
+    unmergedFiles = byParts ? MOST_RUNS * PARTS : TIERS;
     options = options(cache, memtableBytes);
-    if (filesInRun > 1) {
+    if (byParts) {
       // The part with the oldest file has the most runs. So the parts come to take turns.
-      options.setSstPartitionerFactory(byPart);
+      options.setSstPartitionerFactory(partitioner);
       options.setCompactionPriority(CompactionPriority.OldestSmallestSeqFirst);
     }
     if (folded) {
@@ -134,9 +134,9 @@ final class Database implements AutoCloseable {
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(2)
         .setLevelCompactionDynamicLevelBytes(true)
-        .setLevel0FileNumCompactionTrigger(unmergedRuns * filesInRun)
-        .setLevel0SlowdownWritesTrigger(3 * unmergedRuns * filesInRun)
-        .setLevel0StopWritesTrigger(5 * unmergedRuns * filesInRun)
+        .setLevel0FileNumCompactionTrigger(unmergedFiles)
+        .setLevel0SlowdownWritesTrigger(3 * unmergedFiles)
+        .setLevel0StopWritesTrigger(5 * unmergedFiles)
         .setMaxBytesForLevelMultiplier(LEVEL_MULTIPLIER)
         .setTargetFileSizeBase(MERGED_FILE_BYTES)
         .setMaxBytesForLevelBase(FIRST_LEVEL_BYTES)
@@ -220,34 +220,35 @@ final class Database implements AutoCloseable {
 
   /** Adds a sorted run of rows, durably and all at once. */
   void ingest(Run run) throws IOException {
-    try (RunFiles files = new RunFiles(folder, options, filesInRun > 1);
+    try (RunFiles files = new RunFiles(folder, options, byParts);
         IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
       run.write(files);
       List<String> written = files.finish();
       rocks.ingestExternalFile(written, moving);
-      steerMerging(files.bytes());
+      steerMerging(files.bytes(), written.size());
     } catch (RocksDBException e) {
       throw failure(e);
     }
   }
 
   /** Sets when to merge and how fast, from the fold that has just been added. */
-  private void steerMerging(long foldedBytes) throws RocksDBException {
-    if (filesInRun > 1) {
+  private void steerMerging(long foldedBytes, int foldedFiles) throws RocksDBException {
+    if (byParts) {
       long dataBytes = rocks.getLongProperty("rocksdb.live-sst-files-size");
-      int wanted = Math.clamp(dataBytes / UNMERGED_PARTS / foldedBytes, FEWEST_RUNS, MOST_RUNS);
-      if (wanted != unmergedRuns) {
-        unmergedRuns = wanted;
+      int runs = Math.clamp(dataBytes / UNMERGED_PARTS / foldedBytes, FEWEST_RUNS, MOST_RUNS);
+      if (runs * foldedFiles != unmergedFiles) {
+        unmergedFiles = runs * foldedFiles;
         rocks.setOptions(
             MutableColumnFamilyOptions.builder()
-                .setLevel0FileNumCompactionTrigger(wanted * filesInRun)
+                .setLevel0FileNumCompactionTrigger(unmergedFiles)
                 .build());
       }
     }
     // A few times as fast as runs arrive, and twice as fast for each step that it falls behind.
-    long runs = Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0")) / filesInRun;
+    long files = Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0"));
     long owedBytes = rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
-    long stepsBehind = Math.max(runs - unmergedRuns - 1, owedBytes / (4 * FIRST_LEVEL_BYTES));
+    long stepsBehind =
+        Math.max((files - unmergedFiles) / foldedFiles - 1, owedBytes / (4 * FIRST_LEVEL_BYTES));
     long sinceMs = Math.max(1, (System.nanoTime() - lastFoldNanos) / 1_000_000);
     lastFoldNanos = System.nanoTime();
     long usual =
@@ -276,7 +277,7 @@ final class Database implements AutoCloseable {
     append.close();
     filter.close();
     merging.close();
-    byPart.close();
+    partitioner.close();
   }
 
   /** A moment to read at. */

@@ -26,7 +26,7 @@ public final class GroupPool extends ThreadPoolExecutor {
     setDefault("jraft.append.entries.threads.send", "1");
     setDefault("jraft.max.append.entries.tasks.per.thread", "16");
     // Its reader of snapshot files grows the buffer by this much at a time, copying it each time.
-    setDefault("jraft.byte_buf.size", Integer.toString(4 << 20));
+    setDefault("jraft.byte_buf.size", Integer.toString(1 << 20));
   }
 
   private final Loop loop;
