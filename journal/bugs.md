@@ -40,15 +40,24 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | `workloads/overload-cheap.toml` | A host counted the reading of a flood as other work, and gave calls twice that time, so the flood stayed in its sockets for seconds. It also stopped shedding whenever its queue was empty for an instant. | Reading is discounted, and shedding ends only after 250 ms of calm. | `IntakeTest` for the second; that workload for the first |
 | planning a rolling upgrade | An older build **dropped the fields** that a newer one had stored, at its next update. | Unknown fields are carried, at any depth. | `EvolutionTest`, `UpgradeTest`, `UpgradeIT` |
 | the same | A tentative update was rejected if its sequencer's node had not yet been upgraded to know its method, and a call of such a method was *invalid*. | The update waits, and the call is refused. | `UpgradeTest` |
+| the slowest calls of `failover.toml` | After a kill or a drain, first calls to a copy in another region waited 0.9 s, and then got a stale view. Its subscription had gone to the sequencer's old host. | It is sent again as soon as that host changes. | `ForwardingTest` |
+| reading | A host whose wall clock stepped ahead **deleted actors** that had days to live. | A term of life must also have run on the shard's clock. | `AlarmsTest`, `EffectsIT` |
+| reading expiry against upgrades | An actor in daily use under a build without `@Expires` was **deleted** once a build with it came back, by the term that the first had begun. | A term names the version that began it, and any later update voids it. | `AlarmsTest` |
+| reading the farewell | A letter was **applied twice**. Its receiver had forgotten the sender, then heard from it again with a letter that found no room, and so took a stale delivery for new. | A letter below its sender's floor is never new. | `SendersTest` |
+| the same | Senders whose clocks ran ahead were kept until that time came, and 50,000 of them shut out all others. With long keys they made a header of 60 MB. | Senders are bounded in bytes, and when room is short all finished ones are forgotten. | `SendersTest` |
+| reading | Three actors in a ring, each with 2 MiB of letters to pass on, waited for each other for ever. | A letter fits if its sender is at least as full. | `EffectsTest` |
+| reading who wakes a sequencer | A cut-off copy **stayed behind for good**, and called itself current. Its sequencer had been woken for a letter, and took that mark in the outbox for its own. After the next crash nothing woke it. | A feed that resumes writes its mark. | `RegressionTest` |
+| reading against upgrades | An update that may have been applied was called **invalid**, when its retry met a build without its type. | It is in doubt. | `CallerTest`, `ForwardingTest` |
+| the same | A watch of a query that its host's build lacked ended, while a call was retried. | It waits for the upgrade. | `UpgradeTest` |
+| reading the annex against the largest message | Each annexed client could hold 8 MiB of results, written whole at each call. Nine that called together crashed the shard. | One save of the annex keeps 8 MiB in all. | `WaywardActorTest` |
+| reading | One player's Java client could take all of a loop's room for watches. | Watches count against the player's allowance. | `AccessTest` |
 
 Two ways in which a slow HTTP client could exhaust a node's heap are in [security.md](security.md#one-clients-share).
-| the slowest calls of `failover.toml` | After a kill or a drain, first calls to a copy in another region waited 0.9 s, and then got a stale view. Its subscription had gone to the sequencer's old host. | It is sent again as soon as that host changes. | `ForwardingTest` |
 
 ## Known, and not fixed
 
-These were found by reading, and have no test:
+None of these loses data or gives a wrong answer.
 
-- A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks.
-  It now says so, and goes on once the type is deployed (`UpgradeTest`).
-- An actor's header has an entry for each client of the last 20 minutes, and each calling task's actor
-  counts as a client. Every update encodes them all, so tens of thousands make the actor slow.
+- A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks. Its status says
+  so, and it goes on once both have the type (`UpgradeTest`).
+- Letters that keep multiplying around a ring of actors stall once each holds 8 MiB.

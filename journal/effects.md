@@ -52,6 +52,25 @@ plants that. A new standing in the ownership protocol would have needed its own 
 leaves and copies. Instead the state becomes five bytes that reject everything, and no protocol changed. The price is
 that a key is never free again, and its mark never goes.
 
+## A deletion does not trust the wall clock
+
+At first expiry was an ordinary reminder, and a host whose clock stepped a week ahead deleted every match that it held.
+
+| option | verdict |
+| --- | --- |
+| ask other hosts for the time | A region's hosts share a time source, and so its faults. Not built. |
+| run every reminder on the shard's clock | That clock stands still without an owner and falls back in a crash, so each failover would delay every reminder. Not built. |
+| **the wall clock says when to look, and the shard's clock whether to delete** | Late at worst. Reminders stay punctual, and agree with `context.now()`. |
+
+A shard saved its clock only along with a write, so an idle one that restarts often would never have finished a term.
+One that has alarms now saves it every two minutes.
+
+## A ring of full actors
+
+Giving an actor more room for the one that it writes to freed pairs, but three hubs in a ring still stalled. More room
+for every full sender would let outsiders fill the ring to the next limit. So a delivery says how full its sender is,
+and fits if the receiver is no fuller. The fullest of any ring can then pass one on, and outsiders stop at their own level.
+
 ## Hooks
 
 An idle actor is bytes, decoded for each burst, so Orleans's `OnActivate` would run before most calls and
@@ -71,7 +90,7 @@ None of these was found by the seeds, which do not reach megabytes or change bui
 a scripted test.
 
 - A receiver with 2 MiB of letters took no more. Two hubs that filled up during a partition would have waited for each
-  other for ever. Now only a letter that would add to the backlog waits, and an actor has more room for one it writes to.
+  other for ever. Now only a letter that would add to the backlog waits, and a fuller sender gets room.
 - Removing `@Expires` left the old reminders, which would have deleted actors in use.
 - A letter for a method that the receiver's build lacked was rejected, so a rolling upgrade could lose it. It waits.
 - Each retry of a slow task started its blocking work again beside the first.

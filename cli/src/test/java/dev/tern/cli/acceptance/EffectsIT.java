@@ -184,7 +184,7 @@ class EffectsIT {
 
   @Test
   @Order(6)
-  void aMatchExpiresAfterAWeek() {
+  void aClockThatStepsAWeekAheadFiresRemindersButDeletesNothingEarly() {
     Tern frankfurt = cluster.client("frankfurt");
     MatchRef match = MatchRef.of(frankfurt, frankfurt.mintKey());
     insist(() -> match.enter("ana"));
@@ -193,7 +193,11 @@ class EffectsIT {
     until("time to be up", () -> outcome(() -> match.enter("ana")), Optional::isEmpty);
     assertThat(insist(match::standings)).hasSize(1);
     cluster.local().faults().stepClock("frankfurt-1", Duration.ofDays(8).toMillis());
+    // A host looks at its wall clock every five seconds.
+    sleepMs(7000);
 
+    assertThat(insist(match::standings)).hasSize(1);
+    insist(() -> match.discard(Duration.ofSeconds(1)));
     awaitDeleted(match);
   }
 

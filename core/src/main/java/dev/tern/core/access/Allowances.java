@@ -5,13 +5,14 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The bytes of calls that each player has in hand on one loop. A host refuses everyone once it
- * holds too much, so one player must not be able to bring it there.
+ * The bytes of calls and watches that each player has in hand on one loop. A host refuses everyone
+ * once it holds too much, so one player must not be able to bring it there.
  */
 public final class Allowances {
   static final Answer USED_UP =
       new Answer.Refused(
-          Answer.Cause.OVERLOADED, "this subject has too many calls open; let some end first");
+          Answer.Cause.OVERLOADED,
+          "this subject has too many calls and watches open; let some end first");
 
   private static final long MOST_BYTES = 4 << 20;
   private static final int CALL_OVERHEAD_BYTES = 2048;

@@ -31,6 +31,7 @@ public final class Visit implements Peer {
   private final Peer client;
   private final Allowances allowances;
   private final Scope scope;
+  private final Tab watches;
 
   /** From each id as hosts know it to the one that the client picked; least recently used first. */
   private final Long2LongLinkedOpenHashMap picked = new Long2LongLinkedOpenHashMap(2);
@@ -52,6 +53,7 @@ public final class Visit implements Peer {
     this.pass = pass;
     this.client = client;
     this.scope = new Scope(pass.identity().subject());
+    this.watches = new Tab(loop, allowances, pass.identity().subject());
     this.numberedInward = scope.inward(numberedAs);
   }
 
@@ -142,10 +144,12 @@ public final class Visit implements Peer {
         method == null
             ? policy.catalog().lacking(asked.actor())
             : policy.objection(pass, method, asked.actor().key(), asked.arguments(), loop.wallMs());
-    if (objection == null) {
+    if (objection == null && (Role.SERVICE.isHeldBy(pass.identity()) || watches.admits(await))) {
       return await;
     }
-    client.send(CallMessage.Change.ending(await.watch(), objection));
+    client.send(
+        CallMessage.Change.ending(
+            await.watch(), objection != null ? objection : Allowances.USED_UP));
     return null;
   }
 

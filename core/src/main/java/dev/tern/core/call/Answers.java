@@ -35,6 +35,17 @@ public final class Answers {
     }
   }
 
+  /**
+   * Whether an attempt was found invalid before it could meet the outcome of an earlier one: for
+   * its token, or by a host whose build lacks the actor's type.
+   */
+  public static boolean turnedAway(Answer answer) {
+    return answer instanceof Answer.Invalid it
+        && (it.flaw() == Answer.Flaw.UNAUTHENTICATED
+            || it.flaw() == Answer.Flaw.FORBIDDEN
+            || it.flaw() == Answer.Flaw.NOT_FOUND);
+  }
+
   public static Answer read(Input in) {
     return switch (in.readByte()) {
       case 0 -> new Answer.Confirmed(in.readVarLong(), readResult(in), in.readVarLong());

@@ -164,6 +164,9 @@ public sealed interface CallMessage extends Message {
    */
   record Await(long watch, Question question, Mark seen) implements CallMessage {
     public static final long RENEW_MS = 5000;
+
+    /** How long a host keeps a watcher that has stopped repeating it. */
+    public static final long FORGOTTEN_AFTER_MS = 3 * RENEW_MS;
   }
 
   /** A value of a watch, or with any other answer, the end of it at this host. */

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Answer.Cause;
 import dev.tern.api.spi.Answer.Refused;
 import dev.tern.core.Limits;
+import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
@@ -151,7 +152,7 @@ final class Courier {
       // Its host may have died with it, and the attempt sent since be accepted in another place.
       return;
     }
-    if (exchange.doubtful && exchange.writes() && isDenial(answer)) {
+    if (exchange.doubtful && exchange.writes() && Answers.turnedAway(answer)) {
       // This attempt was turned away at the door, which says nothing of the one before it.
       finish(exchange, IN_DOUBT, 0);
     } else if (!(answer instanceof Refused || answer instanceof Answer.InDoubt)) {
@@ -166,11 +167,6 @@ final class Courier {
         retry(exchange);
       }
     }
-  }
-
-  private static boolean isDenial(Answer answer) {
-    return answer instanceof Answer.Invalid it
-        && (it.flaw() == Answer.Flaw.UNAUTHENTICATED || it.flaw() == Answer.Flaw.FORBIDDEN);
   }
 
   /** Sends at once whatever has a new owner, even if the old one may yet answer. */

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Watches {
   private static final long RETRY_MS = 100;
 
+  /** For a host whose build lacks the query, as it may for a while in an upgrade. */
+  private static final long SLOW_RETRY_MS = 1000;
+
   private final Loop loop;
   private final Routes routes;
   private final Courier courier;
@@ -134,6 +137,8 @@ final class Watches {
           routes.doubt(shard());
           awaitAfterMs(RETRY_MS);
         }
+        case Answer.Refused it when it.cause() != Answer.Cause.OVERLOADED ->
+            awaitAfterMs(SLOW_RETRY_MS);
         default -> end(change.answer());
       }
     }

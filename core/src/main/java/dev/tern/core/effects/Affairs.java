@@ -5,6 +5,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.Limits;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Shard;
@@ -45,16 +46,13 @@ public final class Affairs {
   /** From here on, letters that would add more wait with their senders, who slow down in turn. */
   private static final int LETTERS_ROOM_BYTES = 2 * ROOM_BYTES;
 
-  /**
-   * For the actor's own letters, and those of one that it writes to: neither may await the other.
-   */
+  /** For the actor's own reminders and timers, and the letters of an actor that is fuller. */
   private static final int UTMOST_ROOM_BYTES = 8 * ROOM_BYTES;
 
   private static final int FIRINGS_A_TURN = 16;
   private static final int TRY_AGAIN_MS = 5000;
 
   private final Shard shard;
-  private final ActorType<?> type;
   private final ActorId id;
   private final Activation activation;
   private final Seat seat;
@@ -62,6 +60,7 @@ public final class Affairs {
   private final Letterbox letterbox;
   private final Turns turns;
   private final Agenda agenda;
+  private final Expiry expiry;
   private final Timers timers;
   private boolean wanted;
   private boolean rung;
@@ -69,7 +68,6 @@ public final class Affairs {
 
   public Affairs(Post post, ActorType<?> type, ActorId id, Activation activation, Seat seat) {
     this.shard = post.shard();
-    this.type = type;
     this.id = id;
     this.activation = activation;
     this.seat = seat;
@@ -77,6 +75,7 @@ public final class Affairs {
     this.letterbox = new Letterbox(shard, type);
     this.turns = new Turns(shard, seat);
     this.agenda = new Agenda(post.alarms(), id);
+    this.expiry = new Expiry(shard, type, id, agenda);
     this.timers = new Timers(shard, activation, this::want);
   }
 
@@ -113,19 +112,20 @@ public final class Affairs {
           agenda.cancel(name);
           timers.cancel(name);
         }
+        case Effect.LaterDeletion(long delayMs) -> expiry.deleteAfter(delayMs);
         case Effect.Deletion _ -> {
           shard.site().stats().add(Stats.Event.ACTOR_DELETED);
           timers.clear();
           agenda.clear();
-          agenda.add(Expiry.tidying(wallMs(), id));
+          expiry.deleted();
         }
       }
     }
-    if (type.expiryMs() > 0 && !live.deleted()) {
-      agenda.add(Expiry.after(wallMs(), type, id));
+    if (!live.deleted()) {
+      expiry.updated(live.version());
     }
     agenda.keepAlarm();
-    mailbag.dispatch();
+    pursue();
   }
 
   /** Takes another actor's {@link Delivery}. */
@@ -149,15 +149,21 @@ public final class Affairs {
     return !mailbag.isEmpty();
   }
 
+  /** Sends the letters that are due to leave. */
   public void pursue() {
-    mailbag.dispatch();
+    mailbag.dispatch(weightBytes());
   }
 
-  /** Sets this shard's marks for an actor that was handed over. Save its header next. */
-  public void arrived() {
+  /**
+   * Sets this shard's marks for an actor that was handed over. Save its header next.
+   *
+   * @param shiftS restates times from the clock of the shard that it came from
+   */
+  public void arrived(long shiftS) {
+    expiry.shiftClock(shiftS);
     agenda.resetAlarm(1);
     mailbag.arrived();
-    mailbag.dispatch();
+    pursue();
   }
 
   /** Clears those marks and stops, because the actor is being handed over. Save its header next. */
@@ -201,7 +207,7 @@ public final class Affairs {
     }
     if (unsaved) {
       save();
-      mailbag.dispatch();
+      pursue();
     }
     if (timers.anyDue()) {
       shard.afterCommit(activation.pinned(this::want));
@@ -221,46 +227,56 @@ public final class Affairs {
     for (int fired = 0;
         fired < most && !shard.batchFull() && agenda.takeDue(wallMs()) instanceof Reminder due;
         fired++) {
-      Reminder current = Expiry.current(due, type);
-      if (current != null && current.dueMs() > due.dueMs()) {
-        agenda.add(current);
-      } else if (current != null) {
+      if (due.letter().method() == Update.DELETE) {
+        expire(due);
+      } else {
         shard.site().stats().add(Stats.Event.REMINDER_FIRED);
-        fire(current.letter());
+        fire(due.letter());
       }
     }
     agenda.resetAlarm(most == 0 ? wallMs() + TRY_AGAIN_MS : 1);
   }
 
+  private void expire(Reminder due) {
+    if (expiry.ripe(due, seat.live().version()) && run(due.letter()) instanceof Answer.Refused) {
+      expiry.putOff(due, TRY_AGAIN_MS);
+    }
+  }
+
   private void fire(Send letter) {
-    if (!letter.to().equals(id)
-        || (letter.method() != Update.DELETE && !letterbox.canOpen(letter.method()))) {
+    if (!letter.to().equals(id) || !letterbox.canOpen(letter.method())) {
       mailbag.add(letter);
       return;
     }
+    switch (run(letter)) {
+      case Answer.Confirmed _ -> {}
+      // It found no room, and waits for some as another actor's would.
+      case Answer.Refused _ -> mailbag.add(letter);
+      default -> mailbag.rejected(letter);
+    }
+  }
+
+  private Answer run(Send own) {
+    long roomBytes = UTMOST_ROOM_BYTES - weightBytes();
     Turns.Turn turn =
-        new Turns.Turn(
-            id, seat.live().version(), letter.method(), letter.arguments(), roomBytesFor(id));
+        new Turns.Turn(id, seat.live().version(), own.method(), own.arguments(), roomBytes);
     Answer answer = turns.run(List.of(turn)).getFirst();
     if (answer instanceof Answer.Confirmed) {
       save();
-    } else if (letter.method() != Update.DELETE) {
-      postAgain(letter, answer);
     }
+    return answer;
   }
 
-  /** A letter that found no room waits for some, as another actor's would. */
-  private void postAgain(Send letter, Answer failure) {
-    if (failure instanceof Answer.Refused) {
-      mailbag.add(letter);
-    } else {
-      mailbag.rejected(letter);
-    }
-  }
-
-  private long roomBytesFor(ActorId sender) {
-    boolean close = sender.equals(id) || mailbag.hasLettersFor(sender);
-    return (close ? UTMOST_ROOM_BYTES : LETTERS_ROOM_BYTES) - weightBytes();
+  /**
+   * Any letter fits if its sender is at least as full. So the fullest of a ring of actors can
+   * always pass one on, while an actor outside the ring cannot fill it beyond its own backlog.
+   */
+  private long roomBytesFor(Delivery delivery) {
+    long mostBytes =
+        delivery.backlogBytes() >= weightBytes()
+            ? delivery.backlogBytes() + Limits.EFFECT_BYTES
+            : 0;
+    return Math.clamp(mostBytes, LETTERS_ROOM_BYTES, UTMOST_ROOM_BYTES) - weightBytes();
   }
 
   private void save() {

@@ -35,6 +35,10 @@ final class Agenda {
     return weightBytes;
   }
 
+  @Nullable Reminder find(String name) {
+    return byName.get(name);
+  }
+
   void add(Reminder reminder) {
     cancel(reminder.name());
     byName.put(reminder.name(), reminder);

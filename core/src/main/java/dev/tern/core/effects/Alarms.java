@@ -28,6 +28,9 @@ public final class Alarms {
   /** A new owner first serves the calls that waited for it. */
   private static final int FIRST_LOOK_MS = 500;
 
+  /** An {@link Expiry} goes by the shard's clock, of which a crash loses what was not saved. */
+  private static final int UNSAVED_CLOCK_S = 120;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /** Wakes an actor, which must then move or clear its alarm. */
@@ -87,6 +90,7 @@ public final class Alarms {
   }
 
   private void wake() {
+    shard.saveClockIfAheadS(UNSAVED_CLOCK_S);
     if (earliestMs > loop.wallMs()) {
       sleep();
       return;

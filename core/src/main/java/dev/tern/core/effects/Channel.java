@@ -54,16 +54,12 @@ final class Channel {
     stampMs = Math.max(stampMs, wallMs);
   }
 
-  boolean hasLetters() {
-    return !letters.isEmpty();
-  }
-
   boolean due(long nowMs) {
     return !underWay && nowMs >= dueMs;
   }
 
   /** The next delivery. No other leaves until it has {@link #failed} or been acknowledged. */
-  Delivery depart(ActorId from) {
+  Delivery depart(ActorId from, long backlogBytes) {
     underWay = true;
     List<Delivery.Item> items = new ArrayList<>();
     int bytes = 0;
@@ -75,7 +71,7 @@ final class Channel {
       bytes += next.letter.weightBytes();
     }
     long floor = items.isEmpty() ? lastNumber + 1 : items.getFirst().number();
-    return new Delivery(from, floor, stampMs, items);
+    return new Delivery(from, floor, stampMs, backlogBytes, items);
   }
 
   void failed(long nowMs) {

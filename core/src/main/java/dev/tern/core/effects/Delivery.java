@@ -16,8 +16,10 @@ import java.util.List;
  *
  * @param floor the sender has durably finished with its letters below this number
  * @param stampMs never falls between the first letter and the farewell; see {@link Senders}
+ * @param backlogBytes all that the sender has waiting, by which the receiver gives it room
  */
-public record Delivery(ActorId from, long floor, long stampMs, List<Item> items) {
+public record Delivery(
+    ActorId from, long floor, long stampMs, long backlogBytes, List<Item> items) {
   /** Stands where a call has its method. No generated method has it. */
   public static final int METHOD = 0;
 
@@ -81,6 +83,7 @@ public record Delivery(ActorId from, long floor, long stampMs, List<Item> items)
             ActorId.read(in),
             in.readVarLong(),
             in.readVarLong(),
+            in.readVarLong(),
             in.readList(item -> new Item(item.readVarLong(), item.readInt(), item.readBytes())));
     in.expectEnd();
     return delivery;
@@ -89,7 +92,8 @@ public record Delivery(ActorId from, long floor, long stampMs, List<Item> items)
   Request toRequest(ActorType<?> type, ActorId to) {
     Output out = new Output();
     from.write(out);
-    out.writeVarLong(floor).writeVarLong(stampMs).writeList(items, Delivery::write);
+    out.writeVarLong(floor).writeVarLong(stampMs).writeVarLong(backlogBytes);
+    out.writeList(items, Delivery::write);
     return Request.of(new Method(type), to.key(), out.toBytes()).withView(View.LATEST);
   }
 

@@ -55,9 +55,9 @@ final class Letterbox {
    * Gives each new letter its turn, and holds the acknowledgements at the gate. The actor must be
    * saved in the same turn.
    *
-   * @param roomBytes for a sender, what its letters may have the actor send and schedule
+   * @param roomBytes for a delivery, what its letters may have the actor send and schedule
    */
-  void open(Turns turns, ToLongFunction<ActorId> roomBytes) {
+  void open(Turns turns, ToLongFunction<Delivery> roomBytes) {
     long wallMs = shard.site().loop().wallMs();
     senders.forget(wallMs);
     List<Turns.Turn> letters = freshLetters(roomBytes);
@@ -88,7 +88,7 @@ final class Letterbox {
   /**
    * From one delivery of each sender, since two may overlap. The other is sent again if need be.
    */
-  private List<Turns.Turn> freshLetters(ToLongFunction<ActorId> roomBytes) {
+  private List<Turns.Turn> freshLetters(ToLongFunction<Delivery> roomBytes) {
     List<Turns.Turn> letters = new ArrayList<>();
     Set<ActorId> heard = new HashSet<>();
     for (Arrival arrival : arrivals) {
@@ -96,7 +96,7 @@ final class Letterbox {
       List<Delivery.Item> fresh = senders.admit(delivery);
       shard.site().stats().add(Stats.Event.LETTER_REPEATED, delivery.items().size() - fresh.size());
       if (!fresh.isEmpty() && heard.add(delivery.from())) {
-        long room = roomBytes.applyAsLong(delivery.from());
+        long room = roomBytes.applyAsLong(delivery);
         for (Delivery.Item item : fresh) {
           if (!canOpen(item.method())) {
             break;

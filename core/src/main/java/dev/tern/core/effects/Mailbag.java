@@ -61,10 +61,6 @@ final class Mailbag {
     return weightBytes;
   }
 
-  boolean hasLettersFor(ActorId receiver) {
-    return channels.get(receiver) instanceof Channel channel && channel.hasLetters();
-  }
-
   /** Adds a letter. The header must be saved in the same turn. */
   void add(Send letter) {
     shard.site().stats().add(Stats.Event.LETTER_SENT);
@@ -109,7 +105,7 @@ final class Mailbag {
   }
 
   /** Holds at the gate a delivery for each channel that is due one. */
-  void dispatch() {
+  void dispatch(long backlogBytes) {
     mark(!channels.isEmpty());
     long nowMs = shard.site().loop().millis();
     for (Channel channel : channels.values()) {
@@ -119,7 +115,7 @@ final class Mailbag {
       // If this build lacks the type, its letters wait for one that has it.
       if (channel.due(nowMs) && post.catalog().type(channel.to.type()) instanceof ActorType<?> it) {
         underWay++;
-        Delivery delivery = channel.depart(id);
+        Delivery delivery = channel.depart(id, backlogBytes);
         shard.afterCommit(activation.pinned(() -> deliver(it, channel, delivery)));
       }
     }

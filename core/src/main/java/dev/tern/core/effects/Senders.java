@@ -22,7 +22,10 @@ final class Senders {
   /** How far the horizon stays behind the clock, so that a fresh letter is seldom turned away. */
   private static final long HORIZON_LAG_MS = 3000;
 
-  private static final int MAX_SENDERS = 50_000;
+  /** Some 60,000 senders with short keys. They are in the header, which must fit a batch. */
+  private static final int MOST_BYTES = 4 << 20;
+
+  private static final int SENDER_BYTES = 40;
 
   private static final class Sender {
     long through;
@@ -33,20 +36,23 @@ final class Senders {
 
   private final Map<ActorId, Sender> senders = new LinkedHashMap<>();
   private long horizonMs;
+  private long weightBytes;
 
   /** Takes note of a delivery, and returns its letters that are due their turn. */
   List<Delivery.Item> admit(Delivery delivery) {
     if (!senders.containsKey(delivery.from())
         && (delivery.items().isEmpty()
             || delivery.stampMs() <= horizonMs
-            || senders.size() >= MAX_SENDERS)) {
+            || weightBytes >= MOST_BYTES)) {
       return List.of();
     }
-    Sender sender = senders.computeIfAbsent(delivery.from(), _ -> new Sender());
+    Sender sender = open(delivery.from());
     sender.floor = Math.max(sender.floor, delivery.floor());
     sender.stampMs = Math.max(sender.stampMs, delivery.stampMs());
     sender.rejected.removeIf(number -> number < sender.floor);
-    return delivery.items().stream().filter(item -> item.number() > sender.through).toList();
+    // A sender that was forgotten and is back may be through with nothing yet. Its floor tells.
+    long firstDue = Math.max(sender.through + 1, sender.floor);
+    return delivery.items().stream().filter(item -> item.number() >= firstDue).toList();
   }
 
   /** Takes note of the next letter of an admitted delivery. */
@@ -67,12 +73,15 @@ final class Senders {
     return new Acknowledgement(0, List.of(), tooOld ? Math.max(horizonMs + 1, wallMs) : 0);
   }
 
-  /** Forgets those who finished with their letters a while ago. */
+  /** Forgets those who finished with their letters a while ago, or at all if room is short. */
   void forget(long wallMs) {
-    for (var each = senders.values().iterator(); each.hasNext(); ) {
-      Sender sender = each.next();
-      if (sender.floor > sender.through && sender.stampMs < wallMs - HORIZON_LAG_MS) {
+    long beforeMs = weightBytes >= MOST_BYTES ? Long.MAX_VALUE : wallMs - HORIZON_LAG_MS;
+    for (var each = senders.entrySet().iterator(); each.hasNext(); ) {
+      Map.Entry<ActorId, Sender> entry = each.next();
+      Sender sender = entry.getValue();
+      if (sender.floor > sender.through && sender.stampMs < beforeMs) {
         horizonMs = Math.max(horizonMs, sender.stampMs);
+        weightBytes -= SENDER_BYTES + entry.getKey().keyBytes();
         each.remove();
       }
     }
@@ -81,8 +90,7 @@ final class Senders {
   void read(Input in) {
     horizonMs = in.readVarLong();
     for (int left = in.readCount(); left > 0; left--) {
-      Sender sender = new Sender();
-      senders.put(ActorId.read(in), sender);
+      Sender sender = open(ActorId.read(in));
       sender.through = in.readVarLong();
       sender.floor = in.readVarLong();
       sender.stampMs = in.readVarLong();
@@ -98,5 +106,10 @@ final class Senders {
           out.writeVarLong(sender.through).writeVarLong(sender.floor).writeVarLong(sender.stampMs);
           out.writeList(sender.rejected, (number, to) -> to.writeVarLong(number));
         });
+  }
+
+  private Sender open(ActorId id) {
+    weightBytes += senders.containsKey(id) ? 0 : SENDER_BYTES + id.keyBytes();
+    return senders.computeIfAbsent(id, _ -> new Sender());
   }
 }

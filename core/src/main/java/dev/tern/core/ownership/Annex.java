@@ -5,6 +5,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Limits;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
@@ -104,12 +105,15 @@ final class Annex {
 
   /** Adds the changed clients to the open batch, and lets go of those that there is no room for. */
   void save() {
+    // Each is written whole, and together they must fit the batch.
+    long roomBytes = Limits.RESULT_BYTES;
     while (!changed.isEmpty()) {
       long client = changed.removeFirstLong();
       Outcomes outcomes = held.get(client).outcomes();
       Output packed = shard.site().scratch().truncate(0);
-      outcomes.shedResults();
+      outcomes.shedResults(roomBytes);
       outcomes.write(packed);
+      roomBytes = Math.max(0, roomBytes - packed.size());
       hold(client, outcomes, packed.size());
       Answer record = new Answer.Confirmed(0, packed.toBytes());
       shard.memories().keep(key(client, home.location().generation()), 0, record);

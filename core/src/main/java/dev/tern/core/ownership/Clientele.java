@@ -5,6 +5,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Outcomes;
@@ -60,7 +61,7 @@ final class Clientele {
       annex.writeHeader(out);
     }
     inHeader().forgetExpired(nowS, _ -> false);
-    inHeader().shedResults();
+    inHeader().shedResults(Limits.RESULT_BYTES);
     inHeader().write(out);
   }
 

@@ -142,10 +142,11 @@ public final class Home extends Activation {
     }
     clearOutbox();
     settle(new Location(ownRegion(), generation));
-    resident().readHeader(header, shard.clockS() - arrival.clockS());
+    long shiftS = shard.clockS() - arrival.clockS();
+    resident().readHeader(header, shiftS);
     shard.memories().inherit(arrival.memories());
     if (affairs() instanceof Affairs affairs) {
-      affairs.arrived();
+      affairs.arrived(shiftS);
     }
     write(arrival.state(), null);
     Sequencer sequencer = resident().sequencer();

@@ -84,7 +84,6 @@ public final class Feed {
       restore(page);
       shard.put(key(Verdicts.of(page)), page);
     }
-    shard.put(Keys.outbox(Keys.Role.HOME, id), Image.NO_BYTES);
     resume();
   }
 
@@ -92,7 +91,8 @@ public final class Feed {
    * Carries on from another owner, who may have died before telling the copies of its last commit.
    */
   public void resume() {
-    marked = true;
+    // The actor may have been woken for another entry of the outbox, which can go before this.
+    mark();
     for (Follower follower : followers) {
       follower.cachedVersion = Follower.UNKNOWN;
       follower.baseVersion = Follower.UNKNOWN;
@@ -270,8 +270,7 @@ public final class Feed {
     int checksum = Push.checksum(seat.savedState());
     followers.forEach(follower -> push(follower, checksum));
     if (!marked && anyBehind()) {
-      marked = true;
-      shard.put(Keys.outbox(Keys.Role.HOME, id), Image.NO_BYTES);
+      mark();
     }
   }
 
@@ -347,6 +346,11 @@ public final class Feed {
       follower.untakenBytes -= page.weightBytes();
       shard.delete(key(page));
     }
+  }
+
+  private void mark() {
+    marked = true;
+    shard.put(Keys.outbox(Keys.Role.HOME, id), Image.NO_BYTES);
   }
 
   private void unmarkIfDone() {

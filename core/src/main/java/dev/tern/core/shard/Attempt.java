@@ -109,9 +109,12 @@ public final class Attempt implements Runnable {
   /** Answers at once. Only what depends on no commit may leave this way. */
   public void answer(Answer answer) {
     answer(
-        exposed && answer instanceof Answer.Refused refused
-            ? new Answer.InDoubt(refused.reason())
-            : answer,
+        switch (answer) {
+          case Answer.Refused it when exposed -> new Answer.InDoubt(it.reason());
+          case Answer.Invalid it when exposedForGood && Answers.turnedAway(it) ->
+              new Answer.InDoubt(it.reason());
+          default -> answer;
+        },
         0);
   }
 

@@ -146,10 +146,15 @@ public final class Shard {
 
   /** Saves the clock, and runs a turn once that is confirmed. */
   public void confirmClock(Runnable then) {
-    if (meta.clockS() != clockS()) {
+    saveClockIfAheadS(0);
+    afterCommit(then);
+  }
+
+  /** Adds the clock to the open batch, if it is more than so far ahead of what was last saved. */
+  public void saveClockIfAheadS(long mostS) {
+    if (clockS() - meta.clockS() > mostS) {
       saveClock();
     }
-    afterCommit(then);
   }
 
   /** A number above all that this shard has given out, in any epoch. */

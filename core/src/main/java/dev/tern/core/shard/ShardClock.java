@@ -21,7 +21,11 @@ public final class ShardClock {
   }
 
   public long nowS() {
-    return (loop.millis() - originMs) / 1000;
+    return nowMs() / 1000;
+  }
+
+  public long nowMs() {
+    return loop.millis() - originMs;
   }
 
   /** Whether a receipt that was issued now would have to bear an earlier time. */

@@ -17,11 +17,6 @@ public sealed interface Effect {
       implements Effect {
     private static final int OVERHEAD_BYTES = 32;
 
-    /** The update that deletes an actor, which only its own reminders can name. */
-    public static Send deletion(ActorId actor) {
-      return new Send(actor, Update.DELETE, Image.NO_BYTES, null);
-    }
-
     public static Send read(Input in) {
       return new Send(
           ActorId.read(in), in.readInt(), in.readBytes(), in.readBoolean() ? read(in) : null);
@@ -73,6 +68,9 @@ public sealed interface Effect {
 
   /** The end of the reminder or timer of a name. */
   record Cancellation(String name) implements Effect {}
+
+  /** The end of the actor after a delay, which replaces any earlier one. */
+  record LaterDeletion(long delayMs) implements Effect {}
 
   /** The end of the actor, and so of all its reminders and timers. */
   record Deletion() implements Effect {}

@@ -4,7 +4,6 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
-import dev.tern.core.Limits;
 import dev.tern.core.call.Answers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -83,11 +82,11 @@ public final class Outcomes {
   }
 
   /**
-   * Once results and reasons together pass the largest that one may be, drops those of the clients
-   * silent for longest. Whether each call was applied, and at which version, is still known.
+   * Once results and reasons together pass a size, drops those of the clients silent for longest.
+   * Whether each call was applied, and at which version, is still known.
    */
-  public void shedResults() {
-    long excessBytes = -Limits.RESULT_BYTES;
+  public void shedResults(long mostBytes) {
+    long excessBytes = -mostBytes;
     for (Client client : clients) {
       excessBytes += client.payloadBytes;
     }

@@ -107,8 +107,7 @@ final class TurnContext implements UpdateContext {
 
   @Override
   public void deleteAfter(Duration delay) {
-    String name = Effect.Reminder.RESERVED + "delete";
-    note(new Effect.Reminder(name, dueMs(delay), Effect.Send.deletion(id)));
+    note(new Effect.LaterDeletion(dueMs(delay) - wallMs));
   }
 
   void note(Effect effect) {

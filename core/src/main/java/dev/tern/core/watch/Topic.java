@@ -33,7 +33,6 @@ final class Topic {
   private static final int REST_FACTOR = 20;
 
   private static final int RESULT_BYTES_A_MS = 4 << 10;
-  private static final long FORGET_AFTER_MS = 3 * Await.RENEW_MS;
   private static final int TOPIC_BYTES = 600;
   private static final int WATCHER_BYTES = 150;
   private static final Answer RESTORED =
@@ -236,7 +235,7 @@ final class Topic {
       return;
     }
     long nowMs = loop.millis();
-    watchers.values().removeIf(watcher -> nowMs - watcher.heardAtMs > FORGET_AFTER_MS);
+    watchers.values().removeIf(watcher -> nowMs - watcher.heardAtMs > Await.FORGOTTEN_AFTER_MS);
     waiting = (int) watchers.values().stream().filter(it -> it.waiting != null).count();
     if (watchers.isEmpty()) {
       end(Topics.NOT_HERE);

@@ -3,7 +3,6 @@ package dev.tern.core.watch;
 import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
-import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
@@ -78,10 +77,10 @@ public final class Topics {
       return;
     }
     if (topic == null) {
-      ActorType<?> type = desk.catalog().type(question.actor().type());
-      ActorMethod method = type == null ? null : type.method(question.method());
+      ActorMethod method = desk.catalog().method(question.actor(), question.method());
       if (method == null || method.kind() != ActorMethod.Kind.QUERY) {
-        watcher.accept(Change.ending(await.watch(), NOT_A_QUERY));
+        Answer failure = method == null ? desk.catalog().lacking(question.actor()) : NOT_A_QUERY;
+        watcher.accept(Change.ending(await.watch(), failure));
         return;
       }
       boolean ofHome =

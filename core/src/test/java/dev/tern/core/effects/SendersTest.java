@@ -41,7 +41,7 @@ final class SendersTest {
   void aStaleDeliveryIsTurnedAwayOnceItsSenderIsForgotten() {
     Delivery stale = letters(NOW_MS, 1);
     admit(senders, stale);
-    senders.admit(new Delivery(ANA, 2, NOW_MS, List.of()));
+    senders.admit(farewell(ANA, NOW_MS));
     senders.forget(NOW_MS + YEAR_MS);
     Senders reloaded = reloaded();
 
@@ -52,13 +52,48 @@ final class SendersTest {
   @Test
   void aSenderWithASlowClockIsToldAStampThatWillDo() {
     admit(senders, letters(NOW_MS, 1));
-    senders.admit(new Delivery(ANA, 2, NOW_MS, List.of()));
+    senders.admit(farewell(ANA, NOW_MS));
     senders.forget(NOW_MS + YEAR_MS);
     Delivery slow = letters(5, 2);
 
     assertThat(admit(senders, slow)).isEmpty();
     assertThat(admit(senders, letters(senders.acknowledge(slow, 0).restampMs(), 2)))
         .containsExactly(2L);
+  }
+
+  @Test
+  void aStaleDeliveryIsNotNewToASenderThatIsBackAndWaitsForRoom() {
+    Delivery stale = letters(NOW_MS, 1);
+    admit(senders, stale);
+    senders.admit(farewell(ANA, NOW_MS));
+    senders.forget(NOW_MS + YEAR_MS);
+    assertThat(senders.admit(letters(NOW_MS + YEAR_MS, 2))).hasSize(1);
+
+    assertThat(admit(senders, stale)).isEmpty();
+  }
+
+  @Test
+  void finishedSendersWhoseClocksRanAheadCrowdNobodyOut() {
+    for (int i = 0; i < 200_000; i++) {
+      ActorId from = ActorId.of(7, "sender " + i);
+      senders.admit(letters(from, NOW_MS + YEAR_MS, 1));
+      senders.admit(farewell(from, NOW_MS + YEAR_MS));
+    }
+    senders.forget(NOW_MS);
+
+    long stampMs = Math.max(NOW_MS, senders.acknowledge(letters(NOW_MS, 1), NOW_MS).restampMs());
+    assertThat(admit(senders, letters(stampMs, 1))).containsExactly(1L);
+  }
+
+  @Test
+  void sendersWithTheLongestKeysLeaveRoomInABatch() {
+    for (int i = 0; i < 60_000; i++) {
+      senders.admit(letters(ActorId.of(7, "k".repeat(1000) + i), NOW_MS, 1));
+    }
+    Output header = new Output();
+    senders.write(header);
+
+    assertThat(header.size()).isLessThan(5 << 20);
   }
 
   private Senders reloaded() {
@@ -75,11 +110,20 @@ final class SendersTest {
     return fresh;
   }
 
+  private static Delivery farewell(ActorId from, long stampMs) {
+    return new Delivery(from, 2, stampMs, 0, List.of());
+  }
+
   private static Delivery letters(long stampMs, long... numbers) {
+    return letters(ANA, stampMs, numbers);
+  }
+
+  private static Delivery letters(ActorId from, long stampMs, long... numbers) {
     return new Delivery(
-        ANA,
+        from,
         numbers[0],
         stampMs,
+        0,
         Arrays.stream(numbers).mapToObj(it -> new Delivery.Item(it, 9, new byte[0])).toList());
   }
 }

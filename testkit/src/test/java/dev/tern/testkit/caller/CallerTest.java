@@ -64,6 +64,16 @@ final class CallerTest {
   }
 
   @Test
+  void aRetryAtAHostThatLacksTheTypeLeavesAnUpdateInDoubt() {
+    List<Answer> update = stage.call(UPDATE);
+    stage.second.alwaysAnswer(new Answer.Invalid(Answer.Flaw.NOT_FOUND, "no such type"));
+    stage.moveTo(stage.second);
+    stage.world.runForMs(2000);
+
+    assertThat(update).singleElement().isInstanceOf(Answer.InDoubt.class);
+  }
+
+  @Test
   void aSlowRefusalIsNotRetriedIntoADoubt() {
     Answer unreachable = new Answer.Refused(Answer.Cause.REGION_UNREACHABLE, "cut off");
     List<Answer> answers = stage.call(UPDATE);

@@ -66,6 +66,16 @@ public class Diary {
     context.send(DiaryRef.to(hub).write(to, line, bytes));
   }
 
+  /** Sends a line on its way, to be noted by the last of the route. */
+  @Update
+  public void pass(UpdateContext context, List<String> route, String line, byte[] padding) {
+    DiaryRef.Letters next = DiaryRef.to(route.getFirst());
+    context.send(
+        route.size() == 1
+            ? next.note(line, padding)
+            : next.pass(route.subList(1, route.size()), line, padding));
+  }
+
   @Update
   public void noteLater(UpdateContext context, String to, String line, Duration delay) {
     context.remind(line, delay, DiaryRef.to(to).note(line, new byte[0]));

@@ -11,6 +11,7 @@ import dev.tern.api.Rejected;
 import dev.tern.api.Services;
 import dev.tern.testkit.junit.SimulatedTern;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 final class EffectsTest {
   private static final byte[] NOTHING = {};
+  private static final List<String> REGIONS = List.of("west", "east", "north");
 
   private final Greeter greeter = new Greeter();
   private final SimulatedTern tern = start(Services.NONE.with(Greeter.class, greeter));
@@ -125,6 +127,35 @@ final class EffectsTest {
   }
 
   @Test
+  void aRingOfHubsThatAreAllFullOfLettersToPassOnDrains() {
+    String cy = tern.in("north").mintKey();
+    Map<String, List<String>> routes =
+        Map.of(
+            "west",
+            List.of(ana, bo, cy),
+            "east",
+            List.of(bo, cy, ana),
+            "north",
+            List.of(cy, ana, bo));
+    List<String> lines = IntStream.range(0, 7).mapToObj(String::valueOf).toList();
+    tern.cutOff("east");
+    tern.cutOff("north");
+    for (String region : REGIONS) {
+      DiaryRef feeder = DiaryRef.of(tern.in(region), tern.in(region).mintKey());
+      for (String line : lines) {
+        feeder.pass(routes.get(region), line, new byte[400_000]).join();
+        tern.advance(ofSeconds(1));
+      }
+    }
+
+    tern.heal();
+    tern.advance(ofSeconds(60));
+
+    assertThat(List.of(anas, bos, DiaryRef.of(tern.in("north"), cy)))
+        .allSatisfy(hub -> assertThat(linesOf(hub)).isEqualTo(lines));
+  }
+
+  @Test
   void anUpdateThatAsksForTooMuchIsToldHowToMendIt() {
     assertFails(anas.write(bo, "huge", 600_000), Rejected.class, "spread them over more");
     assertFails(anas.noteSoon("slow", ofMinutes(11)), Rejected.class, "use remind");
@@ -152,7 +183,7 @@ final class EffectsTest {
   }
 
   private static SimulatedTern start(Services services) {
-    return new SimulatedTern(List.of("west", "east"), 1, 1, List.of(DiaryType.INSTANCE), services);
+    return new SimulatedTern(REGIONS, 1, 1, List.of(DiaryType.INSTANCE), services);
   }
 
   private void bounce(String region) {

@@ -221,4 +221,29 @@ final class AccessTest {
         .anyMatch(it -> it instanceof Answer.Refused no && no.reason().contains("this subject"));
     assertThat(outcome(ana, append("ana", 2))).isInstanceOf(Answer.Confirmed.class);
   }
+
+  @Test
+  void onePlayersWatchesLeaveRoomForOthersAndAreForgottenOnceTheyStop() {
+    SimClient ana = player(scenario.west, "ana");
+    List<Answer> greedy = new ArrayList<>();
+    List<Runnable> stops = new ArrayList<>();
+    for (int i = 0; i < 40_000; i++) {
+      String key = "guild-" + "x".repeat(500) + i;
+      stops.add(ana.caller().watch(MultiProbeRef.Requests.look(key), greedy::add));
+    }
+    scenario.world.runForMs(1000);
+    List<Answer> modest = new ArrayList<>();
+    player(scenario.west, "bo").caller().watch(SingleProbeRef.Requests.look("bo"), modest::add);
+    scenario.world.runForMs(1000);
+
+    assertThat(modest).singleElement().isInstanceOf(Answer.Confirmed.class);
+    assertThat(greedy)
+        .anyMatch(it -> it instanceof Answer.Refused no && no.reason().contains("this subject"));
+
+    stops.forEach(Runnable::run);
+    scenario.world.runForMs(30_000);
+    ana.caller().watch(SingleProbeRef.Requests.look("ana"), modest::add);
+    scenario.world.runForMs(1000);
+    assertThat(modest).hasSize(2).hasOnlyElementsOfType(Answer.Confirmed.class);
+  }
 }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.shard.Stats.Event;
 import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.market.ArchiveType;
 import dev.tern.testkit.market.Books.Plan;
 import dev.tern.testkit.market.Market;
 import dev.tern.testkit.market.MayflyRef;
@@ -26,12 +28,16 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class AlarmsTest {
   /** Several pages of alarms. */
   private static final int DUE_SOON = 150;
 
   private static final int DUE_TOMORROW = 300;
+  private static final long MINUTE_MS = 60_000;
+  private static final long DAY_MS = 86_400_000;
+  private static final ActorType<?> ARCHIVE = ArchiveType.INSTANCE;
 
   @Test
   void aNewOwnerLoadsOnlyTheActorsWhoseRemindersComeDue() {
@@ -74,12 +80,72 @@ final class AlarmsTest {
             scenario.call(scenario.inWest, MayflyRef.Requests.books(key)).getFirst()
                 instanceof Answer.Rejected;
 
-    scenario.deploy(new Catalog(List.of(altered(MayflyType.INSTANCE, "expiryMs", _ -> termMs))));
+    scenario.deploy(new Catalog(List.of(mayflyOf(termMs))));
 
     scenario.world.runForMs(10_000);
     assertThat(deleted.getAsBoolean()).isEqualTo(soon);
     scenario.world.runForMs(60_000);
     assertThat(deleted.getAsBoolean()).isEqualTo(later);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClockThatStepsAheadDeletesNothingEarlyHereOrAfterAMove(boolean byExpiry) {
+    Scenario scenario = new Scenario(Wiring.DIRECT);
+    Catalog build = new Catalog(List.of(mayflyOf(MINUTE_MS), SingleTraderType.INSTANCE, ARCHIVE));
+    scenario.deploy(build);
+    // The two shards' clocks are now minutes apart.
+    scenario.world.runForMs(3 * MINUTE_MS);
+    scenario.west.nodes().getFirst().crash();
+    scenario.west.nodes().getFirst().start();
+    scenario.world.runForMs(5000);
+    String key = scenario.inWest.caller().mintKey();
+    scenario.call(
+        scenario.inWest,
+        byExpiry ? MayflyRef.Requests.touch(key) : SingleTraderRef.Requests.close(key, MINUTE_MS));
+    Request look = byExpiry ? MayflyRef.Requests.books(key) : SingleTraderRef.Requests.books(key);
+
+    scenario.west.nodes().getFirst().process().stepWallClock(DAY_MS);
+    scenario.east.nodes().getFirst().process().stepWallClock(2 * DAY_MS);
+    scenario.world.runForMs(20_000);
+    assertThat(scenario.call(scenario.inEast, look.withMoveHere()))
+        .hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    scenario.world.runForMs(38_000);
+    assertThat(scenario.cluster.count(Event.ACTOR_DELETED)).isZero();
+
+    scenario.world.runForMs(10_000);
+    assertThat(scenario.cluster.count(Event.ACTOR_DELETED)).isEqualTo(1);
+  }
+
+  @Test
+  void anIdleShardThatKeepsRestartingStillLetsAnActorExpire() {
+    Scenario scenario = new Scenario(Wiring.DIRECT);
+    Catalog build = new Catalog(List.of(mayflyOf(20 * MINUTE_MS), ARCHIVE));
+    scenario.deploy(build);
+    scenario.call(scenario.inWest, MayflyRef.Requests.touch("m"));
+
+    for (int restart = 0; restart < 5; restart++) {
+      scenario.world.runForMs(6 * MINUTE_MS);
+      scenario.deploy(build);
+    }
+
+    assertThat(scenario.cluster.count(Event.ACTOR_DELETED)).isEqualTo(1);
+  }
+
+  @Test
+  void anUpdateUnderABuildWithoutExpiryVoidsTheTermThatAnEarlierOneBegan() {
+    Scenario scenario = new Scenario(Wiring.DIRECT);
+    Catalog mortal = new Catalog(List.of(mayflyOf(MINUTE_MS), ARCHIVE));
+    scenario.deploy(mortal);
+    scenario.call(scenario.inWest, MayflyRef.Requests.touch("m"));
+    scenario.deploy(new Catalog(List.of(mayflyOf(0), ARCHIVE)));
+    scenario.world.runForMs(40_000);
+    scenario.call(scenario.inWest, MayflyRef.Requests.touch("m"));
+
+    scenario.deploy(mortal);
+    scenario.world.runForMs(45_000);
+
+    assertThat(scenario.cluster.count(Event.ACTOR_DELETED)).isZero();
   }
 
   @Test
@@ -109,6 +175,10 @@ final class AlarmsTest {
 
     scenario.deploy(new Catalog(Market.TYPES));
     assertThat(version.getAsLong()).isEqualTo(2);
+  }
+
+  private static ActorType<?> mayflyOf(long termMs) {
+    return altered(MayflyType.INSTANCE, "expiryMs", _ -> termMs);
   }
 
   /** Another build of a type, which differs in the answer to one question. */

@@ -3,17 +3,21 @@ package dev.tern.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,6 +63,32 @@ final class ForwardingTest {
     world.runForMs(750);
 
     assertThat(answers).hasSize(ACTORS).noneMatch(Answer.Refused.class::isInstance);
+  }
+
+  @Test
+  void aCallThatIsForwardedAgainToABuildWithoutItsTypeIsInDoubt() {
+    assertThat(cluster.awaitReady(10_000)).isTrue();
+    world.runForMs(3000);
+    updateAll(inWest, 1);
+    updateAll(inEast, 2);
+    cluster.deploy(new Catalog(List.of(MultiProbeType.INSTANCE)));
+    for (SimNode node : west.nodes().subList(1, 3)) {
+      node.crash();
+      node.start();
+      world.runForMs(10_000);
+    }
+
+    west.nodes().getFirst().process().pause(10_000);
+    List<Answer> answers = new ArrayList<>();
+    for (int actor = 0; actor < ACTORS; actor++) {
+      inEast.caller().call(SingleProbeRef.Requests.append("a" + actor, 3, 0), answers::add);
+    }
+    world.runForMs(500);
+    // These never went to the frozen node.
+    answers.clear();
+    world.runForMs(1500);
+
+    assertThat(answers).isNotEmpty().hasOnlyElementsOfType(Answer.InDoubt.class);
   }
 
   /** Requires that each actor is taken to this version within the time allowed for a failover. */

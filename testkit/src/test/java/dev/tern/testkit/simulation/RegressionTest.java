@@ -2,14 +2,24 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.market.Books.Fate;
+import dev.tern.testkit.market.Books.Gift;
+import dev.tern.testkit.market.Market;
+import dev.tern.testkit.market.MultiTraderRef;
+import dev.tern.testkit.market.MultiTraderType;
 import dev.tern.testkit.probe.MultiProbeRef;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,5 +59,40 @@ final class RegressionTest {
 
     assertThat(scenario.west.is(Standing.LEFT)).isTrue();
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
+  }
+
+  @Test
+  void aSequencerThatWasWokenOnlyForItsLettersRemembersThatACopyIsBehind() {
+    Scenario scenario = new Scenario(Wiring.DIRECT);
+    Catalog build = new Catalog(Market.TYPES);
+    scenario.deploy(build);
+    String key = scenario.inWest.caller().mintKey();
+    Request look = MultiTraderRef.Requests.books(key).withView(View.CONFIRMED);
+    scenario.call(scenario.inEast, look);
+    // The letter waits for a build that has its receiver, so only its mark is in the outbox.
+    scenario.deploy(new Catalog(List.of(MultiTraderType.INSTANCE)));
+    String friend = scenario.inWest.caller().mintKey();
+    Gift gift = new Gift(1, key, friend, 1, Fate.WELCOME);
+    scenario.call(scenario.inWest, MultiTraderRef.Requests.give(key, gift));
+    scenario.world.runForMs(3000);
+
+    scenario.partition();
+    scenario.cluster.deploy(build);
+    restart(scenario, scenario.west);
+    scenario.call(scenario.inWest, MultiTraderRef.Requests.cancel(key, "nothing"));
+    scenario.world.runForMs(3000);
+    restart(scenario, scenario.west);
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+
+    assertThat(scenario.call(scenario.inEast, look).getFirst())
+        .isInstanceOfSatisfying(
+            Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(2));
+  }
+
+  private static void restart(Scenario scenario, SimRegion region) {
+    region.nodes().forEach(SimNode::crash);
+    region.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(10_000);
   }
 }

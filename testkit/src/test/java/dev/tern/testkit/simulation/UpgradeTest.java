@@ -20,6 +20,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
@@ -83,6 +84,18 @@ final class UpgradeTest {
         .isInstanceOfSatisfying(
             Answer.Refused.class,
             it -> assertThat(it.reason()).contains("build of Purse lacks the method"));
+  }
+
+  @Test
+  void aWatchOfAQueryThatTheHostLacksWaitsForTheUpgrade() {
+    scenario.deploy(older);
+    List<Answer> seen = new ArrayList<>();
+    scenario.inWest.caller().watch(PurseRef.Requests.contents("ana"), seen::add);
+    scenario.world.runForMs(3000);
+
+    deploy(scenario.west, NEWER);
+
+    assertThat(seen).isNotEmpty().hasOnlyElementsOfType(Answer.Confirmed.class);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.shard.Stats;
@@ -175,6 +176,22 @@ final class WaywardActorTest {
     deploy(Instances.MULTI);
     end(scenario.inEast, Requests.addOne(key, 0));
     assertThat(sum()).isEqualTo(4);
+  }
+
+  @Test
+  void annexedClientsThatHoardResultsCanAllCallAtOnce() {
+    deploy(Instances.SINGLE);
+    List<Answer> answers = new ArrayList<>();
+    for (int number = 1; number <= 2; number++) {
+      for (int client = 1; client <= 12; client++) {
+        Request request = built(Requests.addOne(key, number == 1 ? 7 * MIB : 0));
+        scenario.inWest.caller().call(request, CallId.numbered(client, number), 1, answers::add);
+        scenario.world.runForMs(number == 1 ? 1000 : 0);
+      }
+    }
+    scenario.world.runForMs(3000);
+
+    assertThat(confirmed(answers)).isEqualTo(sum());
   }
 
   /** Restarts every node with one of the two builds. The first time, the west claims the actor. */
