@@ -5,6 +5,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.core.access.Allowances;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import dev.tern.core.port.Message;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
@@ -15,11 +16,9 @@ import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +48,9 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
    */
   private static final long FAR_LINGER_NANOS = 10_000_000;
 
+  /** The same, for writes that hold only {@linkplain Message#patient patient} messages. */
+  private static final long PATIENT_LINGER_NANOS = 30_000_000;
+
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** If the heap allows, above what a few healthy clients can have queued, which is 32 MiB each. */
@@ -58,7 +60,6 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   private final BlockingWork blockingWork = new BlockingWork();
   private final Transport transport;
   private final int id;
-  private final long lingerNanos;
   private final TurnLoop loop;
   private final RandomGenerator random = new SplittableRandom(SEEDS.nextLong());
   private final AtomicReferenceArray<Receiver> receivers =
@@ -66,22 +67,19 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   private final List<Consumer<Address>> disconnectListeners = new CopyOnWriteArrayList<>();
   private final Map<Address, RemotePeer> remotePeers = new ConcurrentHashMap<>();
   private final Map<Integer, LocalPeer> localPeers = new ConcurrentHashMap<>();
-  private final Queue<PackingPeer> unsent = new ArrayDeque<>();
-  private final Queue<PackingPeer> unsentFar = new ArrayDeque<>();
+  private final Rounds near;
+  private final Rounds far = new Rounds(this, FAR_LINGER_NANOS);
+  private final Rounds farAndPatient = new Rounds(this, PATIENT_LINGER_NANOS);
   private final Set<Connection> connections = new HashSet<>();
   private final Hoard hoard = new Hoard(HOARD_BYTES);
   private final Allowances allowances = new Allowances();
-  private long nextSendNanos = System.nanoTime();
-  private long nextFarSendNanos = nextSendNanos;
-  private boolean lingering;
-  private boolean lingeringFar;
   private boolean sweeping;
   private volatile boolean closed;
 
   Endpoint(Transport transport, int id, long lingerNanos) {
     this.transport = transport;
     this.id = id;
-    this.lingerNanos = lingerNanos;
+    this.near = new Rounds(this, lingerNanos);
     this.loop = new TurnLoop("tern-loop-" + id, transport.sockets(), this::endTurn);
   }
 
@@ -204,8 +202,7 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     Runnable finish =
         () -> {
           closed = true;
-          unsent.addAll(unsentFar);
-          sendAll();
+          List.of(near, far, farAndPatient).forEach(Rounds::flush);
           loop.stop();
         };
     if (inLoop()) {
@@ -262,8 +259,12 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     }
   }
 
-  void sendAfterTurn(PackingPeer peer, boolean far) {
-    (far ? unsentFar : unsent).add(peer);
+  void sendAfterTurn(PackingPeer peer, boolean toOtherRegion) {
+    (toOtherRegion ? far : near).add(peer);
+  }
+
+  void sendAtLeisure(PackingPeer peer) {
+    farAndPatient.add(peer);
   }
 
   /** Sweeps a connection until it closes. */
@@ -285,44 +286,9 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   }
 
   private void endTurn() {
-    if (!unsentFar.isEmpty()) {
-      releaseFar();
-    }
-    if (unsent.isEmpty() || lingering) {
-      return;
-    }
-    if (lingerNanos > 0) {
-      long now = nanos();
-      if (now - nextSendNanos < 0) {
-        lingering = true;
-        schedule(nextSendNanos - now, () -> lingering = false);
-        return;
-      }
-      nextSendNanos = now + lingerNanos;
-    }
-    sendAll();
-  }
-
-  private void releaseFar() {
-    long waitNanos = nextFarSendNanos - nanos();
-    if (waitNanos <= 0) {
-      nextFarSendNanos = nanos() + FAR_LINGER_NANOS;
-      unsent.addAll(unsentFar);
-      unsentFar.clear();
-    } else if (!lingeringFar) {
-      lingeringFar = true;
-      schedule(waitNanos, () -> lingeringFar = false);
-    }
-  }
-
-  private void sendAll() {
-    for (PackingPeer peer = unsent.poll(); peer != null; peer = unsent.poll()) {
-      try {
-        peer.flush();
-      } catch (RuntimeException | Error e) {
-        LOG.error("Sending to {} failed, and its messages are lost", peer, e);
-      }
-    }
+    near.turnEnded();
+    far.turnEnded();
+    farAndPatient.turnEnded();
   }
 
   private void runGuarded(Runnable task) {

@@ -6,10 +6,14 @@ import dev.tern.core.port.Peer;
 /** A peer that gathers the messages of a turn, to pass them on together. */
 abstract sealed class PackingPeer implements Peer
     permits LocalPeer, RemotePeer, InboundPeer, ClientPeer {
+  /** A write this large has nothing more to gain by waiting. */
+  private static final int MOST_PATIENT_BYTES = 32 << 10;
+
   final Endpoint endpoint;
   final FrameWriter frames = new FrameWriter();
   private final boolean far;
   private boolean flushDue;
+  private boolean leisurelyFlushDue;
 
   PackingPeer(Endpoint endpoint, boolean far) {
     this.far = far;
@@ -28,15 +32,22 @@ abstract sealed class PackingPeer implements Peer
       return false;
     }
     frames.add(message);
-    if (!flushDue) {
+    if (flushDue) {
+      return true;
+    }
+    if (!far || !message.patient() || frames.size() > MOST_PATIENT_BYTES) {
       flushDue = true;
       arrangeFlush();
+    } else if (!leisurelyFlushDue) {
+      leisurelyFlushDue = true;
+      endpoint.sendAtLeisure(this);
     }
     return true;
   }
 
   final void flush() {
     flushDue = false;
+    leisurelyFlushDue = false;
     if (frames.size() > 0) {
       passOn();
     }

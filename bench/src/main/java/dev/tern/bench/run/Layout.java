@@ -29,7 +29,7 @@ final class Layout {
   /**
    * A node this busy keeps its optimizing compiler even on a machine with fewer cores than nodes.
    */
-  private static final int WORTH_OPTIMIZING_PER_S = 2500;
+  private static final int WORTH_OPTIMIZING_PER_S = 500;
 
   /** Half a loop's time is left for bursts, and for the shards of a node that fails. */
   private static final int LOOP_MICROS_A_SECOND = 500_000;
@@ -108,7 +108,7 @@ final class Layout {
         .basePort(options.basePort() > 0 ? options.basePort() : ClusterSpec.freeBasePort())
         .jvmOptions(jvmOptions(world))
         .apps(List.of(ClusterSpec.appOf(Ledger.class)))
-        .settings(options.settings())
+        .settings(Tuning.settings(workload, options.settings()))
         .secured(options.secured())
         .faultShim(true)
         .attached(true)

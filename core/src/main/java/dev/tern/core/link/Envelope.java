@@ -39,6 +39,14 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
     return Protocol.SHARD;
   }
 
+  /** A copy has answered its callers already, so only its first use waits for any of these. */
+  @Override
+  public boolean patient() {
+    return body instanceof ShardMessage.Submit
+        || body instanceof ShardMessage.Cached
+        || body instanceof ShardMessage.ToCopy;
+  }
+
   @Override
   public void write(Output out) {
     out.writeVarLong(from).writeVarLong(to).writeVarLong(shard);

@@ -7,4 +7,9 @@ public interface Message {
   Protocol protocol();
 
   void write(Output out);
+
+  /** Whether it may wait some tens of milliseconds for company. It is never overtaken. */
+  default boolean patient() {
+    return false;
+  }
 }

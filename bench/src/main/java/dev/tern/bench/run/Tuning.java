@@ -1,0 +1,34 @@
+package dev.tern.bench.run;
+
+import dev.tern.bench.workload.Op;
+import dev.tern.bench.workload.Workload;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The settings that an operator who knew the workload's deadlines and disks would choose. */
+final class Tuning {
+  private static final int LEAST_INTERVAL_US = 1000;
+  private static final int USUAL_INTERVAL_US = 6000;
+
+  /** Of what a slow sync leaves of the deadline. The rest is for the client, the hops and slack. */
+  private static final double INTERVAL_SHARE = 0.4;
+
+  private Tuning() {}
+
+  /** Those settings, under the ones that were asked for. */
+  static Map<String, Object> settings(Workload workload, Map<String, Object> askedFor) {
+    double tightestMs =
+        workload.ops().stream()
+            .filter(op -> !op.kind().multiInstance())
+            .mapToDouble(Op::deadlineMs)
+            .min()
+            .orElse(Double.POSITIVE_INFINITY);
+    double intervalUs = 1000 * INTERVAL_SHARE * (tightestMs - workload.storage().syncMs().p99());
+    Map<String, Object> settings = new TreeMap<>(askedFor);
+    if (intervalUs < USUAL_INTERVAL_US) {
+      settings.putIfAbsent(
+          "host.commit_interval_us", Math.max(LEAST_INTERVAL_US, (int) intervalUs));
+    }
+    return settings;
+  }
+}
