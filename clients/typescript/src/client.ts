@@ -13,6 +13,7 @@ export interface Options extends ConnectionOptions {
 
 interface CallOptions {
   idempotencyKey?: string;
+  traceparent?: string;
   ifVersion?: number;
   view?: View;
   move?: "here";
@@ -111,6 +112,7 @@ export class Tern {
           ),
         ),
       withIdempotencyKey: (idempotencyKey: string) => varied({ idempotencyKey }),
+      withTraceparent: (traceparent: string) => varied({ traceparent }),
       ifVersion: (ifVersion: number) => varied({ ifVersion }),
       withView: (view: View) => varied({ view }),
       moveHere: () => varied({ move: "here" }),

@@ -76,6 +76,8 @@ export type Reference<I extends "single" | "multi", M extends Methods> = Results
   watching(): Watches<M["queries"]>;
   /** Names the call, so that repeating it, even from another client, applies it once. */
   withIdempotencyKey(name: string): Reference<I, M>;
+  /** Hangs the spans of the call under the one that this W3C `traceparent` names. */
+  withTraceparent(traceparent: string): Reference<I, M>;
   /** Has an update rejected unless the actor is at this version. */
   ifVersion(version: number): Reference<I, M>;
 } & (I extends "multi"

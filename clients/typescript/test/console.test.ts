@@ -1,18 +1,156 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { launchChromium, openPage, screenshot } from "./support/chromium.js";
-import { Cluster } from "./support/cluster.js";
+import { after, before, describe, test, type TestContext } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { launchChromium, screenshot } from "./support/chromium.js";
+import { Cluster, eventually, tern } from "./support/cluster.js";
 
-test("the console shows the node that serves it", async (t) => {
-  const cluster = await Cluster.up(1, 1);
-  t.after(() => cluster.down());
-  const browser = await launchChromium();
-  t.after(() => browser.close());
-  const node = cluster.region(0).nodes[0]!;
+const HOSTILE_KEY = `<img src=x onerror="document.body.remove()">/&`;
 
-  const page = await openPage(browser, node.http);
+describe("the console, on three regions under TLS and tokens", () => {
+  let cluster: Cluster;
+  let browser: Browser;
+  let tokens: { observer: string; service: string; player: string };
 
-  await page.getByText(node.name).first().waitFor();
-  await screenshot(page, "console");
-  assert.deepEqual(page.errors, []);
+  before(async () => {
+    [cluster, browser] = await Promise.all([Cluster.up(3, 1, "--secure"), launchChromium()]);
+    const token = async (...words: string[]) => (await tern("token", "--dir", cluster.dir, ...words)).trim();
+    const [observer, service, player] = await Promise.all([
+      token("olga", "--role", "observer"),
+      token("game", "--role", "service"),
+      token("ana"),
+    ]);
+    tokens = { observer, service, player };
+  });
+  after(() => Promise.all([browser?.close(), cluster?.down()]));
+
+  const urlOf = (region: number) => cluster.region(region).nodes[0]!.http;
+
+  /** A page that answers the browser's prompt with a token. */
+  async function pageWith(t: TestContext, token: string): Promise<Page> {
+    const page = await browser.newPage({
+      viewport: { width: 1200, height: 800 },
+      ignoreHTTPSErrors: true,
+      httpCredentials: { username: "", password: token },
+    });
+    page.setDefaultTimeout(60_000);
+    t.after(() => page.close());
+    return page;
+  }
+
+  /** Opens the console. The test fails if it throws, breaks its policy or asks another host. */
+  async function open(t: TestContext, region: number): Promise<Page> {
+    const page = await pageWith(t, tokens.observer);
+    const faults: string[] = [];
+    page.on("pageerror", (error) => faults.push(error.message));
+    page.on("console", (line) => line.text().includes("Security Policy") && faults.push(line.text()));
+    page.on("request", (asked) => asked.url().startsWith(urlOf(region)) || faults.push(asked.url()));
+    t.after(() => assert.deepEqual(faults, []));
+    await page.goto(urlOf(region));
+    return page;
+  }
+
+  async function call(page: Page, region: number, path: string, data: unknown[], name = ""): Promise<boolean> {
+    const headers = { Authorization: `Bearer ${tokens.service}`, ...(name && { "Idempotency-Key": name }) };
+    return (await page.request.post(`${urlOf(region)}/v1/actors/${path}`, { headers, data })).ok();
+  }
+
+  const verdict = (page: Page, words: string) => page.getByRole("status").getByText(words).waitFor();
+
+  const fact = (page: Page, name: string, value: string) =>
+    page.locator("#actor dl div", { hasText: name }).getByText(value, { exact: true }).waitFor();
+
+  test("a player's token opens nothing", async (t) => {
+    const page = await pageWith(t, tokens.player);
+
+    for (const path of ["/", "/console/main.js", "/v1/cluster", "/v1/inspect/Player/ana"]) {
+      const headers = { Authorization: `Bearer ${tokens.player}` };
+      assert.equal((await page.request.get(urlOf(0) + path, { headers })).status(), 403, path);
+    }
+  });
+
+  test("it shows every region, and a hot actor whose key is markup as mere text", async (t) => {
+    const page = await open(t, 0);
+    await verdict(page, "All is well: 3 nodes in 3 regions");
+    await eventually("every link to be measured", async () => (await page.locator(".link.whole").count()) === 3);
+
+    const actor = `Player/${encodeURIComponent(HOSTILE_KEY)}`;
+    await eventually("an update", () => call(page, 1, `${actor}/earn`, [1], "once"));
+    const hot = page.locator("#hottest button", { hasText: HOSTILE_KEY });
+    let calling = true;
+    const calls = eventually("the actor to be seen", async () => (await call(page, 1, `${actor}/gold`, []), !calling));
+    await hot.click();
+    await page.locator("[data-field=callsPerSecond] output", { hasText: /^[1-9]/ }).waitFor();
+    await page.locator("[data-field=p99Ms] output", { hasText: /\d/ }).waitFor();
+    calling = false;
+    await calls;
+
+    await fact(page, "Owner", cluster.region(1).name);
+    await fact(page, "Version", "1");
+    assert.equal(await page.locator("img").count(), 0);
+    await page.getByRole("button", { name: cluster.region(2).nodes[0]!.name }).click();
+    await page.locator("#node-detail tr", { hasText: "shards-0" }).getByText("leading").waitFor();
+    await screenshot(page, "console");
+  });
+
+  test("a partition is plain from both sides, with the updates that wait behind it", async (t) => {
+    const [first, second, far] = [0, 1, 2].map((index) => cluster.region(index).name) as [string, string, string];
+    const [outside, inside] = await Promise.all([open(t, 0), open(t, 2)]);
+    await eventually("a sequencer", () => call(outside, 0, "MultiLog/log/append", ["a"], "a"));
+    await eventually("a copy", () => call(inside, 2, "MultiLog/log/entries?view=latest", []));
+    await eventually("its first push", () => call(inside, 2, "MultiLog/log/entries", []));
+
+    await cluster.fault("cut", far, first);
+    await cluster.fault("cut", far, second);
+    for (const entry of ["b", "c"]) {
+      await eventually("an update", () => call(inside, 2, "MultiLog/log/append?wait=tentative", [entry], entry));
+    }
+
+    await verdict(outside, `Partition: ${far} is cut off, or down`);
+    await verdict(inside, `Partition: this region, ${far}, is cut off from all others`);
+    for (const page of [outside, inside]) {
+      assert.equal(await page.locator(".link.cut").count(), 2);
+      assert.equal(await page.locator(".region.severed").getAttribute("data-region"), far);
+    }
+    await inside.getByLabel("Actor type").selectOption("MultiLog");
+    await inside.getByLabel("Key").fill("log");
+    await inside.getByRole("button", { name: "Look up" }).click();
+    await fact(inside, "Pending updates", "2");
+    await inside.locator("[data-field=backlog] output", { hasText: /^2$/ }).waitFor();
+    await screenshot(inside, "console-cut-off");
+
+    await cluster.fault("heal");
+    await verdict(inside, "All is well");
+    await fact(inside, "Pending updates", "0");
+    await fact(inside, "Version", "3");
+  });
+
+  test("among 200 nodes, the silent one is named and the page stays short", async (t) => {
+    const page = await open(t, 0);
+    // The real report, with its first region's one node repeated.
+    await page.route("**/v1/cluster*", async (route) => {
+      const json = await (await route.fetch({ headers: { Authorization: `Bearer ${tokens.observer}` } })).json();
+      const { report } = json.regions.find((region: { name: string }) => region.name === json.region);
+      report.nodes = Array.from({ length: 200 }, (_, index) => ({
+        ...report.nodes[0],
+        name: `many-${index}`,
+        state: index === 137 ? "SILENT" : "READY",
+      }));
+      await route.fulfill({ json });
+    });
+
+    await page.locator(".node", { hasText: "many-137" }).getByText("silent").waitFor();
+    assert.equal(await page.locator(".square").count(), 200);
+    assert.ok((await page.locator("#fleet").boundingBox())!.height < 300);
+    await screenshot(page, "console-large");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+
+  test("it says so when its own node has died, and does not go on showing health", async (t) => {
+    const page = await open(t, 1);
+    await verdict(page, "All is well");
+
+    process.kill(cluster.region(1).nodes[0]!.pid, "SIGKILL");
+
+    await verdict(page, "This node does not answer");
+  });
 });

@@ -1,19 +1,132 @@
 package dev.tern.cli;
 
+import dev.tern.core.access.Role;
+import dev.tern.local.Credentials;
 import dev.tern.local.Cut;
 import dev.tern.local.LocalCluster;
+import dev.tern.local.LocalClusterException;
 import dev.tern.local.LocalNode;
+import dev.tern.local.NodeState;
+import dev.tern.server.sight.Json;
+import dev.tern.server.sight.Overview;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
-@Command(name = "status", description = "Show a local cluster's nodes and cuts.")
-final class StatusCommand extends ClusterCommand implements Runnable {
+@Command(
+    name = "status",
+    description = "Show a cluster's health. Exits with 0 if all is well, and with 3 if not.",
+    sortOptions = false)
+final class StatusCommand implements Callable<Integer> {
+  private static final int UNWELL = 3;
+  private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+  @ArgGroup(multiplicity = "1")
+  CallCommand.Where where;
+
+  @Option(
+      names = "--authority",
+      paramLabel = "PEM",
+      description = "The certificate that vouches for the node at --url.")
+  @Nullable Path authority;
+
+  @Option(names = "--json", description = "Print the node's report as it is.")
+  boolean json;
+
+  @Spec CommandSpec command;
+
   @Override
-  public void run() {
-    describe(cluster()).forEach(this::say);
+  public Integer call() throws InterruptedException {
+    Optional<byte[]> report =
+        where.dir == null
+            ? Optional.of(
+                fetch(
+                    Objects.requireNonNull(where.url),
+                    authority == null ? null : Credentials.trusting(authority),
+                    System.getenv("TERN_TOKEN")))
+            : askLocal(LocalCluster.open(where.dir));
+    if (report.isEmpty()) {
+      command.commandLine().getErr().println("No node runs. Start the cluster with 'tern up'.");
+      return UNWELL;
+    }
+    Overview overview = Json.read(report.get(), Overview.class);
+    (json ? List.of(new String(report.get(), StandardCharsets.UTF_8)) : StatusText.of(overview))
+        .forEach(this::say);
+    return overview.problems().isEmpty() ? 0 : UNWELL;
   }
 
+  private Optional<byte[]> askLocal(LocalCluster cluster) throws InterruptedException {
+    if (!json) {
+      describe(cluster).forEach(this::say);
+      say("");
+    }
+    List<LocalNode> running =
+        cluster.nodes().stream().filter(it -> it.state() == NodeState.RUNNING).toList();
+    if (running.isEmpty()) {
+      return Optional.empty();
+    }
+    URI node =
+        running.stream()
+            .filter(it -> cluster.isReady(it.name()))
+            .findFirst()
+            .orElse(running.getFirst())
+            .http();
+    return Optional.of(
+        cluster.credentials() instanceof Credentials local
+            ? fetch(node, local.trust(), local.token("tern", Role.OBSERVER))
+            : fetch(node, null, null));
+  }
+
+  private static byte[] fetch(URI node, @Nullable SSLContext trust, @Nullable String token)
+      throws InterruptedException {
+    HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    if (trust != null) {
+      client.sslContext(trust);
+    }
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(node.resolve("/v1/cluster")).timeout(PATIENCE);
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    try (HttpClient http = client.build()) {
+      HttpResponse<byte[]> response =
+          http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+      if (response.statusCode() != 200) {
+        throw new LocalClusterException(
+            node
+                + " answered "
+                + response.statusCode()
+                + ": "
+                + new String(response.body(), StandardCharsets.UTF_8).strip());
+      }
+      return response.body();
+    } catch (IOException e) {
+      throw new LocalClusterException(node + " gave no answer (" + e + "). Is it up?", e);
+    }
+  }
+
+  private void say(String line) {
+    command.commandLine().getOut().println(line);
+  }
+
+  /** A local cluster's processes and cuts, which no node can tell. */
   static List<String> describe(LocalCluster cluster) {
     List<LocalNode> nodes = cluster.nodes();
     int width = nodes.stream().mapToInt(node -> node.name().length()).max().orElse(1);

@@ -43,6 +43,7 @@ final class ActorReader {
           "to",
           "self",
           "withIdempotencyKey",
+          "withTraceparent",
           "ifVersion",
           "moveHere",
           "withView",

@@ -8,12 +8,15 @@ import dev.tern.core.host.HostSettings;
 import dev.tern.core.store.Store;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.Gateway;
+import dev.tern.server.sight.Recorder;
+import dev.tern.server.sight.Spans;
 import dev.tern.store.raft.StoreAdapters;
 import dev.tern.transport.Endpoint;
 import java.util.concurrent.CompletableFuture;
 
 /** One thread that hosts shards, and all that lives on it. */
-record HostLoop(Endpoint endpoint, StoreAdapters stores, Membership membership, Host host) {
+record HostLoop(
+    Endpoint endpoint, StoreAdapters stores, Membership membership, Host host, Recorder recorder) {
   static CompletableFuture<HostLoop> start(
       Endpoint endpoint, NodeConfig config, Catalog catalog, Backing backing) {
     return endpoint.submit(() -> wire(endpoint, config, catalog, backing));
@@ -39,7 +42,11 @@ record HostLoop(Endpoint endpoint, StoreAdapters stores, Membership membership, 
             .withLeaseMs(config.host().leaseMs());
     Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);
     membership.start(host);
-    return new HostLoop(loop, stores, membership, host);
+    return new HostLoop(loop, stores, membership, host, new Recorder(loop, membership, host));
+  }
+
+  void traceWith(Spans spans) {
+    endpoint.execute(() -> host.meters().traceWith(spans.tracer(endpoint)));
   }
 
   Gateway gateway() {

@@ -6,7 +6,9 @@ import dev.tern.core.Catalog;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.ConfigFile;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.config.SightConfig;
 import dev.tern.server.security.Access;
+import dev.tern.server.sight.JsonLogs;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +45,9 @@ public final class NodeMain {
     try {
       var config = ConfigFile.read(configFile);
       CompletableFuture.allOf(rocks, logs).join();
+      if (config.sight().logFormat() == SightConfig.LogFormat.JSON) {
+        JsonLogs.start(config);
+      }
       TernNode node = TernNode.start(config);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "tern-stop"));
       OptimizingCompiler.yieldToCalls();

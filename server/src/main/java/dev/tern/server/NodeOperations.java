@@ -8,10 +8,17 @@ import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.Gateway;
 import dev.tern.server.http.Operations;
+import dev.tern.server.sight.Lookout;
+import dev.tern.server.sight.Recorder;
+import dev.tern.server.sight.Subject;
 import dev.tern.store.raft.StoreNode;
+import dev.tern.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +28,31 @@ final class NodeOperations implements Operations {
   private final Parts parts;
   private final Catalog catalog;
   private final Reporter reporter;
+  private final Subject subject;
+  private final Lookout lookout;
+  private final Map<Integer, LongAdder> responses = new ConcurrentHashMap<>();
   private @Nullable CompletableFuture<Void> hostsDrained;
   private @Nullable CompletableFuture<Void> replicasDrained;
 
-  NodeOperations(NodeConfig config, Parts parts, Catalog catalog, Reporter reporter) {
+  NodeOperations(
+      NodeConfig config, Parts parts, Catalog catalog, Reporter reporter, Transport transport) {
     this.config = config;
     this.parts = parts;
     this.catalog = catalog;
     this.reporter = reporter;
+    Gateway first = parts.gateways().getFirst();
+    List<Recorder> recorders = parts.hosts().stream().map(HostLoop::recorder).toList();
+    this.subject =
+        new Subject(
+            config,
+            catalog,
+            recorders,
+            first.endpoint(),
+            first.routes(),
+            parts::replicas,
+            this::waitingFor,
+            responses);
+    this.lookout = Lookout.start(transport, subject);
   }
 
   @Override
@@ -88,8 +112,23 @@ final class NodeOperations implements Operations {
   }
 
   @Override
+  public void responded(int code) {
+    responses.computeIfAbsent(code, _ -> new LongAdder()).increment();
+  }
+
+  @Override
   public CompletableFuture<String> metrics() {
-    return reporter.scrape();
+    return reporter.scrape(subject);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> overview(int historyS) {
+    return lookout.overview(historyS);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> inspect(String type, String key) {
+    return lookout.inspect(type, key);
   }
 
   @Override

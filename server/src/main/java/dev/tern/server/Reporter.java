@@ -1,5 +1,7 @@
 package dev.tern.server;
 
+import dev.tern.server.sight.NodeMetrics;
+import dev.tern.server.sight.Subject;
 import dev.tern.transport.Traffic;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -24,12 +26,11 @@ final class Reporter implements AutoCloseable {
           TimeUnit.MINUTES,
           new ArrayBlockingQueue<>(MOST_WAITING),
           Thread.ofPlatform().name("tern-reporter").daemon().factory());
-  private final Parts parts;
+
   private final Traffic traffic;
   private volatile @Nullable NodeMetrics metrics;
 
-  Reporter(Parts parts, Traffic traffic) {
-    this.parts = parts;
+  Reporter(Traffic traffic) {
     this.traffic = traffic;
   }
 
@@ -41,12 +42,12 @@ final class Reporter implements AutoCloseable {
     }
   }
 
-  CompletableFuture<String> scrape() {
+  CompletableFuture<String> scrape(Subject subject) {
     return render(
         () -> {
           NodeMetrics made = metrics;
           if (made == null) {
-            made = new NodeMetrics(parts, traffic);
+            made = new NodeMetrics(subject, traffic);
             metrics = made;
           }
           return made.scrape();

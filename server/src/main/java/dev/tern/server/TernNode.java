@@ -7,10 +7,12 @@ import dev.tern.server.config.NetworkConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.HttpServer;
 import dev.tern.server.security.Access;
+import dev.tern.server.sight.Spans;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -61,9 +63,14 @@ public final class TernNode implements AutoCloseable {
       if (parts.store() != null) {
         stops.push(() -> await("close the replicas", parts.store().stop(), 15));
       }
-      Reporter reporter = new Reporter(parts, transport.traffic());
+      if (config.sight().collector() instanceof URI collector) {
+        Spans spans = new Spans(config, collector);
+        stops.push(spans::close);
+        parts.hosts().forEach(it -> it.traceWith(spans));
+      }
+      Reporter reporter = new Reporter(transport.traffic());
       stops.push(reporter::close);
-      operations = new NodeOperations(config, parts, catalog, reporter);
+      operations = new NodeOperations(config, parts, catalog, reporter, transport);
       HttpServer http = new HttpServer(config, transport, parts.gateways(), access, operations);
       stops.push(() -> await("finish the HTTP requests", http.finish(), 3));
       stops.push(() -> await("hand over the shards", operations.drainHosts(), 10));

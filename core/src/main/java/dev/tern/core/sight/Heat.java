@@ -24,9 +24,13 @@ public final class Heat {
 
   private final Map<ActorId, Tally> tallies = new HashMap<>();
 
+  /** Whether any call has gone unpicked in this period. */
+  private boolean sampled;
+
   Heat() {}
 
   void add(ActorId actor, long weight) {
+    sampled |= weight > 1;
     Tally tally =
         tallies.size() < MOST_TALLIED
             ? tallies.computeIfAbsent(actor, _ -> new Tally())
@@ -41,12 +45,13 @@ public final class Heat {
   List<Spot> take() {
     List<Spot> hottest =
         tallies.entrySet().stream()
-            .filter(it -> it.getValue().picks >= Math.min(TELLING_PICKS, it.getValue().calls))
+            .filter(it -> !sampled || it.getValue().picks >= TELLING_PICKS)
             .map(it -> new Spot(it.getKey(), it.getValue().calls))
             .sorted(Comparator.comparingLong(Spot::calls).reversed())
             .limit(SHOWN)
             .toList();
     tallies.clear();
+    sampled = false;
     return hottest;
   }
 }

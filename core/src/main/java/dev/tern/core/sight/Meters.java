@@ -17,17 +17,17 @@ public final class Meters {
     private final long beganNanos = loop.nanos();
     private final ActorMethod method;
     private final long weight;
-    private final Tracer.@Nullable Span span;
+    private final Tracer.@Nullable Leg leg;
 
-    private Probe(ActorMethod method, long weight, Tracer.@Nullable Span span) {
+    private Probe(ActorMethod method, long weight, Tracer.@Nullable Leg leg) {
       this.method = method;
       this.weight = weight;
-      this.span = span;
+      this.leg = leg;
     }
 
     /** The call as this host is to run it, so that what it leads to hangs under its span. */
     public CallMessage.Call adopt(CallMessage.Call call) {
-      return span == null ? call : call.withTrace(span.trace());
+      return leg == null ? call : call.withTrace(leg.trace());
     }
 
     public void end(@Nullable Answer answer) {
@@ -37,8 +37,8 @@ public final class Meters {
                 new MethodName(method.type().name(), method.name()), _ -> new Histogram())
             .record((loop.nanos() - beganNanos) / 1000, weight);
       }
-      if (span != null) {
-        span.end(answer);
+      if (leg != null) {
+        leg.end(answer);
       }
     }
   }
@@ -73,11 +73,11 @@ public final class Meters {
     if (weight > 0 && !forwarded) {
       heat.add(call.actor(), weight);
     }
-    Tracer.Span span =
+    Tracer.Leg leg =
         call.trace() instanceof Trace parent
             ? tracer.begin(parent, method, call.actor(), forwarded)
             : null;
-    return new Probe(method, forwarded ? 0 : weight, span);
+    return new Probe(method, forwarded ? 0 : weight, leg);
   }
 
   /** A copy, of all time. */

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 public interface Tracer {
   Tracer NONE = (_, _, _, _) -> null;
 
-  /** One host's part in one attempt at a call. */
-  interface Span {
+  /** One host's part in one attempt at a call, which becomes one span. */
+  interface Leg {
     /** What the calls that follow from this one carry. */
     Trace trace();
 
@@ -22,5 +22,5 @@ public interface Tracer {
   }
 
   /** Null if the attempt is not recorded here, in which case it carries its parent on. */
-  @Nullable Span begin(Trace parent, ActorMethod method, ActorId actor, boolean forwarded);
+  @Nullable Leg begin(Trace parent, ActorMethod method, ActorId actor, boolean forwarded);
 }

@@ -1,6 +1,7 @@
 package dev.tern.core.sight;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tern.core.ActorId;
 import java.util.List;
@@ -33,20 +34,24 @@ class SamplingTest {
   @Test
   void aHotActorStandsOutOfACrowdThoughItsCallsComeInARhythm() {
     ActorId hot = ActorId.of(1, "hot");
-    for (int period = 0; period < 2; period++) {
-      heat.take();
-      sampler.nextPeriod();
-      for (int call = 0; call < 511 * 200; call++) {
+    int periods = 50;
+    long callsAPeriod = 100_000;
+    long estimate = 0;
+    for (int period = 0; period < periods; period++) {
+      for (int call = 0; call < callsAPeriod; call++) {
         long weight = sampler.weigh();
         if (weight > 0) {
           heat.add(call % 4 == 0 ? hot : ActorId.of(1, "player-" + call), weight);
         }
       }
+      sampler.nextPeriod();
+      List<Heat.Spot> hottest = heat.take();
+      assertThat(hottest).extracting(Heat.Spot::actor).containsExactly(hot);
+      estimate += hottest.getFirst().calls();
     }
 
-    List<Heat.Spot> hottest = heat.take();
-    assertThat(hottest).extracting(Heat.Spot::actor).containsExactly(hot);
-    assertThat(hottest.getFirst().calls()).isBetween(20_000L, 31_000L);
+    // One period's estimate is off by about 9%, and so the sum by about 1.3%.
+    assertThat(estimate).isCloseTo(periods * callsAPeriod / 4L, withinPercentage(4));
   }
 
   @Test

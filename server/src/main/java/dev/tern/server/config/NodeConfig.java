@@ -19,6 +19,7 @@ public record NodeConfig(
     NetworkConfig network,
     HostConfig host,
     StoreConfig store,
+    SightConfig sight,
     @Nullable SecurityConfig security) {
 
   /** What a node does. Every node also answers HTTP. */
@@ -58,6 +59,7 @@ public record NodeConfig(
             network,
             HostConfig.read(settings, base),
             StoreConfig.read(settings, self),
+            SightConfig.read(settings),
             security);
     settings.rejectUnknown();
     config.checkRoles();

@@ -5,6 +5,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.Trace;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.access.GuardedCaller;
@@ -13,6 +14,7 @@ import dev.tern.core.access.Policy;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.server.json.JsonCalls;
 import dev.tern.server.json.OpenApi;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -39,12 +41,10 @@ final class ActorRoutes {
 
   /** {@code /v1/actors/{type}/{key}/{method}} */
   void call(
-      Pass pass,
-      Target target,
-      List<String> idempotencyKeys,
-      byte[] body,
-      Consumer<Response> respond) {
-    Request request = request(target, idempotencyKeys, body);
+      Pass pass, Target target, HttpHeaders headers, byte[] body, Consumer<Response> respond) {
+    Request request =
+        request(target, headers.getAll("Idempotency-Key"), body)
+            .withTrace(Trace.parse(headers.get("traceparent")));
     ActorMethod method = request.method();
     boolean awaitVerdict = target.choice("wait", WAITS).equals("confirmed");
     callerFor(pass)

@@ -213,7 +213,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       // A client that was refused before it sent its body may or may not send it now.
       finishing |= exchange.takeContinue();
       boolean keepAlive = !finishing || !open.isEmpty();
-      channel.write(exchange.encode(keepAlive)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      var response = exchange.encode(keepAlive);
+      router.responded(response.status().code());
+      channel.write(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
       // From here the loop's hoard answers for it, so a slow reader holds none of the budget.
       exchange.release();
     }

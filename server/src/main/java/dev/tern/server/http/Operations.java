@@ -19,6 +19,15 @@ public interface Operations {
   /** A JSON object. */
   CompletableFuture<byte[]> status();
 
+  /** The whole cluster as a JSON object, with so many seconds of history. It may take 4 s. */
+  CompletableFuture<byte[]> overview(int historyS);
+
+  /** Where one actor is, as a JSON object. It may take 4 s. */
+  CompletableFuture<byte[]> inspect(String type, String key);
+
+  /** Counts a response of the HTTP port, which may have been refused before any host saw it. */
+  void responded(int code);
+
   /** Prometheus text. */
   CompletableFuture<String> metrics();
 

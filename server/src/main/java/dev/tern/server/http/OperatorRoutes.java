@@ -2,26 +2,23 @@ package dev.tern.server.http;
 
 import dev.tern.server.config.Values;
 import dev.tern.server.http.Operations.Progress;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
-/** The paths that an operator uses. Each future completes, normally, on any thread, within 2 s. */
+/**
+ * The paths that an operator uses. Each future completes, normally, on any thread, within 2 s, or 5
+ * s if it asks other regions.
+ */
 final class OperatorRoutes {
   private static final long DEADLINE_MS = 1500;
+  private static final long SURVEY_DEADLINE_MS = 4800;
   private static final String TEXT = "text/plain; charset=utf-8";
 
   static final Response HEALTHY = Response.text(200, TEXT, "ok\n");
-  static final Response CONSOLE =
-      new Response(200, "text/html; charset=utf-8", consolePage())
-          .with(Map.of("X-Frame-Options", "DENY"));
 
   private final Operations operations;
   private final String region;
@@ -29,6 +26,10 @@ final class OperatorRoutes {
   OperatorRoutes(Operations operations, String region) {
     this.operations = operations;
     this.region = region;
+  }
+
+  void responded(int code) {
+    operations.responded(code);
   }
 
   CompletableFuture<Response> ready() {
@@ -42,6 +43,21 @@ final class OperatorRoutes {
 
   CompletableFuture<Response> status() {
     return respond(operations.status(), json -> new Response(200, Response.JSON, json));
+  }
+
+  CompletableFuture<Response> overview(Target target) {
+    target.allowOnly(List.of("seconds"));
+    String seconds = target.parameters().getOrDefault("seconds", "10");
+    if (!seconds.matches("[0-9]{1,6}")) {
+      throw BadRequest.malformed(
+          "seconds cannot be \"" + seconds + "\"; say how much history is wanted, up to 300");
+    }
+    return survey(operations.overview(Integer.parseInt(seconds)));
+  }
+
+  CompletableFuture<Response> inspect(Target target) {
+    target.allowOnly(List.of());
+    return survey(operations.inspect(target.path().get(2), target.path().get(3)));
   }
 
   CompletableFuture<Response> metrics() {
@@ -84,11 +100,20 @@ final class OperatorRoutes {
         });
   }
 
+  private static CompletableFuture<Response> survey(CompletableFuture<byte[]> json) {
+    return respond(json, it -> new Response(200, Response.JSON, it), SURVEY_DEADLINE_MS);
+  }
+
   private static <T> CompletableFuture<Response> respond(
       CompletableFuture<T> outcome, Function<T, Response> render) {
+    return respond(outcome, render, DEADLINE_MS);
+  }
+
+  private static <T> CompletableFuture<Response> respond(
+      CompletableFuture<T> outcome, Function<T, Response> render, long deadlineMs) {
     return outcome
         .thenApply(render)
-        .orTimeout(DEADLINE_MS, TimeUnit.MILLISECONDS)
+        .orTimeout(deadlineMs, TimeUnit.MILLISECONDS)
         .exceptionally(OperatorRoutes::failed);
   }
 
@@ -100,13 +125,5 @@ final class OperatorRoutes {
       case TimeoutException _ -> Response.unavailable("no answer came in time; ask again");
       default -> Response.unavailable(failure.getMessage() + "; ask again");
     };
-  }
-
-  private static byte[] consolePage() {
-    try (InputStream page = OperatorRoutes.class.getResourceAsStream("console.html")) {
-      return page.readAllBytes();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

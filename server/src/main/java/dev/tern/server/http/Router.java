@@ -36,6 +36,10 @@ final class Router {
     this.punctuality = new Punctuality(gateway.endpoint(), gateway.routes());
   }
 
+  void responded(int code) {
+    operator.responded(code);
+  }
+
   /** Says that a client has connected. */
   void expect() {
     punctuality.expect();
@@ -87,7 +91,7 @@ final class Router {
     if (target.isUnder("actors", 3)) {
       require(HttpMethod.POST, request);
       if (punctuality.admits(respond)) {
-        actors.call(pass, target, request.headers().getAll("Idempotency-Key"), body, respond);
+        actors.call(pass, target, request.headers(), body, respond);
       }
     } else if (target.isUnder("receipts", 1)) {
       require(HttpMethod.GET, request);
@@ -98,19 +102,27 @@ final class Router {
     } else {
       String path = "/" + String.join("/", target.path());
       var _ =
-          (request.method().equals(HttpMethod.POST) ? post(path, target) : get(path, request))
+          (request.method().equals(HttpMethod.POST)
+                  ? post(path, target)
+                  : get(path, target, request))
               .thenAcceptAsync(respond, gateway.endpoint()::execute);
     }
   }
 
-  private CompletableFuture<Response> get(String path, HttpRequest request) {
+  private CompletableFuture<Response> get(String path, Target target, HttpRequest request) {
     require(HttpMethod.GET, request);
+    if (target.isUnder("inspect", 2)) {
+      return operator.inspect(target);
+    }
+    if (Console.file(path) instanceof Response file) {
+      return CompletableFuture.completedFuture(file);
+    }
     return switch (path) {
-      case "/" -> CompletableFuture.completedFuture(OperatorRoutes.CONSOLE);
       case "/healthz" -> CompletableFuture.completedFuture(OperatorRoutes.HEALTHY);
       case "/readyz" -> operator.ready();
       case "/metrics" -> operator.metrics();
       case "/v1/status" -> operator.status();
+      case "/v1/cluster" -> operator.overview(target);
       case "/v1/openapi.json" -> CompletableFuture.completedFuture(actors.describe());
       case SocketDoor.PATH -> throw BadRequest.malformed("this path takes a WebSocket, version 13");
       default -> throw unknown("GET " + path);

@@ -4,6 +4,7 @@ import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.Trace;
 import dev.tern.core.access.GuardedCaller;
 import dev.tern.core.access.Pass;
 import dev.tern.core.call.CallMessage.Change;
@@ -116,7 +117,9 @@ final class SocketSession {
   }
 
   private Request request(SocketMessage message) {
-    return door.actors().request(message.target(), message.idempotencyKeys(), message.body());
+    return door.actors()
+        .request(message.target(), message.idempotencyKeys(), message.body())
+        .withTrace(Trace.parse(message.textOrNull("traceparent")));
   }
 
   /**

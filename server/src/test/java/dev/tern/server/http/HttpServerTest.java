@@ -294,7 +294,7 @@ class HttpServerTest {
   @Test
   void theOperatorsPathsAnswerEvenWhenTheNodeDoesNot() throws Exception {
     assertThat(Loopback.get(node.port, "/readyz")).isEqualTo(new Reply(503, "the tide\n"));
-    assertThat(Loopback.get(node.port, "/").text()).contains("v1/status");
+    assertThat(Loopback.get(node.port, "/").text()).contains("console/main.js");
     assertThat(Loopback.get(node.port, "/v1/status").outcome()).isEqualTo("503 refused");
     assertThat(post("/v1/keys", "").json().get("key").asText()).startsWith("~1~");
     assertThat(post("/v1/admin/region/leave?heir=mars", "").text()).contains("invalid", "mars");

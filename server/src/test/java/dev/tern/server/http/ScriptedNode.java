@@ -112,6 +112,19 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<byte[]> overview(int historyS) {
+    return status();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> inspect(String type, String key) {
+    return status();
+  }
+
+  @Override
+  public void responded(int code) {}
+
+  @Override
   public CompletableFuture<String> metrics() {
     return new CompletableFuture<>();
   }

@@ -1,0 +1,52 @@
+# promtool test rules alerts.test.yml: an hour in which everything goes wrong fires each alert once.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="tern"}', values: 0x70 }
+      - { series: 'tern_ready', values: 0x70 }
+      - { series: 'tern_link_silence_seconds{region="a",peer_region="b"}', values: 0+60x70 }
+      - { series: 'tern_replica_leading{region="a",group="shards-0"}', values: 0x70 }
+      - { series: 'tern_replica_leading{region="a",group="directory"}', values: 0x70 }
+      - { series: 'tern_replica_applied_index{region="a",group="shards-0",instance="1"}', values: 0+1000x70 }
+      - { series: 'tern_replica_applied_index{region="a",group="shards-0",instance="2"}', values: 0+500x70 }
+      - { series: 'tern_host_call_total{job="tern"}', values: 0+1000x70 }
+      - { series: 'tern_refusals_total{job="tern",reason="overloaded"}', values: 0+20x70 }
+      - { series: 'tern_call_seconds_bucket{le="0.5"}', values: 0+90x70 }
+      - { series: 'tern_call_seconds_bucket{le="1.0"}', values: 0+100x70 }
+      - { series: 'tern_call_seconds_bucket{le="+Inf"}', values: 0+100x70 }
+      - { series: 'tern_commit_seconds_bucket{le="0.1"}', values: 0+90x70 }
+      - { series: 'tern_commit_seconds_bucket{le="0.2"}', values: 0+100x70 }
+      - { series: 'tern_commit_seconds_bucket{le="+Inf"}', values: 0+100x70 }
+      - { series: 'tern_confirmation_lag_seconds_bucket{le="3.0"}', values: 0+90x70 }
+      - { series: 'tern_confirmation_lag_seconds_bucket{le="10.0"}', values: 0+100x70 }
+      - { series: 'tern_confirmation_lag_seconds_bucket{le="+Inf"}', values: 0+100x70 }
+      - { series: 'tern_host_busy_seconds_total', values: 0+57x70 }
+      - { series: 'tern_tentative_backlog', values: 0+10000x70 }
+      - { series: 'tern_host_checksum_mismatch_total', values: 0x60 1x10 }
+      - { series: 'tern_host_shard_crashed_total', values: 0x60 1x10 }
+      - { series: 'disk_free_bytes{job="tern"}', values: 10x70 }
+      - { series: 'disk_total_bytes{job="tern"}', values: 100x70 }
+      - { series: 'tern_region_standing{name="b",standing="lost"}', values: 1x70 }
+      - { series: 'tern_region_standing{name="c",standing="leaving"}', values: 1x70 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - { labels: '{alertname="TernNodeDown"}', value: 1 }
+          - { labels: '{alertname="TernNodeNotReady"}', value: 1 }
+          - { labels: '{alertname="TernRegionUnreachable"}', value: 1 }
+          - { labels: '{alertname="TernStoreHasNoLeader"}', value: 1 }
+          - { labels: '{alertname="TernDirectoryHasNoLeader"}', value: 1 }
+          - { labels: '{alertname="TernReplicaBehind"}', value: 1 }
+          - { labels: '{alertname="TernCallsRefused"}', value: 1 }
+          - { labels: '{alertname="TernCallsSlow"}', value: 1 }
+          - { labels: '{alertname="TernCommitsSlow"}', value: 1 }
+          - { labels: '{alertname="TernLoopSaturated"}', value: 1 }
+          - { labels: '{alertname="TernConfirmationsLag"}', value: 1 }
+          - { labels: '{alertname="TernBacklogNotDraining"}', value: 1 }
+          - { labels: '{alertname="TernCopyDiverged"}', value: 1 }
+          - { labels: '{alertname="TernShardCrashed"}', value: 1 }
+          - { labels: '{alertname="TernDiskFilling"}', value: 1 }
+          - { labels: '{alertname="TernRegionLost"}', value: 1 }
+          - { labels: '{alertname="TernRegionLeavingSlowly"}', value: 1 }

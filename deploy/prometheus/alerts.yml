@@ -1,0 +1,110 @@
+# Suggested alerts, for nodes that are scraped under the job "tern". Tune the thresholds to your load.
+# Each has a runbook under its name in docs/operating/runbooks.md.
+groups:
+  - name: tern
+    rules:
+      - alert: TernNodeDown
+        expr: up{job="tern"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} does not answer scrapes" }
+
+      - alert: TernNodeNotReady
+        expr: tern_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.node }} runs, but is not ready" }
+
+      - alert: TernRegionUnreachable
+        expr: min by (region, peer_region) (tern_link_silence_seconds) > 5
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "No host in {{ $labels.region }} hears from {{ $labels.peer_region }}" }
+
+      - alert: TernStoreHasNoLeader
+        expr: max by (region, group) (tern_replica_leading{group!="directory"}) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "Group {{ $labels.group }} in {{ $labels.region }} has no leader" }
+
+      - alert: TernDirectoryHasNoLeader
+        expr: max(tern_replica_leading{group="directory"}) == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "The directory has no leader" }
+
+      - alert: TernReplicaBehind
+        expr: >-
+          tern_replica_caught_up == 0 or
+          tern_replica_applied_index < on (region, group) group_left max by (region, group) (tern_replica_applied_index offset 1m)
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is behind in group {{ $labels.group }}" }
+
+      - alert: TernCallsRefused
+        expr: >-
+          sum by (job, reason) (rate(tern_refusals_total[5m]))
+          > on (job) group_left 0.01 * sum by (job) (rate(tern_host_call_total[5m]))
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Over 1% of calls are refused as {{ $labels.reason }}" }
+
+      - alert: TernCallsSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (region, type, method, le) (rate(tern_call_seconds_bucket[5m]))) > 0.5
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.type }}/{{ $labels.method }} is slow in {{ $labels.region }}" }
+
+      - alert: TernCommitsSlow
+        expr: histogram_quantile(0.99, sum by (region, le) (rate(tern_commit_seconds_bucket[5m]))) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Commits in {{ $labels.region }} take over 100 ms" }
+
+      - alert: TernLoopSaturated
+        expr: rate(tern_host_busy_seconds_total[5m]) > 0.85
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "Loop {{ $labels.loop }} of {{ $labels.instance }} is nearly always busy" }
+
+      - alert: TernConfirmationsLag
+        expr: >-
+          histogram_quantile(0.99, sum by (region, sequencer_region, le) (rate(tern_confirmation_lag_seconds_bucket[5m]))) > 3
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "Updates from {{ $labels.region }} wait over 3 s for {{ $labels.sequencer_region }}" }
+
+      - alert: TernBacklogNotDraining
+        expr: sum by (region) (min_over_time(tern_tentative_backlog[5m])) > 100000
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Many tentative updates in {{ $labels.region }} have no verdict" }
+
+      - alert: TernCopyDiverged
+        expr: increase(tern_host_checksum_mismatch_total[15m]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "A copy on {{ $labels.instance }} differed from its sequencer" }
+
+      - alert: TernShardCrashed
+        expr: increase(tern_host_shard_crashed_total[15m]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "A shard on {{ $labels.instance }} failed, and was opened afresh" }
+
+      - alert: TernDiskFilling
+        expr: disk_free_bytes{job="tern"} / disk_total_bytes < 0.15
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "The data folder of {{ $labels.instance }} is on a disk that is 85% full" }
+
+      - alert: TernRegionLost
+        expr: max by (name, standing) (tern_region_standing{standing=~"lost|recovering"}) == 1
+        for: 15m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.name }} is still {{ $labels.standing }}" }
+
+      - alert: TernRegionLeavingSlowly
+        expr: max by (name) (tern_region_standing{standing="leaving"}) == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.name }} has been leaving for an hour" }

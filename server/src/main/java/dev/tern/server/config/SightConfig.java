@@ -1,0 +1,37 @@
+package dev.tern.server.config;
+
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code [sight]} table.
+ *
+ * @param collector where spans go, by OTLP over HTTP, or null for nowhere
+ * @param spansASecond the most that the node records
+ */
+public record SightConfig(LogFormat logFormat, @Nullable URI collector, int spansASecond) {
+  /** How a line of the log is written. */
+  public enum LogFormat {
+    TEXT,
+    JSON
+  }
+
+  static SightConfig read(Settings settings) {
+    return new SightConfig(
+        settings.get(
+            "sight.log_format", LogFormat.TEXT, it -> Values.choice(it, LogFormat.values())),
+        settings.optional("sight.otlp_url", SightConfig::collector),
+        settings.number("sight.spans_a_second", 1000, 1, 1_000_000));
+  }
+
+  /**
+   * The exporter logs the URL when it fails, so it may hold no secret, and this error quotes none.
+   */
+  private static URI collector(Object value) {
+    if (value instanceof String url && url.matches("https?://[\\w.:\\[\\]-]+/[\\w./-]*")) {
+      return URI.create(url);
+    }
+    throw new BadConfig(
+        "sight.otlp_url must be a URL such as \"http://127.0.0.1:4318/v1/traces\", with no password or query");
+  }
+}

@@ -1,0 +1,183 @@
+package dev.tern.server.sight;
+
+import static dev.tern.server.sight.Overview.Severity.CRITICAL;
+import static dev.tern.server.sight.Overview.Severity.WARNING;
+
+import dev.tern.server.sight.Overview.Link;
+import dev.tern.server.sight.Overview.Node;
+import dev.tern.server.sight.Overview.Point;
+import dev.tern.server.sight.Overview.Problem;
+import dev.tern.server.sight.Overview.Region;
+import dev.tern.server.sight.Overview.Replica;
+import dev.tern.server.sight.Overview.Report;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Says in words what is wrong with a cluster, from what its regions reported to one of them. */
+final class Diagnosis {
+  private static final String DIRECTORY = "directory";
+  private static final int NAMES_SHOWN = 5;
+  private static final double FAILURES_TOLERATED = 0.01;
+
+  private final String here;
+  private final List<Region> live;
+  private final List<Problem> problems = new ArrayList<>();
+
+  private Diagnosis(String here, List<Region> regions) {
+    this.here = here;
+    this.live = regions.stream().filter(it -> !it.standing().gone()).toList();
+  }
+
+  static List<Problem> of(String here, List<Region> regions) {
+    Diagnosis diagnosis = new Diagnosis(here, regions);
+    diagnosis.findPartitions();
+    regions.forEach(diagnosis::examine);
+    diagnosis.examineDirectory();
+    return diagnosis.problems.stream().sorted(Comparator.comparing(Problem::severity)).toList();
+  }
+
+  /**
+   * From inside, a cut-off region sees all others fall silent, and that is one problem, not four.
+   */
+  private void findPartitions() {
+    List<Region> others = live.stream().filter(it -> !it.name().equals(here)).toList();
+    if (others.size() > 1 && others.stream().allMatch(it -> silenceMs(here, it.name()) > 0)) {
+      long silenceMs =
+          others.stream().mapToLong(it -> silenceMs(here, it.name())).min().orElseThrow();
+      partition("this region, " + here + ", is cut off from all others", silenceMs);
+      return;
+    }
+    List<Region> reporting = live.stream().filter(it -> it.report() != null).toList();
+    List<String> connected = new ArrayList<>();
+    for (Region region : live) {
+      String name = region.name();
+      if (region.report() == null
+          && reporting.size() > 1
+          && reporting.stream().allMatch(it -> silenceMs(it.name(), name) > 0)) {
+        partition(name + " is cut off, or down", silenceMs(here, name));
+        continue;
+      }
+      for (String other : connected) {
+        if (silenceMs(other, name) > 0) {
+          partition(other + " and " + name + " cannot reach each other", silenceMs(other, name));
+        }
+      }
+      connected.add(name);
+    }
+  }
+
+  private void partition(String what, long silenceMs) {
+    long seconds = silenceMs / 1000;
+    String time = seconds < 120 ? seconds + " s" : seconds / 60 + " min";
+    add(CRITICAL, "Partition: " + what + " (silent for " + time + ")", "TernRegionUnreachable");
+  }
+
+  /** The longer silence that either region reports of the other, or 0 if their link is whole. */
+  private long silenceMs(String one, String other) {
+    return Stream.concat(linkOf(one, other), linkOf(other, one))
+        .filter(Link::cut)
+        .mapToLong(Link::silenceMs)
+        .max()
+        .orElse(0);
+  }
+
+  private Stream<Link> linkOf(String from, String to) {
+    return reports(live.stream().filter(it -> it.name().equals(from)))
+        .flatMap(it -> it.links().stream())
+        .filter(it -> it.to().equals(to));
+  }
+
+  private void examine(Region region) {
+    String name = region.name();
+    switch (region.standing()) {
+      case LOST -> add(CRITICAL, name + " is lost, and has not been restored", "TernRegionLost");
+      case RECOVERING ->
+          add(WARNING, name + " is being restored; no actor moves meanwhile", "TernRegionLost");
+      case LEAVING -> add(WARNING, name + " is leaving", "TernRegionLeavingSlowly");
+      case ACTIVE, LEFT, RECOVERED -> {}
+    }
+    if (region.report() instanceof Report report) {
+      examine(name, report);
+    } else if (!region.standing().gone() && silenceMs(here, name) == 0) {
+      add(WARNING, name + " did not report in time", "TernNodeDown");
+    }
+  }
+
+  private void examine(String region, Report report) {
+    name(report, Node.State.SILENT, "No answer from ", "TernNodeDown");
+    name(report, Node.State.NOT_READY, "Not ready: ", "TernNodeNotReady");
+    Map<String, Boolean> led =
+        replicas(report)
+            .filter(it -> !it.group().equals(DIRECTORY))
+            .collect(
+                Collectors.toMap(Replica::group, Replica::leads, Boolean::logicalOr, TreeMap::new));
+    led.values().removeIf(it -> it);
+    if (!led.isEmpty()) {
+      add(
+          CRITICAL,
+          "The store of " + region + " has no leader for " + listed(led.keySet()),
+          "TernStoreHasNoLeader");
+    }
+    if (!report.history().isEmpty()) {
+      Point latest = report.history().getLast();
+      if (latest.failuresPerSecond() > Math.max(1, FAILURES_TOLERATED * latest.callsPerSecond())) {
+        add(
+            WARNING,
+            "%s refuses %.0f of its %.0f calls a second"
+                .formatted(region, latest.failuresPerSecond(), latest.callsPerSecond()),
+            "TernCallsRefused");
+      }
+    }
+  }
+
+  /** Its replicas are in several regions, so it can be judged only if all have reported. */
+  private void examineDirectory() {
+    List<Replica> replicas =
+        reports(live.stream())
+            .flatMap(Diagnosis::replicas)
+            .filter(it -> it.group().equals(DIRECTORY))
+            .toList();
+    if (live.stream().allMatch(it -> it.report() != null)
+        && !replicas.isEmpty()
+        && replicas.stream().noneMatch(Replica::leads)) {
+      add(
+          CRITICAL,
+          "The directory has no leader, so new plain keys are refused",
+          "TernDirectoryHasNoLeader");
+    }
+  }
+
+  private void name(Report report, Node.State state, String opening, String runbook) {
+    List<String> names =
+        report.nodes().stream().filter(it -> it.state() == state).map(Node::name).toList();
+    if (!names.isEmpty()) {
+      add(WARNING, opening + listed(names), runbook);
+    }
+  }
+
+  private void add(Overview.Severity severity, String text, String runbook) {
+    problems.add(new Problem(severity, text, runbook));
+  }
+
+  private static String listed(Collection<String> names) {
+    String shown = names.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", "));
+    return names.size() > NAMES_SHOWN
+        ? shown + " and " + (names.size() - NAMES_SHOWN) + " more"
+        : shown;
+  }
+
+  private static Stream<Report> reports(Stream<Region> regions) {
+    return regions.map(Region::report).filter(Objects::nonNull);
+  }
+
+  private static Stream<Replica> replicas(Report report) {
+    return report.nodes().stream().flatMap(it -> it.replicas().stream());
+  }
+}

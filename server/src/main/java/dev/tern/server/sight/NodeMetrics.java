@@ -1,0 +1,233 @@
+package dev.tern.server.sight;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.cluster.MembershipStatus;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.host.Host;
+import dev.tern.core.shard.Stats;
+import dev.tern.store.raft.group.Health;
+import dev.tern.transport.Traffic;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.lang.management.ManagementFactory;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+
+/**
+ * The meters of {@code /metrics}. They read counts that the node keeps anyway, and only when
+ * scraped. No label comes from a caller: each is a type, a method, a loop, a group, a region or a
+ * code of ours. One thread at a time may use it.
+ */
+public final class NodeMetrics implements AutoCloseable {
+  private static final long LOOP_PATIENCE_MS = 1000;
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final JvmGcMetrics collections = new JvmGcMetrics();
+  private final Set<String> knownRegions = new HashSet<>();
+  private final Set<Integer> knownCodes = new HashSet<>();
+  private final Map<String, MultiGauge> gauges = new HashMap<>();
+  private final Durations durations;
+  private final Subject subject;
+  private final Traffic traffic;
+  private final Tags region;
+
+  /** What can be read of a loop only on it. */
+  private record Glance(
+      int loop,
+      MembershipStatus view,
+      long openCalls,
+      long actors,
+      long restingBytes,
+      long queuedBytes,
+      long backlog,
+      Durations.Sample durations) {
+    static Glance of(Recorder recorder) {
+      Host host = recorder.host();
+      MembershipStatus view = recorder.view();
+      return new Glance(
+          recorder.loop().id(),
+          view,
+          host.caller().outstanding(),
+          host.actorsInMemory(),
+          host.restingBytes(),
+          host.queuedBytes(),
+          host.stats().backlog(),
+          Durations.Sample.of(host, view.topology()));
+    }
+  }
+
+  public NodeMetrics(Subject subject, Traffic traffic) {
+    this.subject = subject;
+    this.traffic = traffic;
+    this.region = Tags.of("region", subject.config().region());
+    this.durations = new Durations(subject.config().region());
+    registry.getPrometheusRegistry().register(durations);
+    List.<MeterBinder>of(
+            collections,
+            new JvmMemoryMetrics(),
+            new JvmThreadMetrics(),
+            new ProcessorMetrics(),
+            new FileDescriptorMetrics(),
+            new UptimeMetrics(),
+            new DiskSpaceMetrics(subject.config().dataDir().toFile()))
+        .forEach(it -> it.bindTo(registry));
+    subject.recorders().forEach(this::addHost);
+  }
+
+  public String scrape() {
+    traffic.byRegion().forEach(this::addRegion);
+    subject.responses().forEach(this::addCode);
+    showLoops(await(subject.ask(Glance::of)));
+    showReplicas();
+    Topology topology = await(subject.topology());
+    show(
+        "region.standing",
+        topology.regions(),
+        it ->
+            Tags.of(
+                "name",
+                it.name(),
+                "id",
+                Integer.toString(it.id()),
+                "standing",
+                label(it.standing())),
+        _ -> 1);
+    show(
+        "ready",
+        List.of(await(subject.waitingFor().get())),
+        _ -> region.and("node", subject.config().name()),
+        waits -> waits.isEmpty() ? 1 : 0);
+    return registry.scrape();
+  }
+
+  private void addHost(Recorder recorder) {
+    Tags tags = Tags.of("loop", Integer.toString(recorder.loop().id()));
+    Stats stats = recorder.host().stats();
+    for (Stats.Event event : Stats.Event.values()) {
+      registry.more().counter("tern.host." + label(event), tags, stats, it -> it.count(event));
+    }
+    for (Answer.Cause cause : Answer.Cause.values()) {
+      registry
+          .more()
+          .counter(
+              "tern.refusals", tags.and("reason", label(cause)), stats, it -> it.refusals(cause));
+    }
+    registry
+        .more()
+        .counter(
+            "tern.host.busy_seconds",
+            tags,
+            recorder,
+            it -> ManagementFactory.getThreadMXBean().getThreadCpuTime(it.threadId()) / 1e9);
+  }
+
+  private void addRegion(String name, Traffic.Totals totals) {
+    if (knownRegions.add(name)) {
+      Tags tags = Tags.of("peer_region", name);
+      registry.more().counter("tern.sent_bytes", tags, totals.sentBytes(), LongAdder::sum);
+      registry.more().counter("tern.received_bytes", tags, totals.receivedBytes(), LongAdder::sum);
+      registry.more().counter("tern.socket_writes", tags, totals.writes(), LongAdder::sum);
+    }
+  }
+
+  private void addCode(int code, LongAdder count) {
+    if (knownCodes.add(code)) {
+      registry
+          .more()
+          .counter(
+              "tern.http_responses",
+              Tags.of("code", Integer.toString(code)),
+              count,
+              LongAdder::sum);
+    }
+  }
+
+  private void showLoops(List<Glance> loops) {
+    Function<Glance, Tags> loop = it -> Tags.of("loop", Integer.toString(it.loop));
+    show("host.open_calls", loops, loop, Glance::openCalls);
+    show("host.actors", loops, loop, Glance::actors);
+    show("host.resting_bytes", loops, loop, Glance::restingBytes);
+    show("host.queued_bytes", loops, loop, Glance::queuedBytes);
+    show("tentative_backlog", loops, loop.andThen(region::and), Glance::backlog);
+    List<Overview.Link> links = NodeReport.linksOf(loops.stream().map(Glance::view).toList());
+    Function<Overview.Link, Tags> peer = it -> region.and("peer_region", it.to());
+    show("link.silence_seconds", links, peer, it -> it.silenceMs() / 1000.0);
+    show(
+        "link.round_trip_seconds",
+        links,
+        peer,
+        it -> it.roundTripMs() < 0 ? Double.NaN : it.roundTripMs() / 1000.0);
+    durations.show(loops.stream().map(Glance::durations).toList());
+  }
+
+  private void showReplicas() {
+    Set<Map.Entry<String, Health>> replicas = subject.replicas().get().entrySet();
+    Map<String, ToLongFunction<Health>> values =
+        Map.of(
+            "term", Health::term,
+            "last_log_index", Health::lastLogIndex,
+            "applied_index", Health::appliedIndex,
+            "log_bytes", Health::logBytes,
+            "leading", it -> it.phase() == Health.Phase.LEADING ? 1 : 0,
+            "caught_up",
+                it ->
+                    it.phase() == Health.Phase.LEADING || it.phase() == Health.Phase.FOLLOWING
+                        ? 1
+                        : 0);
+    values.forEach(
+        (name, value) ->
+            show(
+                "replica." + name,
+                replicas,
+                it -> region.and("group", it.getKey()),
+                it -> (double) value.applyAsLong(it.getValue())));
+  }
+
+  /** Replaces all of a gauge's series, so that one whose subject has gone goes too. */
+  private <T> void show(
+      String name, Collection<T> items, Function<T, Tags> tags, ToDoubleFunction<T> value) {
+    gauges
+        .computeIfAbsent(name, _ -> MultiGauge.builder("tern." + name).register(registry))
+        .register(
+            items.stream()
+                .map(it -> MultiGauge.Row.of(tags.apply(it), value.applyAsDouble(it)))
+                .toList(),
+            true);
+  }
+
+  private static <T> T await(CompletableFuture<T> answer) {
+    return answer.orTimeout(LOOP_PATIENCE_MS, TimeUnit.MILLISECONDS).join();
+  }
+
+  private static String label(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  @Override
+  public void close() {
+    collections.close();
+    registry.close();
+  }
+}

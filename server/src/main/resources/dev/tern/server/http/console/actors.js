@@ -1,0 +1,61 @@
+import { amount, byId, duration, facts, html, hue, table } from "./dom.js";
+
+const SHOWN = 7;
+
+/** An actor that is called from several regions is one row, with a bar for each region's share. */
+export function showHottest(cluster, choose) {
+  const actors = new Map();
+  cluster.regions.forEach((region, index) => {
+    for (const { type, key, node, callsPerSecond } of region.report?.hottest ?? []) {
+      const actor = actors.get(`${type}/${key}`) ?? { type, key, rate: 0, shares: [] };
+      actor.rate += callsPerSecond;
+      actor.shares.push({ index, node, callsPerSecond });
+      actors.set(`${type}/${key}`, actor);
+    }
+  });
+  const hottest = [...actors.values()].sort((a, b) => b.rate - a.rate).slice(0, SHOWN);
+  const rows = hottest.map(({ type, key, rate, shares }) => [
+    html("button", { class: "key", click: () => choose(type, key) }, html("span", { class: "quiet" }, `${type}/`), key),
+    html("div", { class: "bar" }, shares.map((share) => drawShare(share, hottest[0].rate))),
+    amount(rate),
+  ]);
+  byId("hottest").replaceChildren(
+    rows.length ? table(["Actor", "Called from", "Calls/s"], rows) : html("p", { class: "quiet" }, "No actor stands out."),
+  );
+}
+
+function drawShare({ index, node, callsPerSecond }, most) {
+  const share = html("i", { class: hue(index), title: `${amount(callsPerSecond)} a second on ${node}` });
+  share.style.width = `${(100 * callsPerSecond) / most}%`;
+  return share;
+}
+
+export function showActor(actor) {
+  const unseen = actor.regions.some((region) => !region.sighting);
+  byId("actor").replaceChildren(
+    facts({
+      Owner: actor.owner ?? (unseen ? "unknown" : "none yet"),
+      Version: actor.version ?? "–",
+      "Pending updates": actor.pending,
+      Generation: actor.generation,
+      Shard: actor.shard,
+    }),
+    table(["Region", "Host", "Holds", "Version", "Pending"], actor.regions.map((region) => describe(actor, region))),
+  );
+}
+
+function describe(actor, { name, sighting }) {
+  if (!sighting) return [name, html("span", { class: "bad" }, "out of sight"), "", "", ""];
+  const { seat, copy } = sighting.dossier;
+  const holds = [
+    seat.resident && (actor.instances === "MULTI" ? "sequencer" : "the actor"),
+    copy && (copy.staleMs ? `copy, ${duration(copy.staleMs)} stale` : "copy"),
+  ].filter(Boolean);
+  return [
+    name,
+    sighting.node,
+    holds.join(" and ") || (seat.region ? "a pointer" : "nothing"),
+    seat.resident ? seat.version : (copy?.version ?? ""),
+    copy?.pending ? `${copy.pending}, for ${duration(copy.waitedMs)}` : (copy?.pending ?? ""),
+  ];
+}

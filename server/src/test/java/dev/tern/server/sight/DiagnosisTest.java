@@ -1,0 +1,90 @@
+package dev.tern.server.sight;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.server.sight.Overview.Link;
+import dev.tern.server.sight.Overview.Node;
+import dev.tern.server.sight.Overview.Region;
+import dev.tern.server.sight.Overview.Report;
+import dev.tern.store.raft.group.Health;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DiagnosisTest {
+  @Test
+  void wholeLinksAreNoProblem() {
+    assertThat(problems(seen("a", whole("b")), seen("b", whole("a")))).isEmpty();
+  }
+
+  @Test
+  void aRegionThatNobodyHearsIsOneProblem() {
+    assertThat(
+            problems(seen("a", whole("b"), cut("c")), seen("b", whole("a"), cut("c")), unseen("c")))
+        .containsExactly("Partition: c is cut off, or down (silent for 9 s)");
+  }
+
+  @Test
+  void theCutOffSideBlamesItself() {
+    assertThat(problems(seen("a", cut("b"), cut("c")), unseen("b"), unseen("c")))
+        .containsExactly("Partition: this region, a, is cut off from all others (silent for 9 s)");
+  }
+
+  @Test
+  void oneCutLinkIsSeenFromItsEndAndFromAThirdRegion() {
+    assertThat(
+            problems(
+                seen("a", cut("b"), whole("c")), unseen("b"), seen("c", whole("a"), whole("b"))))
+        .containsExactly("Partition: a and b cannot reach each other (silent for 9 s)");
+    assertThat(
+            problems(
+                seen("a", whole("b"), whole("c")),
+                seen("b", whole("a"), cut("c")),
+                seen("c", whole("a"), whole("b"))))
+        .containsExactly("Partition: b and c cannot reach each other (silent for 9 s)");
+  }
+
+  @Test
+  void aRegionThatDoesNotReportIsNeverTakenForWell() {
+    assertThat(problems(seen("a", whole("b")), unseen("b")))
+        .containsExactly("b did not report in time");
+  }
+
+  @Test
+  void aStoreWithNoLeaderComesBeforeTheNodesThatCausedIt() {
+    var follower = new Overview.Replica("shards-0", Health.Phase.FOLLOWING, 7, "");
+    var survivor = new Node("a-1", "", Node.State.READY, List.of(), 0, 0, null, List.of(follower));
+    var report =
+        new Report(
+            List.of(survivor, Node.silent("a-2"), Node.silent("a-3")),
+            List.of(),
+            List.of(),
+            List.of());
+
+    assertThat(problems(new Region("a", Topology.Standing.ACTIVE, report)))
+        .containsExactly("The store of a has no leader for shards-0", "No answer from a-2, a-3");
+  }
+
+  private static List<String> problems(Region... regions) {
+    return Diagnosis.of("a", List.of(regions)).stream().map(Overview.Problem::text).toList();
+  }
+
+  private static Region seen(String name, Link... links) {
+    return new Region(
+        name,
+        Topology.Standing.ACTIVE,
+        new Report(List.of(), List.of(links), List.of(), List.of()));
+  }
+
+  private static Region unseen(String name) {
+    return new Region(name, Topology.Standing.ACTIVE, null);
+  }
+
+  private static Link whole(String to) {
+    return new Link(to, 70, 100, false);
+  }
+
+  private static Link cut(String to) {
+    return new Link(to, 70, 9000, true);
+  }
+}
