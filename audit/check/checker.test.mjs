@@ -146,16 +146,53 @@ test('an update that was sent again still precedes all that are sent after its l
   assert.deepEqual(brokenRules('MultiLog', swapped, failover), ['submission-order']);
 });
 
+const during = (how, ...nodes) => [{ nodes, startMs: 0, endMs: 1000, ...how }];
+const KILL = during({ silent: true }, 'east-2');
+
+test('one dead node excuses no change of order, since answers and views wait for the journal', () => {
+  const swapped = {
+    late: null, copy: null, ...finalRead(list('wba')),
+    aDone: receipt('a', confirmed(3)), bDone: receipt('b', confirmed(2)),
+  };
+  const shownThenMoved = { ...swapped, a: write('a', { status: 'in_doubt' }) };
+  const answeredThenMoved = { ...swapped, early: null, again: { ...accepted('a'), startMs: 16, endMs: 18 } };
+  for (const changes of [shownThenMoved, answeredThenMoved]) {
+    assert.deepEqual(brokenRules('MultiLog', changes, KILL), ['submission-order']);
+    assert.deepEqual(brokenRules('MultiLog', changes, during({ silent: true }, 'east-2', 'east-3')), []);
+  }
+  const aSecondLate = { ...answeredThenMoved, a: { ...accepted('a'), startMs: -1000, endMs: 5 } };
+  assert.deepEqual(brokenRules('MultiLog', aSecondLate, KILL), []);
+});
+
+test('only a replaced host that still runs may hide an acknowledged update', () => {
+  const hidden = (faults) => brokenRules('MultiLog', { late: read(view('wa', '')) }, faults);
+  const excused = ['note: own update hidden in a failover'];
+  assert.deepEqual(hidden(KILL), ['own-updates-shown']);
+  assert.deepEqual(hidden(during({ silent: true, frozenUntilMs: 50, dies: true }, 'east-2')), ['own-updates-shown']);
+  assert.deepEqual(hidden(during({ silent: true, frozenUntilMs: 8000, endMs: 9000 }, 'east-2')), ['own-updates-shown']);
+  assert.deepEqual(hidden(during({ silent: true, frozenUntilMs: 50 }, 'east-2')), excused);
+  assert.deepEqual(hidden(during({}, 'east-2')), excused);
+});
+
 function isMet(name, records, faults = [], changes = {}) {
   return checkService(records, new Timeline({ ...run, ...changes }, faults)).find((f) => f.name === name).met;
 }
 const at = (startMs, step, tookMs = 5) => ({ ...step, startMs, endMs: startMs + tookMs });
 
-test('a late answer counts, unless its own node was not running', () => {
+test('a late answer counts, even from a node that is starting, less the time that its process stood still', () => {
   const late = history('SingleLog', [at(9000, read({ status: 'refused' }), 2001)]);
-  const pause = (node) => [{ nodes: [node], silent: true, startMs: 8000, endMs: 12_000 }];
-  assert.equal(isMet('answered-in-2s', late, pause('east-2')), false);
-  assert.equal(isMet('answered-in-2s', late, pause('east-1')), true);
+  const fault = (node, how) => [{ nodes: [node], silent: true, startMs: 8000, endMs: 12_000, ...how }];
+  assert.equal(isMet('answered-in-2s', late, fault('east-1', {})), false);
+  assert.equal(isMet('answered-in-2s', late, fault('east-1', { frozenUntilMs: 8900, dies: true })), false);
+  assert.equal(isMet('answered-in-2s', late, fault('east-2', { frozenUntilMs: 11_000 })), false);
+  assert.equal(isMet('answered-in-2s', late, fault('east-1', { frozenUntilMs: 11_000 })), true);
+});
+
+test('a call that is never answered counts, unless its node lost power while holding it', () => {
+  const hung = history('SingleLog', [at(9000, read({ status: 'broken' }), 5000)]);
+  const frozen = (dies) => [{ nodes: ['east-1'], silent: true, startMs: 8000, frozenUntilMs: 10_000, endMs: 12_000, dies }];
+  assert.equal(isMet('answered-in-2s', hung, frozen(false)), false);
+  assert.equal(isMet('answered-in-2s', hung, frozen(true)), true);
 });
 
 test('an update that a region has not seen after 3 s counts', () => {
@@ -168,9 +205,9 @@ test('an update that a region has not seen after 3 s counts', () => {
 
 test('a cut-off region that refuses tentative updates counts', () => {
   const cut = [{ what: 'cut', links: true, startMs: 0, endMs: 20_000 }];
-  const during = (step) => history('MultiLog', [at(9000, step)]);
-  assert.equal(isMet('serves-during cut', during(write('a', { status: 'refused' })), cut), false);
-  assert.equal(isMet('serves-during cut', during(accepted('a')), cut), true);
+  const meanwhile = (step) => history('MultiLog', [at(9000, step)]);
+  assert.equal(isMet('serves-during cut', meanwhile(write('a', { status: 'refused' })), cut), false);
+  assert.equal(isMet('serves-during cut', meanwhile(accepted('a')), cut), true);
 });
 
 test('a cluster that never recovers, or answers nothing, counts', () => {

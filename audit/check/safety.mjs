@@ -14,15 +14,16 @@ const earliest = (items, field) => items.reduce((a, b) => (!a || b[field] < a[fi
 const answered = ({ status }) => status === 'confirmed' || status === 'tentative';
 
 /** Gathers all that was said about one id. */
-function describeUpdate(id, attempts, inFailover) {
+function describeUpdate(id, attempts, timeline) {
   const sent = attempts.filter(({ op }) => op === 'write');
   const verdict = earliest(attempts.filter(isFinal), 'endMs');
   const open = sent.filter((attempt) => !isUnapplied(attempt) && !(attempt.startMs > verdict?.endMs));
   // If the host that took it was replaced, a second sending is accepted anew, at a later place.
-  const resent = open.length > 1 && inFailover({ ...open[0], endMs: open.at(-1).endMs });
+  const resent = open.length > 1 && timeline.inFailover({ ...open[0], endMs: open.at(-1).endMs });
   const accepted = earliest(sent.filter(answered), 'endMs');
   // Once every sending has been answered, none is left that could move it again.
   const lastAnswer = open.every(answered) && open.toSorted((a, b) => a.endMs - b.endMs).at(-1);
+  const journaled = sent.filter((attempt) => answered(attempt) && !timeline.mayPrecedeJournal(attempt));
   return {
     id,
     attempts,
@@ -33,7 +34,7 @@ function describeUpdate(id, attempts, inFailover) {
     accepted,
     resent,
     // The answer after which its place among its region's updates can no longer change.
-    placed: resent ? earliest([lastAnswer, verdict].filter(Boolean), 'endMs') : accepted,
+    placed: resent ? earliest([...journaled, lastAnswer, verdict].filter(Boolean), 'endMs') : accepted,
     verdict,
   };
 }
@@ -114,7 +115,7 @@ function checkPrefix(read, last, report) {
   if (!sound) report('prefix', read, last);
 }
 
-function checkTentativeView(read, updates, own, inFailover, report) {
+function checkTentativeView(read, updates, own, timeline, report) {
   const suffix = read.result.slice(read.version).map((id) => updates.get(id));
   const isOwn = (u) => u?.region === read.region && u.began?.startMs < read.endMs;
   if (!suffix.every(isOwn)) return report('own-suffix', read);
@@ -122,10 +123,11 @@ function checkTentativeView(read, updates, own, inFailover, report) {
   if (shown.size < suffix.length || suffix.some((u) => u.version <= read.version)) {
     return report('applied-once', read);
   }
-  // What a failing host showed may die with it. If it was unacknowledged or resent, it then starts anew.
-  const failing = inFailover(read);
+  // What a failing host showed before journaling it may die with it, and start anew when it is sent again.
+  const failing = timeline.inFailover(read);
+  const shaky = failing && timeline.mayPrecedeJournal(read);
   const isFixed = (u) => !u.resent && u.accepted?.endMs <= read.endMs;
-  const binding = suffix.filter((u) => u.version && (!failing || isFixed(u)));
+  const binding = suffix.filter((u) => u.version && (!shaky || isFixed(u)));
   const versions = binding.map(({ version }) => version);
   if (versions.some((version, i) => version < versions[i - 1])) report('submission-order', read);
   const steps = suffix.map((u, place) => ({ place, start: u.began, end: u.placed }));
@@ -134,13 +136,16 @@ function checkTentativeView(read, updates, own, inFailover, report) {
   // A conditional update may fail in a view and still be confirmed, so it need not show.
   const hidden = own.filter((u) => u.version > read.version && u.ifVersion === undefined && !shown.has(u));
   const skipped = hidden.find(({ version }) => version < versions.at(-1));
-  const missing = hidden.find(({ accepted }) => accepted?.endMs < read.startMs);
+  const missing = hidden.filter(({ accepted }) => accepted?.endMs < read.startMs);
+  const isExcused = (u) => failing && (!(u.placed?.endMs < read.startMs) || timeline.mayBeFromReplacedHost(read));
+  const owed = missing.find((u) => !isExcused(u));
   if (skipped) report('own-updates-shown', skipped.began, read);
-  else if (missing) report(failing ? 'note: own update hidden in a failover' : 'own-updates-shown', missing.accepted, read);
+  else if (owed) report('own-updates-shown', owed.accepted, read);
+  else if (missing.length) report('note: own update hidden in a failover', missing[0].accepted, read);
 }
 
-/** Checks all attempts on one actor. `inFailover` says if a replaced host may have given an answer. */
-export function checkActor(attempts, inFailover, report) {
+/** Checks all attempts on one actor. */
+export function checkActor(attempts, timeline, report) {
   const multi = attempts[0].type === 'MultiLog';
   for (const attempt of attempts.filter(({ code }) => code)) {
     const { status, code, op, view } = attempt;
@@ -149,7 +154,7 @@ export function checkActor(attempts, inFailover, report) {
     if (!fits || !CODES[status]?.includes(code)) report('well-formed', attempt);
   }
   const byId = groupBy(attempts.filter(({ id }) => id), ({ id }) => id);
-  const updates = new Map([...byId].map(([id, group]) => [id, describeUpdate(id, group, inFailover)]));
+  const updates = new Map([...byId].map(([id, group]) => [id, describeUpdate(id, group, timeline)]));
   updates.forEach((update) => checkOutcomes(update, report));
 
   const reads = attempts.filter((attempt) => attempt.op === 'read' && answered(attempt));
@@ -174,7 +179,7 @@ export function checkActor(attempts, inFailover, report) {
     checkRealTime(inOrder, (first, second) => report('submission-order', first, second));
   }
   const views = reads.filter(({ view }) => view === 'tentative');
-  views.forEach((read) => checkTentativeView(read, updates, byRegion.get(read.region) ?? [], inFailover, report));
+  views.forEach((read) => checkTentativeView(read, updates, byRegion.get(read.region) ?? [], timeline, report));
   const copies = attempts.filter((a) => a.readBack && a.view === 'tentative');
   for (const tries of groupBy(copies, ({ region }) => region).values()) {
     const view = tries.at(-1);

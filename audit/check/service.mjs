@@ -1,7 +1,8 @@
 // The checks of time and availability. A fault is {what, startMs, endMs, nodes?, silent?, links?}:
 // `nodes` are hurt by it, and do not run at all if it is `silent`; `links` means between regions.
 // `absent` marks the nodes of a region that has yet to join or has left, which is nobody's fault.
-// `deletes` names a node that never comes back.
+// `deletes` names a node that never comes back. With `frozenUntilMs`, the nodes' processes stand
+// still until then with their connections open; then they resume, or with `dies` never answer.
 import { isFinal } from '../record/client.mjs';
 import { groupBy } from './safety.mjs';
 
@@ -10,6 +11,8 @@ const VISIBLE_MS = 3000;
 const GRACE_MS = 4000;
 const RECOVER_MS = 10_000;
 const WARM_UP_MS = 5000;
+const FAILOVER_MS = 3000;
+const JOURNAL_LATE_MS = 1000;
 
 const overlaps = (a, b, afterMs = 0) => a.startMs < b.endMs + afterMs && b.startMs < a.endMs;
 const succeeded = (call) => call.status === 'tentative' || (isFinal(call) && !call.lost);
@@ -29,9 +32,35 @@ export class Timeline {
     return new Set(hurt.filter((node) => node.startsWith(`${region}-`)));
   }
 
-  reachedRunningNode(call) {
-    const silenced = (f) => f.silent && f.nodes.includes(call.node) && overlaps(call, f);
-    return call.status !== 'unsent' && !this.faults.some(silenced);
+  /** How long a node had the call while its process ran, or null if it never had it or died with it. */
+  heldMs(call) {
+    const freezes = this.faults.filter((f) =>
+      f.frozenUntilMs > call.startMs && f.startMs < call.endMs && f.nodes.includes(call.node));
+    if (call.status === 'unsent' || (!call.code && freezes.some(({ dies }) => dies))) return null;
+    return call.endMs - Math.max(call.startMs, ...freezes.map((f) => f.frozenUntilMs));
+  }
+
+  inFailover(span) {
+    return this.hurtNodes(span.region, span, FAILOVER_MS).size > 0;
+  }
+
+  /** Only a node that runs can answer after it was replaced: one that is hurt, or has just been resumed. */
+  mayBeFromReplacedHost(answer) {
+    const runsAgain = (f) => f.frozenUntilMs && !f.dies && { startMs: f.frozenUntilMs - JOURNAL_LATE_MS, endMs: f.endMs };
+    return this.faults
+      .filter(({ nodes = [] }) => nodes.some((node) => node.startsWith(`${answer.region}-`)))
+      .map((f) => (f.silent ? runsAgain(f) : f))
+      .some((running) => running && overlaps(answer, running, FAILOVER_MS));
+  }
+
+  /** An answer waits for the journal, say the documents, "unless the store is slow or a second late". */
+  mayPrecedeJournal(answer) {
+    const lacksMajority = this.#exceedsAZone(answer.region, this.hurtNodes(answer.region, answer, FAILOVER_MS));
+    return answer.endMs - answer.startMs >= JOURNAL_LATE_MS || lacksMajority || this.mayBeFromReplacedHost(answer);
+  }
+
+  #exceedsAZone(region, hurt) {
+    return 3 * hurt.size > this.run.regions.find(({ name }) => name === region).nodes.length;
   }
 
   isHealthy(span) {
@@ -41,17 +70,16 @@ export class Timeline {
 
   /** A region that has lost at most one zone, a third of its nodes, must serve through the rest. */
   mustServe(call) {
-    const size = this.run.regions.find(({ name }) => name === call.region).nodes.length;
     const hurt = this.hurtNodes(call.region, call, GRACE_MS);
-    return !hurt.has(call.node) && 3 * this.hurtNodes(call.region, call, RECOVER_MS).size <= size;
+    return !hurt.has(call.node) && !this.#exceedsAZone(call.region, this.hurtNodes(call.region, call, RECOVER_MS));
   }
 }
 
 function answeredInTime(calls, stalls, timeline) {
-  const due = calls.filter((call) => timeline.reachedRunningNode(call));
-  const late = due.filter((call) => call.endMs - call.startMs > REFUSE_MS);
+  const due = calls.filter((call) => timeline.heldMs(call) !== null);
+  const late = due.filter((call) => timeline.heldMs(call) > REFUSE_MS);
   const whileStalled = late.filter((c) => stalls.some((s) => s.region === c.region && overlaps(c, s)));
-  const worstMs = percentile(sortNumbers(due.map((call) => call.endMs - call.startMs)), 1);
+  const worstMs = percentile(sortNumbers(due.map((call) => timeline.heldMs(call))), 1);
   return {
     name: 'answered-in-2s',
     met: late.length <= due.length / 10_000,

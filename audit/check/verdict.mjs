@@ -5,19 +5,16 @@ import { checkActor, groupBy } from './safety.mjs';
 import { checkService, Timeline } from './service.mjs';
 
 const EXAMPLES = 5;
-// A host that was replaced may answer from its copies until it learns of it.
-const FAILOVER_MS = 3000;
 
 /** Returns, for each rule that was broken, how often, and the attempts that show it. */
 export function checkSafety(records, timeline) {
   const broken = {};
-  const inFailover = (read) => timeline.hurtNodes(read.region, read, FAILOVER_MS).size > 0;
   const report = (rule, ...attempts) => {
     const entry = (broken[rule] ??= { count: 0, examples: [] });
     if (entry.count++ < EXAMPLES) entry.examples.push(attempts);
   };
   const calls = records.filter(({ key }) => key).sort((a, b) => a.startMs - b.startMs);
-  groupBy(calls, ({ type, key }) => `${type}/${key}`).forEach((actor) => checkActor(actor, inFailover, report));
+  groupBy(calls, ({ type, key }) => `${type}/${key}`).forEach((actor) => checkActor(actor, timeline, report));
   return broken;
 }
 

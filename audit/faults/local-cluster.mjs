@@ -66,6 +66,16 @@ export class LocalCluster {
     await this.awaitReady(...names);
   }
 
+  /** Starts nodes that lost power. Their frozen processes, and so their connections, last until then. */
+  async restorePower(fault, ...names) {
+    const frozen = names.map((name) => this.node(name).pid);
+    const noteDeath = async () => {
+      while (frozen.some(isAlive)) await sleep(20);
+      fault.frozenUntilMs = this.nowMs();
+    };
+    await Promise.all([this.start(...names), noteDeath()]);
+  }
+
   async awaitReady(...names) {
     const giveUp = Date.now() + READY_MS;
     for (const name of names) {
@@ -81,7 +91,7 @@ export class LocalCluster {
     const fault = { what, ...extent, startMs: this.nowMs(), endMs: 1e12 };
     this.faults.push(fault);
     console.log(`  ${(fault.startMs / 1000).toFixed(0).padStart(4)} s  ${what}`);
-    await work();
+    await work(fault);
     fault.endMs = this.nowMs();
   }
 

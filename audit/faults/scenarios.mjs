@@ -15,18 +15,19 @@ const crash = (c, node, forS, harm, what = harm ? `${harm.name} on ${node}` : `k
   });
 
 const pause = (c, nodes, forS) =>
-  c.during(`pause ${nodes}`, silent(...nodes), async () => {
+  c.during(`pause ${nodes}`, silent(...nodes), async (fault) => {
     c.signal('SIGSTOP', ...nodes);
     await seconds(forS);
     c.signal('SIGCONT', ...nodes);
+    fault.frozenUntilMs = c.nowMs();
     await seconds(1);
   });
 
 const powerLoss = (c, nodes, forS, what = nodes) =>
-  c.during(`power loss of ${what}`, silent(...nodes), async () => {
+  c.during(`power loss of ${what}`, { ...silent(...nodes), dies: true }, async (fault) => {
     await c.fault('power-loss', ...nodes);
     await seconds(forS);
-    await c.start(...nodes);
+    await c.restorePower(fault, ...nodes);
   });
 
 /** Runs one `tern fault` command, then `meanwhile`, then the command that undoes it. */
