@@ -5,9 +5,10 @@ import os from 'node:os';
 import { parseArgs } from 'node:util';
 import { judge } from './check/verdict.mjs';
 import { LocalCluster } from './faults/local-cluster.mjs';
+import { Postgres } from './faults/postgres.mjs';
 import { SCENARIOS } from './faults/scenarios.mjs';
-import { sleep } from './record/client.mjs';
-import { readBack } from './record/read-back.mjs';
+import { sleep, useSecrets } from './record/client.mjs';
+import { readBack, readRestored } from './record/read-back.mjs';
 import { readJson, startLoad, writeJson } from './record/run.mjs';
 
 const USAGE = `Usage: tern audit [SCENARIO...] [--quick] [--base-port P] [--out FOLDER]
@@ -29,7 +30,7 @@ const { values: options, positionals: words } = parseArgs({
     cluster: text, seconds: text, 'calls-per-s': text, 'crowd-per-s': text, 'least-crowd': text, heir: text,
   },
 });
-const LOAD = { callsPerS: 400, crowdPerS: 50 };
+const LOAD = { callsPerS: 400, crowdPerS: 50, partiesPerS: 6, watchesPerS: 3 };
 
 const isFree = (port) => new Promise((resolve) => {
   const server = net.createServer().on('error', () => resolve(false));
@@ -38,9 +39,9 @@ const isFree = (port) => new Promise((resolve) => {
 
 async function freeBasePort() {
   for (let base = 21_000; base < 23_000; base += 100) {
-    if ((await Promise.all(Array.from({ length: 100 }, (_, i) => isFree(base + i)))).every(Boolean)) return base;
+    if ((await Promise.all(Array.from({ length: 101 }, (_, i) => isFree(base + i)))).every(Boolean)) return base;
   }
-  throw new Error('found no 100 free ports; name some with --base-port');
+  throw new Error('found no 101 free ports; name some with --base-port');
 }
 
 /** A region that joins later is called from the start, at the HTTP ports that it will be given. */
@@ -50,19 +51,40 @@ function withJoiner(regions, name, basePort) {
   return [...regions, { name, nodes }];
 }
 
+/** Loses one region and restores it to an heir; then loses everything, and founds a new cluster. */
+async function rehearseDisasters(folder, cluster, lost, shape) {
+  await cluster.kill(...cluster.names(lost));
+  await cluster.tern('lose', lost, '--accept-data-loss');
+  await cluster.tern('restore', '--heir', cluster.regions()[0].name, '--from', cluster.backupFolder);
+  await readRestored(folder, { what: `after the loss of ${lost}`, ...cluster.backup, lost });
+  cluster.destroy();
+  const successor = new LocalCluster(`${folder}/successor`);
+  process.on('exit', () => successor.destroy());
+  try {
+    await successor.tern('up', ...shape, '--restore', cluster.backupFolder);
+    await readRestored(folder, { what: 'in a new cluster', ...cluster.backup });
+  } finally {
+    successor.destroy();
+  }
+}
+
 async function runScenario(name, folder) {
-  const { regions: count, nodes = 3, joins, play, ...settings } = SCENARIOS[name];
+  const { regions: count, nodes = 3, joins, secure, postgres, loses, play, ...settings } = SCENARIOS[name];
   const basePort = Number(options['base-port'] ?? (await freeBasePort()));
   const cluster = new LocalCluster(`${folder}/cluster`);
-  const destroy = () => cluster.destroy();
+  if (postgres) cluster.postgres = new Postgres(basePort + 100);
+  const destroy = () => (cluster.destroy(), cluster.postgres?.destroy());
   const survive = (work) => work.catch((error) => cluster.mishaps.push(error.message.trim()));
   process.on('exit', destroy);
   console.log(`${name}:`);
   const size = ['--loops', 1, '--heap-mib', name === 'quick' ? 384 : 1024];
-  await cluster.tern('up', '--regions', count, '--nodes', nodes, '--base-port', basePort, '--fault-shim', ...size);
+  const shape = ['--regions', count, '--nodes', nodes, '--base-port', basePort, ...size];
+  await cluster.tern('up', ...shape, '--fault-shim', ...(secure ? ['--secure'] : []), ...(postgres ? ['--postgres', cluster.postgres.url] : []));
+  const secrets = secure && (await cluster.secrets());
+  useSecrets(secrets);
 
   const regions = joins ? withJoiner(cluster.regions(), joins, basePort) : cluster.regions();
-  const load = await startLoad(folder, { ...LOAD, ...settings, regions });
+  const load = await startLoad(folder, { ...LOAD, ...settings, regions, secrets });
   cluster.nowMs = load.nowMs;
   await sleep(name === 'quick' ? 8000 : 15_000);
   await survive(play(cluster));
@@ -70,6 +92,7 @@ async function runScenario(name, folder) {
   await load.stop();
   await survive(cluster.cutAllPower());
   await readBack(folder);
+  if (loses) await survive(rehearseDisasters(folder, cluster, loses, shape));
   process.off('exit', destroy);
   destroy();
 
@@ -98,6 +121,7 @@ async function runScenarios(names) {
 
 async function record() {
   const load = await startLoad(options.out, {
+    ...LOAD,
     regions: readJson(options.cluster).regions,
     callsPerS: Number(options['calls-per-s'] ?? LOAD.callsPerS),
     crowdPerS: Number(options['crowd-per-s'] ?? LOAD.crowdPerS),

@@ -1,17 +1,10 @@
 // The checks that allow no exception. Entries are unique and a list only grows, so the list read
 // back at the end is the one order, and each answer names its place in it: nothing is searched for.
 import { isFinal, isUnapplied } from '../record/client.mjs';
+import { answered, checkRealTime, earliest, groupBy } from './history.mjs';
+import { checkWatches } from './watches.mjs';
 
-const CODES = { confirmed: [200], tentative: [200, 202], rejected: [409], refused: [429, 503], in_doubt: [504] };
-
-export function groupBy(items, keyOf) {
-  const groups = new Map();
-  for (const item of items) groups.get(keyOf(item))?.push(item) ?? groups.set(keyOf(item), [item]);
-  return groups;
-}
-
-const earliest = (items, field) => items.reduce((a, b) => (!a || b[field] < a[field] ? b : a), undefined);
-const answered = ({ status }) => status === 'confirmed' || status === 'tentative';
+export const CODES = { confirmed: [200], tentative: [200, 202], rejected: [409], refused: [429, 503], in_doubt: [504] };
 
 /** Gathers all that was said about one id. */
 function describeUpdate(id, attempts, timeline) {
@@ -37,19 +30,6 @@ function describeUpdate(id, attempts, timeline) {
     placed: resent ? earliest([...journaled, lastAnswer, verdict].filter(Boolean), 'endMs') : accepted,
     verdict,
   };
-}
-
-/** Reports each step whose place is before that of a step which had ended when it began. */
-function checkRealTime(steps, report) {
-  const ended = steps.filter(({ end }) => end).sort((a, b) => a.end.endMs - b.end.endMs);
-  let next = 0;
-  let furthest;
-  for (const step of steps.filter(({ start }) => start).sort((a, b) => a.start.startMs - b.start.startMs)) {
-    for (; next < ended.length && ended[next].end.endMs < step.start.startMs; next++) {
-      if (!furthest || ended[next].place > furthest.place) furthest = ended[next];
-    }
-    if (furthest?.place > step.place) report(furthest.end, step.start);
-  }
 }
 
 function checkOutcomes({ attempts, verdict, ifVersion }, report) {
@@ -136,7 +116,8 @@ function checkTentativeView(read, updates, own, timeline, report) {
   // A conditional update may fail in a view and still be confirmed, so it need not show.
   const hidden = own.filter((u) => u.version > read.version && u.ifVersion === undefined && !shown.has(u));
   const skipped = hidden.find(({ version }) => version < versions.at(-1));
-  const missing = hidden.filter(({ accepted }) => accepted?.endMs < read.startMs);
+  // A watch's value may be a little older than a query's.
+  const missing = hidden.filter(({ accepted }) => read.op === 'read' && accepted?.endMs < read.startMs);
   const isExcused = (u) => failing && (!(u.placed?.endMs < read.startMs) || timeline.mayBeFromReplacedHost(read));
   const owed = missing.find((u) => !isExcused(u));
   if (skipped) report('own-updates-shown', skipped.began, read);
@@ -144,8 +125,8 @@ function checkTentativeView(read, updates, own, timeline, report) {
   else if (missing.length) report('note: own update hidden in a failover', missing[0].accepted, read);
 }
 
-/** Checks all attempts on one actor. */
-export function checkActor(attempts, timeline, report) {
+/** Checks all attempts on one list or counter, and all that its watchers recorded. */
+export function checkActor(attempts, watching, timeline, report) {
   const multi = attempts[0].type === 'MultiLog';
   for (const attempt of attempts.filter(({ code }) => code)) {
     const { status, code, op, view } = attempt;
@@ -157,8 +138,8 @@ export function checkActor(attempts, timeline, report) {
   const updates = new Map([...byId].map(([id, group]) => [id, describeUpdate(id, group, timeline)]));
   updates.forEach((update) => checkOutcomes(update, report));
 
-  const reads = attempts.filter((attempt) => attempt.op === 'read' && answered(attempt));
-  const isLinearizable = (read) => !multi || read.view === 'latest';
+  const reads = [...attempts.filter(({ op }) => op === 'read'), ...watching].filter(answered);
+  const isLinearizable = (read) => read.op === 'read' && (!multi || read.view === 'latest');
   const last = reads.findLast((read) => read.readBack && isLinearizable(read));
   if (!last) return report('read-back', attempts.findLast((a) => a.readBack) ?? attempts[0]);
   (last.type === 'Counter' ? placeInCounter : placeInList)(updates, last, report);
@@ -171,6 +152,7 @@ export function checkActor(attempts, timeline, report) {
     ...reads.map((r) => ({ place: 2 * r.version + 1, start: isLinearizable(r) && r, end: r })),
   ];
   checkRealTime(steps, (first, second) => report('linearizable', first, second));
+  checkWatches(watching, updates, report);
   if (!multi) return;
 
   const byRegion = groupBy(applied, ({ region }) => region);

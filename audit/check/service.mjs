@@ -3,8 +3,9 @@
 // `absent` marks the nodes of a region that has yet to join or has left, which is nobody's fault.
 // `deletes` names a node that never comes back. With `frozenUntilMs`, the nodes' processes stand
 // still until then with their connections open; then they resume, or with `dies` never answer.
-import { isFinal } from '../record/client.mjs';
-import { groupBy } from './safety.mjs';
+// `clocks` means that some wall clock is wrong.
+import { isCall, isFinal } from '../record/client.mjs';
+import { groupBy } from './history.mjs';
 
 const REFUSE_MS = 2000;
 const VISIBLE_MS = 3000;
@@ -13,6 +14,8 @@ const RECOVER_MS = 10_000;
 const WARM_UP_MS = 5000;
 const FAILOVER_MS = 3000;
 const JOURNAL_LATE_MS = 1000;
+// Crafting takes 5 s, and a reminder may be a second late.
+const LANTERN_DUE_MS = 6000;
 
 const overlaps = (a, b, afterMs = 0) => a.startMs < b.endMs + afterMs && b.startMs < a.endMs;
 const succeeded = (call) => call.status === 'tentative' || (isFinal(call) && !call.lost);
@@ -38,6 +41,10 @@ export class Timeline {
       f.frozenUntilMs > call.startMs && f.startMs < call.endMs && f.nodes.includes(call.node));
     if (call.status === 'unsent' || (!call.code && freezes.some(({ dies }) => dies))) return null;
     return call.endMs - Math.max(call.startMs, ...freezes.map((f) => f.frozenUntilMs));
+  }
+
+  clocksWereTrue(span) {
+    return !this.faults.some((f) => f.clocks && overlaps(span, f));
   }
 
   inFailover(span) {
@@ -112,6 +119,15 @@ function visibleInTime(calls, timeline) {
   return { name: 'visible-in-3s', met: p99 <= VISIBLE_MS, figures };
 }
 
+function remindersInTime(calls, timeline) {
+  const due = [...groupBy(calls.filter((c) => c.role === 'crafter' && c.status === 'confirmed'), (c) => c.key).values()]
+    .map((own) => [own.find(({ op }) => op === 'write'), own])
+    .flatMap(([craft, own]) => own.filter((look) => look.op === 'read' && look.startMs > craft?.endMs + LANTERN_DUE_MS))
+    .filter((look) => timeline.isHealthy({ ...look, startMs: look.startMs - LANTERN_DUE_MS }));
+  const late = due.filter(({ result }) => !result.items.LANTERN);
+  return { name: 'reminders-on-time', met: !late.length, figures: `${late.length} of ${due.length} over 1 s late`, examples: late.slice(0, 10) };
+}
+
 /** Judges the worst region, so that one which serves nothing cannot hide behind the others. */
 function served(name, calls, least, progress = false) {
   const shareOf = (group) => group.filter(succeeded).length / group.length;
@@ -144,7 +160,7 @@ function crowdSize(run, calls) {
 /** Returns one finding for each check. Those marked `progress` hold on however slow a machine. */
 export function checkService(records, timeline) {
   const { run, faults } = timeline;
-  const calls = records.filter((record) => record.key && !record.readBack);
+  const calls = records.filter((record) => isCall(record) && !record.readBack);
   const toDeletedNode = (c) => c.status === 'unsent' && faults.some((f) => f.deletes && f.deletes === c.node && c.endMs > f.endMs);
   const fresh = calls.filter((c) => c.op !== 'receipt' && !c.retry && !run.heirs?.[c.region] && !toDeletedNode(c));
   const { checksum_mismatch: mismatches, shard_crashed: crashes } = run.countersAfter;
@@ -153,6 +169,7 @@ export function checkService(records, timeline) {
   return [
     answeredInTime(calls, records.filter(({ op }) => op === 'stall'), timeline),
     visibleInTime(calls, timeline),
+    remindersInTime(calls, timeline),
     served('serves-when-healthy', fresh.filter((call) => timeline.isHealthy(call)), 0.995),
     ...faults.filter(({ absent }) => !absent).map((fault) => served(`serves-during ${fault.what}`, during(fault), 0.995)),
     served('serves-at-the-end', fresh.filter((call) => call.startMs > run.stopMs - 5000), 0.5, true),

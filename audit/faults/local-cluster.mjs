@@ -25,6 +25,7 @@ export class LocalCluster {
 
   constructor(folder) {
     this.folder = folder;
+    this.backupFolder = `${folder}.backup`;
   }
 
   tern(command, ...rest) {
@@ -33,6 +34,14 @@ export class LocalCluster {
 
   fault(...rest) {
     return this.tern('fault', ...rest);
+  }
+
+  /** What the callers of a secured cluster need, and the intruders. */
+  async secrets() {
+    const token = async (...words) => (await this.tern('token', ...words)).stdout.trim();
+    const expired = await token('--role', 'admin', '--seconds', 1, 'eve');
+    const [service, player] = await Promise.all([token('--role', 'service', '--role', 'admin', 'audit'), token('eve'), sleep(2000)]);
+    return { ca: fs.readFileSync(`${this.folder}/security/ca.pem`, 'utf8'), service, player, expired };
   }
 
   regions() {
@@ -116,7 +125,7 @@ export class LocalCluster {
     spawnSync(TERN, ['down', '--dir', this.folder]);
     for (const { name } of nodes) {
       const log = `${this.folder}/nodes/${name}/node.log`;
-      if (fs.existsSync(log)) fs.copyFileSync(log, `${this.folder}/../${name}.log`);
+      if (fs.existsSync(log)) fs.copyFileSync(log, `${this.folder}.${name}.log`);
     }
     fs.rmSync(this.folder, { recursive: true, force: true });
   }

@@ -42,7 +42,7 @@ const cut = (c, how, meanwhile) => between(c, `cut ${how}`, 'heal', { links: tru
 const isolate = (c, node, forS) =>
   between(c, `isolate ${node}`, `isolate --end ${node}`, { nodes: [node] }, () => seconds(forS));
 const stepClock = (c, node, offsetMs, meanwhile) =>
-  between(c, `clock -- ${node} ${offsetMs}`, `clock ${node} 0`, {}, meanwhile);
+  between(c, `clock -- ${node} ${offsetMs}`, `clock ${node} 0`, { clocks: true }, meanwhile);
 
 /** The trap for Raft: a replica that forgot and one that lags form a majority, without the third. */
 const forgetfulMajority = (c, region, harm) => {
@@ -71,6 +71,20 @@ async function crashingThroughout(c, nodes, work) {
 /** A command that was interrupted by a crash is to be repeated, say the documents. */
 const changeRegions = (c, ...words) => c.tern('region', ...words).catch(() => c.tern('region', ...words));
 
+/** Takes a backup that `restore` will use once the run is over. Nothing is promised of one that fails. */
+async function backUp(c) {
+  const backupStartMs = c.nowMs();
+  await c.tern('backup', '--to', c.backupFolder);
+  c.backup = { backupStartMs, backupEndMs: c.nowMs() };
+}
+
+const crashDatabase = (c, forS) =>
+  c.during('crash of the database', { nodes: c.names() }, async () => {
+    c.postgres.crash();
+    await seconds(forS);
+    c.postgres.start();
+  });
+
 const inTurn = (...steps) => async (c) => {
   for (const step of steps) {
     await step(c);
@@ -83,6 +97,8 @@ export const SCENARIOS = {
     regions: 3,
     callsPerS: 150,
     crowdPerS: 20,
+    partiesPerS: 2,
+    watchesPerS: 1,
     play: inTurn(
       (c) => Promise.all([crash(c, 'virginia-1', 3, disk.empty), pause(c, ['oregon-2'], 4)]),
       (c) => cut(c, 'frankfurt', () => seconds(4).then(() => powerLoss(c, ['frankfurt-1'], 3))),
@@ -199,6 +215,38 @@ export const SCENARIOS = {
       (c) => cut(c, '--flap 2 virginia frankfurt', () =>
         Promise.all([pause(c, ['virginia-2'], 6), powerLoss(c, ['frankfurt-3'], 6), crash(c, 'oregon-2', 6, disk.flipBits)])),
       (c) => cut(c, '--one-way frankfurt', () => seconds(5).then(() => powerLoss(c, c.names(), 1, 'everything'))),
+    ),
+  },
+  secure: {
+    regions: 3,
+    secure: true,
+    callsPerS: 200,
+    play: inTurn(
+      (c) => Promise.all([crash(c, 'virginia-1', 3, disk.empty), pause(c, ['oregon-2'], 4)]),
+      (c) => cut(c, 'frankfurt', () => seconds(6).then(() => powerLoss(c, ['frankfurt-1'], 3))),
+      (c) => powerLoss(c, c.names('oregon'), 1, 'oregon'),
+    ),
+  },
+  postgres: {
+    regions: 2,
+    postgres: true,
+    callsPerS: 200,
+    play: inTurn(
+      (c) => Promise.all([crash(c, 'virginia-1', 4), pause(c, ['oregon-2'], 5)]),
+      (c) => crashDatabase(c, 6),
+      (c) => cut(c, 'oregon', () => seconds(6).then(() => powerLoss(c, ['oregon-1'], 3))),
+      (c) => Promise.all([crashDatabase(c, 2), powerLoss(c, c.names('virginia'), 2, 'virginia')]),
+    ),
+  },
+  // After the read-back oregon is lost and restored, and then the whole cluster is.
+  backup: {
+    regions: 3,
+    crowdPerS: 100,
+    loses: 'oregon',
+    play: inTurn(
+      () => seconds(15),
+      (c) => Promise.all([backUp(c), seconds(1).then(() => crash(c, 'oregon-2', 2))]),
+      (c) => cut(c, 'oregon', () => seconds(6)),
     ),
   },
   handovers: {

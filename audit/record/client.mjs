@@ -1,6 +1,7 @@
 // An HTTP client that writes down every attempt. All its processes share one monotonic clock.
 import fs from 'node:fs';
 import http from 'node:http';
+import https from 'node:https';
 
 const TIMEOUT_MS = 5000;
 const OPEN_CALLS_PER_NODE = 4000;
@@ -8,21 +9,39 @@ const METHODS = {
   SingleLog: { write: 'append', read: 'entries' },
   MultiLog: { write: 'append', read: 'entries' },
   Counter: { write: 'increment', read: 'value' },
+  Player: { read: 'profile' },
+  Treasury: { read: 'gold' },
 };
 const OPTIONS = ['view', 'wait', 'move', 'ifVersion'];
-const agent = new http.Agent({ keepAlive: true, maxFreeSockets: OPEN_CALLS_PER_NODE });
+const POOL = { keepAlive: true, maxFreeSockets: OPEN_CALLS_PER_NODE };
+const plain = new http.Agent(POOL);
+const secure = new https.Agent(POOL);
+let secrets;
 
 export const monotonicMs = () => Number(process.hrtime.bigint() / 1000n) / 1000;
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 export const isFinal = ({ status }) => status === 'confirmed' || status === 'rejected';
 export const isUnapplied = ({ status }) => status === 'refused' || status === 'unsent';
 
+/** Tells an attempt on an actor from the other records: of watches, intruders, stalls and restores. */
+export const isCall = ({ op, restored }) => (op === 'read' || op === 'write' || op === 'receipt') && !restored;
+
+/** From now on trusts the authority `given.ca`, and shows the token `given.service`. */
+export const useSecrets = (given) => (secrets = given);
+
+export function openRequest(url, options, onResponse) {
+  if (!url.startsWith('https:')) return http.request(url, { agent: plain, ...options }, onResponse);
+  return https.request(url, { agent: secure, ca: secrets.ca, ...options }, onResponse);
+}
+
+const credentials = () => (secrets ? { Authorization: `Bearer ${secrets.service}` } : {});
+
 /** Resolves to {code, text}, or to {error}. It never rejects. */
-export function exchange(url, method = 'GET', body = '', headers = {}) {
+export function exchange(url, method = 'GET', body = '', headers = credentials()) {
   return new Promise((resolve) => {
     const finish = (outcome) => (clearTimeout(timer), resolve(outcome));
     const fail = (error) => finish({ error: error.code ?? error.message, syscall: error.syscall });
-    const request = http.request(url, { method, headers, agent }, (response) => {
+    const request = openRequest(url, { method, headers }, (response) => {
       const chunks = [];
       response.on('data', (chunk) => chunks.push(chunk)).on('error', fail);
       response.on('end', () =>
@@ -36,18 +55,18 @@ export function exchange(url, method = 'GET', body = '', headers = {}) {
 
 function send(base, call) {
   if (call.op === 'receipt') return exchange(`${base}/v1/receipts/${call.receipt}`);
-  const query = OPTIONS.filter((name) => name in call).map((name) => `${name}=${call[name]}`);
-  const path = `/v1/actors/${call.type}/${call.key}/${METHODS[call.type][call.op]}`;
+  const query = OPTIONS.filter((name) => call[name] !== undefined).map((name) => `${name}=${call[name]}`);
+  const path = `/v1/actors/${call.type}/${call.key}/${call.method ?? METHODS[call.type][call.op]}`;
   const writes = call.op === 'write';
   return exchange(
     base + path + (query.length ? `?${query.join('&')}` : ''),
     'POST',
-    writes && call.type !== 'Counter' ? JSON.stringify([call.id]) : '[]',
-    writes ? { 'Idempotency-Key': `${call.key}:${call.id}` } : {},
+    JSON.stringify(call.args ?? (writes && call.type !== 'Counter' ? [call.id] : [])),
+    { ...credentials(), ...(writes && { 'Idempotency-Key': `${call.key}:${call.id}` }) },
   );
 }
 
-function interpret({ code, text, error, syscall }) {
+export function interpret({ code, text, error, syscall }) {
   if (error) return { status: syscall === 'connect' ? 'unsent' : 'broken', reason: error };
   try {
     return { code, ...JSON.parse(text) };
@@ -63,6 +82,7 @@ export class Client {
 
   constructor(run, path) {
     this.run = run;
+    useSecrets(run.secrets);
     this.#file = fs.openSync(path, 'a');
     this.#nodes = new Map(
       run.regions.map(({ name, nodes }) => [name, nodes.map((n) => ({ ...n, open: 0, downMs: -1e9 }))]),

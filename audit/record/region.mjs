@@ -1,37 +1,17 @@
-// One region's callers, in a process of their own. Arrivals are open-loop: a slow cluster gets
-// no relief. The parent says when to stop; every open question is then pursued to its end.
-import fs from 'node:fs';
-import { Client, exchange, isFinal, isUnapplied, sleep } from './client.mjs';
+// One region's callers, in a process of their own.
+import { arrivals, backOff, below, chance, client, drive, launch, patient, regions as names, rollingKey, run } from './caller.mjs';
+import { exchange, isFinal, isUnapplied, sleep } from './client.mjs';
 
-const [folder, region] = process.argv.slice(2);
-const run = JSON.parse(fs.readFileSync(`${folder}/run.json`));
-const client = new Client(run, `${folder}/${region}.ndjson`);
-const names = run.regions.map(({ name }) => name);
+const region = process.argv[3];
 const here = names.indexOf(region);
 
-const SETTLE_MS = 120_000;
-const SLOTS = 30;
-const KEY_LIFE_MS = 20_000;
-let giveUpMs = Infinity;
-let open = 0;
 let serial = 0;
 let mintedKeys = [];
 
-const chance = (share) => Math.random() < share;
-const below = (bound) => Math.floor(Math.random() * bound);
 const nextId = () => `${here}.${(serial++).toString(36)}`;
-const patient = () => client.nowMs() < giveUpMs;
-const backOff = (tries) => sleep(Math.min(4000, 250 * 2 ** tries) * (0.5 + Math.random()));
-const launch = (work) => (open++, work.finally(() => open--));
 // A caller learns that its region has left when no node there takes the connection.
 const regionAfter = ({ status, region: tried }) =>
   (status === 'unsent' && tried === region && run.heirs?.[region]) || region;
-
-/** Keys are replaced in turn, so that claims never stop and whole lists stay cheap to record. */
-function rollingKey(prefix, slot) {
-  const age = Math.floor(client.nowMs() / KEY_LIFE_MS + slot / SLOTS);
-  return `${run.id}-${prefix}${slot}-${age}`;
-}
 
 const versionsSeen = new Map();
 
@@ -74,7 +54,7 @@ async function write(options) {
 }
 
 function sharedSingle() {
-  const call = { type: chance(0.75) ? 'SingleLog' : 'Counter', key: rollingKey('s', below(SLOTS)) };
+  const call = { type: chance(0.75) ? 'SingleLog' : 'Counter', key: rollingKey('s') };
   if (chance(0.04)) call.move = 'here';
   return chance(0.5) ? write(call) : read(call);
 }
@@ -90,7 +70,7 @@ async function mintedSingle() {
   return chance(0.5) ? write(call) : read(call);
 }
 
-function multi(key = rollingKey('m', below(SLOTS)), writeShare = 0.35) {
+function multi(key = rollingKey('m'), writeShare = 0.35) {
   const call = { type: 'MultiLog', key };
   if (chance(writeShare)) return write({ ...call, wait: chance(0.7) ? 'tentative' : 'confirmed' });
   return read({ ...call, view: chance(0.6) ? 'tentative' : chance(0.6) ? 'confirmed' : 'latest' });
@@ -132,18 +112,4 @@ function anyCall() {
   return draw < 0.97 ? multi() : longLived();
 }
 
-let dueMs = client.nowMs();
-let tickMs = dueMs;
-process.on('message', () => (giveUpMs = client.nowMs() + SETTLE_MS));
-process.on('disconnect', () => process.exit(1));
-while (giveUpMs === Infinity || open > 0) {
-  await sleep(5);
-  const nowMs = client.nowMs();
-  if (nowMs - tickMs > 100) client.note({ op: 'stall', region, startMs: tickMs, endMs: nowMs });
-  tickMs = nowMs;
-  if (giveUpMs !== Infinity) continue;
-  for (; dueMs < nowMs; dueMs -= (Math.log(1 - Math.random()) * 1000) / run.callsPerS) launch(anyCall());
-  advanceCrowd(nowMs);
-}
-client.flush();
-process.exit(0);
+await drive(arrivals(run.callsPerS, anyCall), advanceCrowd);

@@ -1,10 +1,10 @@
-// A run's folder: run.json, one record for each region, read-back.ndjson and faults.json.
+// A run's folder: run.json, one record for each process of callers, read-back.ndjson and faults.json.
 import { fork } from 'node:child_process';
 import { once } from 'node:events';
 import fs from 'node:fs';
 import os from 'node:os';
 import readline from 'node:readline';
-import { exchange, monotonicMs } from './client.mjs';
+import { exchange, monotonicMs, sleep } from './client.mjs';
 
 export const readJson = (path) => JSON.parse(fs.readFileSync(path));
 export const writeJson = (path, value) => fs.writeFileSync(path, `${JSON.stringify(value, null, 1)}\n`);
@@ -30,15 +30,26 @@ export async function readCounters(run) {
   return sums;
 }
 
+/** The treasury outlives a run, so its gold is counted from here. */
+async function readCrownGold({ regions }) {
+  for (let tries = 0; tries < 30; tries++, await sleep(1000)) {
+    const { code, text } = await exchange(`${regions[0].nodes[0].http}/v1/actors/Treasury/crown/gold`, 'POST');
+    if (code === 200) return JSON.parse(text).result;
+  }
+  throw new Error('the treasury does not answer; start the cluster, with the Lanternfall sample, first');
+}
+
 /** Starts the callers. `stop` ends the load, and returns once every open call has been settled. */
 export async function startLoad(folder, settings) {
   fs.mkdirSync(folder, { recursive: true });
   if (fs.existsSync(`${folder}/run.json`)) throw new Error(`${folder} holds a run; name another folder`);
   const run = { ...settings, id: Date.now().toString(36), cores: os.availableParallelism(), loads: [] };
   run.countersBefore = await readCounters(run);
+  run.crownGoldBefore = await readCrownGold(run);
   Object.assign(run, { originMs: monotonicMs(), originUnixMs: Date.now() });
   writeJson(`${folder}/run.json`, run);
-  const callers = run.regions.map(({ name }) => fork(new URL('region.mjs', import.meta.url), [folder, name]));
+  const start = (program, name) => fork(new URL(program, import.meta.url), [folder, name]);
+  const callers = [...run.regions.map(({ name }) => start('region.mjs', name)), start('guests.mjs', 'guests')];
   const exits = Promise.all(callers.map((caller) => once(caller, 'exit')));
   const sampler = setInterval(() => run.loads.push(Math.round(os.loadavg()[0])), 5000).unref();
   const nowMs = () => monotonicMs() - run.originMs;

@@ -1,0 +1,44 @@
+// A PostgreSQL server of the audit's own, which it can crash.
+import { execFileSync } from 'node:child_process';
+import fs from 'node:fs';
+import os from 'node:os';
+
+// Debian keeps the server's programs off the path.
+const DEBIAN = '/usr/lib/postgresql';
+
+export class Postgres {
+  #folder = fs.mkdtempSync(`${os.tmpdir()}/tern-audit-postgres-`);
+  #owner = {};
+  #port;
+
+  constructor(port) {
+    this.#port = port;
+    this.url = `jdbc:postgresql://127.0.0.1:${port}/postgres?user=tern`;
+    // The server refuses to run as root.
+    if (process.getuid() === 0) {
+      this.#owner = { uid: 65_534, gid: 65_534 };
+      fs.chownSync(this.#folder, this.#owner.uid, this.#owner.gid);
+    }
+    this.#run('initdb', '--username=tern', '--auth=trust');
+    this.start();
+  }
+
+  #run(program, ...words) {
+    const path = fs.existsSync(DEBIAN) ? `${DEBIAN}/${fs.readdirSync(DEBIAN).at(-1)}/bin/${program}` : program;
+    execFileSync(path, ['-D', `${this.#folder}/data`, ...words], { ...this.#owner, cwd: this.#folder, stdio: 'pipe' });
+  }
+
+  start() {
+    this.#run('pg_ctl', 'start', '-l', `${this.#folder}/log`, '-o', `-p ${this.#port} -k ${this.#folder} -N 300`);
+  }
+
+  /** Ends every process at once, so that what is only in their memory is lost. */
+  crash() {
+    this.#run('pg_ctl', 'stop', '-m', 'immediate');
+  }
+
+  destroy() {
+    if (fs.existsSync(`${this.#folder}/data/postmaster.pid`)) this.crash();
+    fs.rmSync(this.#folder, { recursive: true, force: true });
+  }
+}
