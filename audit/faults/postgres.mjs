@@ -20,6 +20,8 @@ export class Postgres {
       fs.chownSync(this.#folder, this.#owner.uid, this.#owner.gid);
     }
     this.#run('initdb', '--username=tern', '--auth=trust');
+    // Under the fault shim, each node has a loopback address of its own.
+    fs.appendFileSync(`${this.#folder}/data/pg_hba.conf`, 'host all all 127.0.0.0/8 trust\n');
     this.start();
   }
 

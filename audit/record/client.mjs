@@ -2,6 +2,7 @@
 import fs from 'node:fs';
 import http from 'node:http';
 import https from 'node:https';
+import tls from 'node:tls';
 
 const TIMEOUT_MS = 5000;
 const OPEN_CALLS_PER_NODE = 4000;
@@ -17,6 +18,7 @@ const POOL = { keepAlive: true, maxFreeSockets: OPEN_CALLS_PER_NODE };
 const plain = new http.Agent(POOL);
 const secure = new https.Agent(POOL);
 let secrets;
+let secureContext;
 
 export const monotonicMs = () => Number(process.hrtime.bigint() / 1000n) / 1000;
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -27,11 +29,15 @@ export const isUnapplied = ({ status }) => status === 'refused' || status === 'u
 export const isCall = ({ op, restored }) => (op === 'read' || op === 'write' || op === 'receipt') && !restored;
 
 /** From now on trusts the authority `given.ca`, and shows the token `given.service`. */
-export const useSecrets = (given) => (secrets = given);
+export function useSecrets(given) {
+  secrets = given;
+  // One for each connection would cost more than its handshake, and a burst would swamp the caller.
+  secureContext = given && tls.createSecureContext({ ca: given.ca });
+}
 
 export function openRequest(url, options, onResponse) {
   if (!url.startsWith('https:')) return http.request(url, { agent: plain, ...options }, onResponse);
-  return https.request(url, { agent: secure, ca: secrets.ca, ...options }, onResponse);
+  return https.request(url, { agent: secure, secureContext, ...options }, onResponse);
 }
 
 const credentials = () => (secrets ? { Authorization: `Bearer ${secrets.service}` } : {});
