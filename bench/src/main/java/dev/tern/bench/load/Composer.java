@@ -67,7 +67,7 @@ final class Composer {
     } else if (draft.nested) {
       lane.send(entry, step.request(), new RelayedCall(lane, entry, draft.traces));
     } else {
-      lane.send(entry, step.request(), new Call(lane, entry, draft.traces.getFirst()));
+      lane.send(entry, step.request(), new Call(entry, draft.traces.getFirst()));
     }
   }
 
@@ -86,8 +86,7 @@ final class Composer {
     int op = visit.login() ? lane.stage().rulebook().loginOp() : lane.stage().rulebook().logoutOp();
     Scorecard.Entry entry =
         entry(op, visit.atMs(), itinerary, lane.stage().rulebook().logoutDeadlineMs());
-    lane.send(
-        entry, request, new Call(lane, entry, new Trace(lane, player, id, Ledger.NO_CLAIM, false)));
+    lane.send(entry, request, new Call(entry, new Trace(lane, player, id, Ledger.NO_CLAIM, false)));
   }
 
   /**

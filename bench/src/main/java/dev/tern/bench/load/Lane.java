@@ -126,13 +126,20 @@ final class Lane {
     }
     scorecard.offered(entry, clock.nowMs() - entry.scheduledMs());
     opened();
-    Objects.requireNonNull(client).caller().call(request, answer -> hear(call, answer));
+    Objects.requireNonNull(client).caller().call(request, call);
   }
 
   /** Counts a call that could not be sent as failed. */
   void forgo(Scorecard.Entry entry, String reason) {
     scorecard.offered(entry, 0);
     scorecard.failed(reason);
+  }
+
+  /**
+   * The client swallows what a listener throws, and an answer that is not checked must not pass.
+   */
+  void fail(RuntimeException cause) {
+    failure = cause;
   }
 
   void tell(Observation observation) {
@@ -204,17 +211,6 @@ final class Lane {
       if (nextMs % 1000 == 0) {
         scorecard.sampleBacklogs(nextMs);
       }
-    }
-  }
-
-  /**
-   * The client swallows what a listener throws, and an answer that is not checked must not pass.
-   */
-  private void hear(Consumer<Answer> call, Answer answer) {
-    try {
-      call.accept(answer);
-    } catch (RuntimeException e) {
-      failure = e;
     }
   }
 

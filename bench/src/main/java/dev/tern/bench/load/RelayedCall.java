@@ -16,6 +16,14 @@ record RelayedCall(Lane lane, Scorecard.Entry entry, List<Trace> traces)
     implements Consumer<Answer> {
   @Override
   public void accept(Answer answer) {
+    try {
+      score(answer);
+    } catch (RuntimeException e) {
+      lane.fail(e);
+    }
+  }
+
+  private void score(Answer answer) {
     if (answer instanceof Answer.Confirmed it && it.result() != null) {
       lane.scorecard().succeeded(entry, traces.size() - 1, lane.nowMs());
       List<Heard> answers = BenchSingleType.RELAY.decode(it.result());
@@ -34,8 +42,8 @@ record RelayedCall(Lane lane, Scorecard.Entry entry, List<Trace> traces)
     if (heard.receipt() == null) {
       trace.confirmed(heard.stamp());
     } else {
-      trace.accept();
-      Call call = new Call(lane, entry, trace);
+      trace.noteAccepted();
+      Call call = new Call(entry, trace);
       call.adopt(lane.nowMs());
       lane.inquiries().pursue(heard.receipt(), call);
     }

@@ -8,15 +8,16 @@ import dev.tern.bench.check.Observation.Place;
 import org.jspecify.annotations.Nullable;
 
 /** One call to one actor, which turns what becomes of it into observations for the checker. */
-final class Trace {
-  private final Lane lane;
+sealed class Trace permits Call {
+  final Lane lane;
   private final int actor;
   private final long id;
   private final int round;
   private final boolean nested;
   private final long floor;
   private boolean accepted;
-  private Place place = Place.NONE;
+  private long epoch = Place.NONE.epoch();
+  private long position = Place.NONE.position();
 
   /** To be made just before the call leaves. The id of a read is 0. */
   Trace(Lane lane, int actor, long id, int round, boolean nested) {
@@ -29,6 +30,19 @@ final class Trace {
         lane.stage().roll().multiInstance(actor)
             ? Observation.NO_FLOOR
             : lane.stage().floors().of(actor);
+  }
+
+  /** Carries on from another trace, which must hear no more. */
+  Trace(Trace other) {
+    this.lane = other.lane;
+    this.actor = other.actor;
+    this.id = other.id;
+    this.round = other.round;
+    this.nested = other.nested;
+    this.floor = other.floor;
+    this.accepted = other.accepted;
+    this.epoch = other.epoch;
+    this.position = other.position;
   }
 
   /** Every method but a task returns a stamp, in one encoding. */
@@ -84,11 +98,11 @@ final class Trace {
     lane.tell(
         writes()
             ? new Observation.Confirmed(
-                actor, write(), stamp.version(), stamp.chain(), stamp.won(), floor, place)
+                actor, write(), stamp.version(), stamp.chain(), stamp.won(), floor, place())
             : new Observation.Read(actor, stamp.version(), stamp.chain(), floor));
   }
 
-  void accept() {
+  void noteAccepted() {
     if (writes() && !accepted) {
       accepted = true;
       lane.tell(new Observation.Accepted(actor));
@@ -111,14 +125,19 @@ final class Trace {
     if (!multiInstance()) {
       wrong(1, "a single-instance actor gave a tentative answer");
     }
-    accept();
+    noteAccepted();
     Stamp stamp = stampOf(it.result());
     if (stamp != null) {
-      place = new Place(it.epoch(), it.position());
+      epoch = it.epoch();
+      position = it.position();
       lane.tell(
           new Observation.View(
-              actor, lane.region(), id, it.version(), stamp.version(), stamp.chain(), place));
+              actor, lane.region(), id, it.version(), stamp.version(), stamp.chain(), place()));
     }
+  }
+
+  private Place place() {
+    return new Place(epoch, position);
   }
 
   private Observation.Write write() {

@@ -25,10 +25,12 @@ final class Drive implements AutoCloseable {
   private static final int SLACK_MS = 20_000;
   private static final int REPORT_EVERY_S = 5;
   private static final int DRAIN_POLL_MS = 50;
+  private static final int HEAP_BYTES_A_CALL_A_S = 10_000;
 
   private final World world;
   private final Checker checker;
   private final Generator generator;
+  private final GeneratorHeap heap;
   private final Consumer<String> say;
 
   Drive(World world, Roll roll, Part part, Site site, Checker checker, Consumer<String> say) {
@@ -36,7 +38,7 @@ final class Drive implements AutoCloseable {
     this.checker = checker;
     this.generator = new Generator(world, roll, part, site, checker);
     this.say = say;
-    SoftHeapLimit.follow();
+    this.heap = new GeneratorHeap(heapBytes(world, part));
   }
 
   /**
@@ -64,7 +66,7 @@ final class Drive implements AutoCloseable {
       // A second later, so that most of the calls have had their answers.
       clock.sleepUntil((until + 1) * 1000.0);
       report(until - REPORT_EVERY_S, until);
-      SoftHeapLimit.follow();
+      heap.follow();
     }
     clock.sleepUntil(world.timeline().endMs());
     double drainedByMs = world.timeline().endMs() + world.workload().pass().drainS() * 1000;
@@ -85,6 +87,16 @@ final class Drive implements AutoCloseable {
   @Override
   public void close() {
     generator.close();
+  }
+
+  /** Room for some seconds of garbage, and for this part's share of the longest backlog. */
+  private static long heapBytes(World world, Part part) {
+    int regions = world.workload().regions().size();
+    double callsPerS = part.regions().stream().mapToDouble(world::peakRate).sum() / part.of();
+    double share = (double) part.regions().size() / regions / part.of();
+    return (long)
+        (callsPerS * HEAP_BYTES_A_CALL_A_S
+            + share * Layout.backlogBytes(world.workload(), world.scale()));
   }
 
   private void report(int from, int until) {

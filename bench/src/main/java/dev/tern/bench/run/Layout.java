@@ -66,7 +66,7 @@ final class Layout {
     int nodes = allNodes();
     double generator =
         sum(stock -> (double) scale.count(stock.stored()) * GENERATOR_BYTES_AN_ACTOR)
-            + backlogBytes();
+            + backlogBytes(workload, scale);
     double memory =
         IntStream.range(0, workload.regions().size())
                 .mapToDouble(it -> nodes(it) * (heapMib(it) * MIB + IDLE_NODE_BYTES))
@@ -182,7 +182,8 @@ final class Layout {
     double fullest =
         sum(stock -> scale.count(stock.live()) * stock.homeShare().get(region) * actorBytes(stock))
             / Math.max(1, nodes(region) - 1);
-    double neededMib = (2 * fullest + backlogBytes() / workload.regions().size()) / MIB;
+    double neededMib =
+        (2 * fullest + backlogBytes(workload, scale) / workload.regions().size()) / MIB;
     return options.heapMib() > 0 ? options.heapMib() : (int) (neededMib + spareHeapMib(neededMib));
   }
 
@@ -200,7 +201,7 @@ final class Layout {
   }
 
   /** Tentative updates pile up for as long as the longest fault that can hold them back. */
-  private double backlogBytes() {
+  static double backlogBytes(Workload workload, Scale scale) {
     double longestS =
         workload.faults().stream()
             .filter(it -> it instanceof Fault.Partition || it instanceof Fault.OnNodes)

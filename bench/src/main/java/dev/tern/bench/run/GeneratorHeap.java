@@ -1,0 +1,54 @@
+package dev.tern.bench.run;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Has the generator's collector reuse memory that was touched before the run. Left alone, ZGC
+ * spreads over all the heap that it may have, and the lanes pay a page fault for every few calls.
+ */
+final class GeneratorHeap {
+  private static final long LEAST_BYTES = 3L << 30;
+  private static final int PIECE_BYTES = 128 << 10;
+
+  /** A collection takes a while to start, so the heap passes its soft limit by some. */
+  private static final double LIMIT_SHARE = 0.75;
+
+  private final long claimedBytes;
+
+  /** Touches as much memory as the run will need. */
+  GeneratorHeap(long neededBytes) {
+    claimedBytes = Math.min(neededBytes, Runtime.getRuntime().maxMemory() * 3 / 4);
+    limitTo(Runtime.getRuntime().maxMemory());
+    byte[][] pieces = new byte[(int) (claimedBytes / PIECE_BYTES)][];
+    Arrays.parallelSetAll(pieces, _ -> new byte[PIECE_BYTES]);
+    Arrays.fill(pieces, null);
+    System.gc();
+    follow();
+  }
+
+  /** Call this every few seconds, in case more is live than was foreseen. */
+  void follow() {
+    long live =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(it -> it.getType() == MemoryType.HEAP)
+            .map(MemoryPoolMXBean::getCollectionUsage)
+            .filter(Objects::nonNull)
+            .mapToLong(MemoryUsage::getUsed)
+            .sum();
+    limitTo(
+        Math.max(
+            LEAST_BYTES, live < claimedBytes / 2 ? (long) (LIMIT_SHARE * claimedBytes) : 2 * live));
+  }
+
+  private static void limitTo(long bytes) {
+    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+        .setVMOption(
+            "SoftMaxHeapSize", Long.toString(Math.min(bytes, Runtime.getRuntime().maxMemory())));
+  }
+}
