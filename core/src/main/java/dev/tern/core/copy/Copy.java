@@ -1,10 +1,7 @@
 package dev.tern.core.copy;
 
-import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
-import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
-import dev.tern.core.CallId;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.call.CallMessage;
@@ -22,11 +19,12 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.sight.Dossier;
 import dev.tern.core.state.Image;
-import dev.tern.core.state.LiveState;
-import dev.tern.core.state.Update;
 import org.jspecify.annotations.Nullable;
 
-/** This region's copy of one multi-instance actor. */
+/**
+ * This region's copy of one multi-instance actor: it follows the sequencer, and saves what it
+ * hears. Its {@link Teller} answers the calls.
+ */
 public final class Copy extends Activation {
   /** A copy unused for this long stops following at the next push. */
   private static final long FOLLOWS_FOR_S = 3600;
@@ -46,6 +44,7 @@ public final class Copy extends Activation {
   private final Bookkeeper numbered;
   private final Receipts receipts;
   private final Subscription subscription;
+  private final Teller teller;
   private final Anteroom anteroom;
 
   private long usedAtS;
@@ -71,7 +70,8 @@ public final class Copy extends Activation {
     saves = new Saves(shard, this, deliveries, this::persist);
     numbered = new Bookkeeper(shard, id, this, journal.ids(), deliveries, saves);
     receipts = new Receipts(shard, id, this, numbered, deliveries);
-    anteroom = new Anteroom(shard, this, subscription, this::serve);
+    teller = new Teller(shard, this, prefix, journal, view, subscription, numbered, receipts);
+    anteroom = new Anteroom(shard, this, subscription, teller::serve);
   }
 
   /** Runs an update, or a query of the tentative or confirmed view. */
@@ -89,7 +89,7 @@ public final class Copy extends Activation {
   }
 
   public void inquire(Attempt attempt, UpdateReceipt receipt) {
-    new Inquiries(shard, receipts, numbered, deliveries, saves, this::stillQueued)
+    new Inquiries(shard, receipts, numbered, deliveries, saves, teller::stillQueued)
         .answer(attempt, receipt);
   }
 
@@ -161,6 +161,11 @@ public final class Copy extends Activation {
     return loaded() && journal.isEmpty() && saves.clean();
   }
 
+  /** When a caller last used the copy, on the shard's clock. */
+  long usedAtS() {
+    return usedAtS;
+  }
+
   @Override
   protected void restore(Image image) {
     CopyHeader header = CopyHeader.read(image.header());
@@ -212,117 +217,6 @@ public final class Copy extends Activation {
   protected void discard() {
     super.discard();
     journal.discard();
-  }
-
-  private void serve(Attempt attempt) {
-    CallId call = attempt.call().id();
-    if (attempt.answered()) {
-      return;
-    }
-    if (attempt.isQuery()) {
-      receipts.show(attempt, query(attempt.call()));
-    } else if (call.named()) {
-      receipts.recall(
-          call,
-          memory -> {
-            if (memory == null) {
-              update(attempt, null, shard.clockS());
-            } else {
-              update(attempt, memory.answerTo(attempt.call()), memory.keptAtS());
-            }
-          });
-    } else if (!numbered.admits(call.client())) {
-      attempt.answer(Bookkeeper.TOO_MANY_CLIENTS);
-    } else if (numbered.atHand(call)) {
-      updateNumbered(attempt, null);
-    } else {
-      numbered.lookUp(call, archived -> updateNumbered(attempt, archived));
-    }
-  }
-
-  private void updateNumbered(Attempt attempt, @Nullable Runs archived) {
-    CallId call = attempt.call().id();
-    Account account = numbered.hear(call.client(), attempt.call().floor(), attempt.from(), usedAtS);
-    boolean queued = numbered.isQueued(call);
-    update(
-        attempt,
-        queued ? stillQueued() : Bookkeeper.recall(account, call.sequence(), archived),
-        usedAtS);
-  }
-
-  private Answer query(CallMessage.Call call) {
-    boolean tentative = call.view() == View.TENTATIVE && !journal.isEmpty();
-    LiveState source = tentative ? view.current() : prefix.live();
-    Answer answer = source.unreadable();
-    if (answer == null) {
-      answer = source.query(call.method(), call.arguments(), site.loop().wallMs());
-    }
-    if (!(answer instanceof Answer.Confirmed it)) {
-      return answer;
-    }
-    return tentative
-        ? tentative(it.result(), null, journal.accepted())
-        : new Answer.Confirmed(prefix.version(), it.result(), subscription.staleMs());
-  }
-
-  /** {@code earlier} is what an earlier attempt at the call came to, if there was one. */
-  private void update(Attempt attempt, @Nullable Answer earlier, long issuedAtS) {
-    Answer answer = earlier;
-    if (attempt.answered()) {
-      return;
-    }
-    if (earlier != null) {
-      site.stats().add(Stats.Event.CALL_REPEATED);
-    } else {
-      answer = accept(Update.of(attempt.call(), site.loop().wallMs()));
-    }
-    if (answer instanceof Answer.Tentative) {
-      receipts.issue(attempt, answer, shard.clock().receiptTimeS(issuedAtS));
-    } else if (earlier == null) {
-      attempt.answer(answer);
-    } else {
-      attempt.answerAfterCommit(earlier);
-    }
-  }
-
-  private Answer accept(Update update) {
-    Answer refusal = journal.refusal() != null ? journal.refusal() : view.current().unreadable();
-    if (refusal != null) {
-      return refusal;
-    }
-    Answer.Tentative answer;
-    switch (view.apply(update)) {
-      case Answer.Confirmed it -> answer = tentative(it.result(), null, journal.accepted() + 1);
-      // The view may be behind, so only the sequencer can reject for good.
-      case Answer.Rejected it -> answer = tentative(null, it.reason(), journal.accepted() + 1);
-      case Answer invalid -> {
-        return invalid;
-      }
-    }
-    journal.add(update, answer);
-    if (update.id().named()) {
-      shard.memories().keep(receipts.key(update.id()), update.method(), answer);
-    }
-    site.stats().add(Stats.Event.UPDATE_TENTATIVE);
-    changed();
-    return answer;
-  }
-
-  private Answer.Tentative tentative(
-      byte @Nullable [] result, @Nullable String objection, long position) {
-    return new Answer.Tentative(
-        view.baseVersion(),
-        result,
-        objection,
-        shard.epoch(),
-        position,
-        subscription.staleMs(),
-        null);
-  }
-
-  private Answer.Tentative stillQueued() {
-    return new Answer.Tentative(
-        prefix.version(), null, null, shard.epoch(), 0, subscription.staleMs(), null);
   }
 
   private void take(Push push) {
