@@ -90,7 +90,7 @@ public final class Alarms {
   }
 
   private void wake() {
-    shard.saveClockIfAheadS(UNSAVED_CLOCK_S);
+    shard.meta().saveClockIfAheadS(UNSAVED_CLOCK_S);
     if (earliestMs > loop.wallMs()) {
       sleep();
       return;

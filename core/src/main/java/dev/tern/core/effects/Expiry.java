@@ -110,7 +110,7 @@ final class Expiry {
 
   private void begin(String name, long lengthMs, long version) {
     set(name, wallMs() + lengthMs, new Term(shard.clock().nowMs(), lengthMs, version));
-    shard.saveClockIfAheadS(lengthMs / PRECISION / 1000);
+    shard.meta().saveClockIfAheadS(lengthMs / PRECISION / 1000);
   }
 
   private void set(String name, long dueMs, Term term) {

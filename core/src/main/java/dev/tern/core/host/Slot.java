@@ -161,7 +161,7 @@ final class Slot {
    * A host that had not heard of a loss might take an actor from the lost region, and so fork it.
    */
   private void moveIn(Shard opened, List<Outbox.Sender> senders) {
-    if (opened.aheadOf(site.cluster().topology())) {
+    if (opened.meta().aheadOf(site.cluster().topology())) {
       opened.schedule(FENCE_AGAIN_MS, () -> moveIn(opened, senders));
       return;
     }

@@ -72,7 +72,7 @@ public final class Departure {
   }
 
   public void start(int heir) {
-    shard.seal(heir);
+    shard.meta().seal(heir);
     shard.afterCommit(() -> moveActors(Keys.images(Keys.Role.HOME)));
   }
 

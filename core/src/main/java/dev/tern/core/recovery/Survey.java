@@ -32,7 +32,7 @@ final class Survey extends Session {
   }
 
   void start(Consumer<Finding> answer) {
-    shard.bindTo(topology());
+    shard.meta().bindTo(topology());
     shard.afterCommit(() -> turn(0, answer));
   }
 

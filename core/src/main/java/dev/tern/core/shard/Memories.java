@@ -70,7 +70,7 @@ public final class Memories {
   public void keep(byte[] key, int method, Answer answer) {
     Memory memory = new Memory(shard.clockS(), method, answer);
     Name name = new Name(key);
-    shard.markHasMemories();
+    shard.meta().markHasMemories();
     shard.put(key, memory.toBytes());
     unconfirmed.put(name, memory);
     shard.afterCommit(() -> unconfirmed.remove(name, memory));

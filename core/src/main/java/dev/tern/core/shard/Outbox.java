@@ -48,8 +48,8 @@ public final class Outbox {
         });
   }
 
-  static void survey(Shard shard, BiConsumer<Shard.Meta, List<Sender>> done) {
-    survey(shard, Keys.META, Shard.Meta.FRESH, new ArrayList<>(), done);
+  static void survey(Shard shard, BiConsumer<ShardMeta.Stored, List<Sender>> done) {
+    survey(shard, Keys.META, ShardMeta.Stored.FRESH, new ArrayList<>(), done);
   }
 
   /**
@@ -59,18 +59,18 @@ public final class Outbox {
   private static void survey(
       Shard shard,
       byte[] from,
-      Shard.Meta known,
+      ShardMeta.Stored known,
       List<Sender> senders,
-      BiConsumer<Shard.Meta, List<Sender>> done) {
+      BiConsumer<ShardMeta.Stored, List<Sender>> done) {
     shard.scan(
         from,
         Keys.OUTBOX_END,
         SURVEY_PAGE_BYTES,
         page -> {
-          Shard.Meta meta = known;
+          ShardMeta.Stored meta = known;
           for (Store.Entry entry : page.entries()) {
             if (Arrays.equals(entry.key(), Keys.META)) {
-              meta = Shard.Meta.read(new Input(entry.value()));
+              meta = ShardMeta.Stored.read(new Input(entry.value()));
               continue;
             }
             Sender sender = new Sender(Keys.roleOf(entry.key()), Keys.actorOf(entry.key()));

@@ -5,7 +5,6 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
-import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
@@ -24,12 +23,6 @@ public final class Shard {
   private static final int READ_RETRY_MS = 50;
   private static final int KEPT_BUFFER_BYTES = 16 << 10;
 
-  /**
-   * The clock is saved with any batch once it is this far ahead, which bounds what a crash sets it
-   * back.
-   */
-  private static final int CLOCK_SAVE_S = 30;
-
   /** A batch must fit one message. This leaves room for the largest save that may yet join it. */
   private static final int FULL_BATCH_BYTES = 12 << 20;
 
@@ -42,6 +35,7 @@ public final class Shard {
   private final Consumer<Shard> onLost;
   private final Tenure tenure;
   private final ShardClock clock;
+  private final ShardMeta meta;
   private final Memories memories = new Memories(this);
   private final List<Runnable> beforeCommit = new ArrayList<>();
   private Output writes = new Output();
@@ -49,39 +43,14 @@ public final class Shard {
   private long sealedSequence;
   private long confirmedSequence;
   private boolean closed;
-
-  private Meta meta = Meta.FRESH;
   private long lastTicket;
   private Commit.@Nullable Visitor tap;
-
-  /**
-   * What a shard stores about itself.
-   *
-   * @param heir once the shard is sealed, the region that gets all it holds; otherwise 0
-   * @param topologyVersion the least that a host must know of to open the shard
-   */
-  record Meta(long clockS, boolean hasMemories, int heir, long topologyVersion) {
-    static final Meta FRESH = new Meta(1, false, 0, 0);
-
-    static Meta read(Input in) {
-      return new Meta(in.readVarLong(), in.readBoolean(), in.readVarInt(), in.readVarLong());
-    }
-
-    Output write() {
-      return new Output()
-          .writeVarLong(clockS)
-          .writeBoolean(hasMemories)
-          .writeVarLong(heir)
-          .writeVarLong(topologyVersion);
-    }
-  }
+  private @Nullable Consumer<ActorId> changeListener;
 
   /**
    * {@code onLost} runs if the store refuses the epoch, or a turn fails and memory is not to be
    * trusted.
    */
-  private @Nullable Consumer<ActorId> changeListener;
-
   public Shard(Site site, Lane lane, int number, long epoch, Consumer<Shard> onLost) {
     this.site = site;
     this.lane = lane;
@@ -90,6 +59,7 @@ public final class Shard {
     this.onLost = onLost;
     this.tenure = new Tenure(site, this::touch);
     this.clock = new ShardClock(site.loop());
+    this.meta = new ShardMeta(this, clock);
   }
 
   /** Reads what the shard stores about itself, and finds whose entries lie in its outbox. */
@@ -97,8 +67,7 @@ public final class Shard {
     Outbox.survey(
         this,
         (stored, senders) -> {
-          meta = stored;
-          clock.startAt(stored.clockS());
+          meta.restore(stored);
           memories.open(stored.hasMemories());
           opened.accept(senders);
         });
@@ -136,6 +105,10 @@ public final class Shard {
     return tenure;
   }
 
+  public ShardMeta meta() {
+    return meta;
+  }
+
   public ShardClock clock() {
     return clock;
   }
@@ -146,15 +119,8 @@ public final class Shard {
 
   /** Saves the clock, and runs a turn once that is confirmed. */
   public void confirmClock(Runnable then) {
-    saveClockIfAheadS(0);
+    meta.saveClockIfAheadS(0);
     afterCommit(then);
-  }
-
-  /** Adds the clock to the open batch, if it is more than so far ahead of what was last saved. */
-  public void saveClockIfAheadS(long mostS) {
-    if (clockS() - meta.clockS() > mostS) {
-      saveClock();
-    }
   }
 
   /** A number above all that this shard has given out, in any epoch. */
@@ -169,22 +135,6 @@ public final class Shard {
 
   public boolean sealed() {
     return meta.heir() != 0;
-  }
-
-  /**
-   * From this batch on, and in every later epoch, the shard takes no new actor or tentative update.
-   */
-  public void seal(int heir) {
-    saveMeta(new Meta(clockS(), meta.hasMemories(), heir, meta.topologyVersion()));
-  }
-
-  /** From this batch on, no host serves the shard that has not heard of this topology. */
-  public void bindTo(Topology topology) {
-    saveMeta(new Meta(clockS(), meta.hasMemories(), meta.heir(), topology.version()));
-  }
-
-  public boolean aheadOf(Topology topology) {
-    return meta.topologyVersion() > topology.version();
   }
 
   /** Shows a visitor each batch as it is sealed. Meanwhile actors are saved whole. */
@@ -336,19 +286,13 @@ public final class Shard {
     return closed;
   }
 
-  void markHasMemories() {
-    if (!meta.hasMemories()) {
-      saveMeta(new Meta(clockS(), true, meta.heir(), meta.topologyVersion()));
-    }
-  }
-
   void finishBatch() {
     for (int i = 0; i < beforeCommit.size(); i++) {
       run(beforeCommit.get(i));
     }
     beforeCommit.clear();
-    if (writes.size() > 0 && clockS() - meta.clockS() >= CLOCK_SAVE_S) {
-      saveClock();
+    if (writes.size() > 0) {
+      meta.joinBatch();
     }
   }
 
@@ -393,16 +337,6 @@ public final class Shard {
   private void lose() {
     close();
     onLost.accept(this);
-  }
-
-  private void saveClock() {
-    saveMeta(new Meta(clockS(), meta.hasMemories(), meta.heir(), meta.topologyVersion()));
-  }
-
-  private void saveMeta(Meta next) {
-    meta = next;
-    put(Keys.META, next.write().toBytes());
-    afterCommit(() -> clock.confirmed(next.clockS()));
   }
 
   private void touch() {
