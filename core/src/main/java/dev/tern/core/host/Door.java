@@ -1,0 +1,219 @@
+package dev.tern.core.host;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.core.Limits;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.effects.Delivery;
+import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Attempts;
+import dev.tern.core.shard.Budget;
+import dev.tern.core.shard.Site;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.sight.Meters;
+import dev.tern.core.state.Image;
+import dev.tern.core.watch.Topics;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Where calls and other regions' messages enter a host. It checks each, and finds its shard. */
+final class Door {
+  /** A forwarded call is answered early enough for the answer to cross the slowest link in time. */
+  private static final long FORWARDED_PATIENCE_MS = 1100;
+
+  private final Site site;
+  private final Catalog catalog;
+  private final Slots slots;
+  private final Caller caller;
+  private final Meters meters;
+  private final Intake intake;
+  private final Topics.Desk desk;
+  private final Attempts ownAttempts;
+  private final Attempts forwardedAttempts;
+  private boolean orphansPending;
+
+  /** The budgets bound the calls in hand, and the watches. */
+  Door(
+      Site site,
+      Catalog catalog,
+      Slots slots,
+      Caller caller,
+      Meters meters,
+      Budget unanswered,
+      Budget watched) {
+    this.site = site;
+    this.catalog = catalog;
+    this.slots = slots;
+    this.caller = caller;
+    this.meters = meters;
+    this.intake = new Intake(site.loop(), site.stats());
+    this.desk = new Topics.Desk(catalog, this::receive, watched);
+    this.ownAttempts =
+        new Attempts(site.loop(), site.stats(), CallMessage.REPLY_WITHIN_MS, unanswered);
+    this.forwardedAttempts =
+        new Attempts(site.loop(), site.stats(), FORWARDED_PATIENCE_MS, unanswered);
+  }
+
+  void receive(Peer from, CallMessage message) {
+    switch (message) {
+      case CallMessage.Call call -> admit(from, call, null, Tenancy::call);
+      case CallMessage.Inquiry it -> {
+        UpdateReceipt receipt = it.receipt();
+        CallMessage.Call call =
+            new CallMessage.Call(
+                it.ticket(),
+                receipt.actor(),
+                receipt.method(),
+                receipt.id(),
+                0,
+                View.CONFIRMED,
+                Request.ANY_VERSION,
+                false,
+                Image.NO_BYTES);
+        admit(from, call, null, (tenancy, attempt) -> tenancy.inquire(attempt, receipt));
+      }
+      case CallMessage.Track track ->
+          slots.deliver(track.actor().shard(), tenancy -> tenancy.track(track, from));
+      case CallMessage.Await await -> await(from, await);
+      case CallMessage.Change _,
+          CallMessage.Reply _,
+          CallMessage.Verdict _,
+          CallMessage.Verdicts _ ->
+          caller.receive(message);
+    }
+  }
+
+  void receive(Peer from, Envelope envelope) {
+    if (envelope.to() != site.cluster().region()
+        || site.cluster().topology().lost(envelope.from())) {
+      return;
+    }
+    if (envelope.body() instanceof ShardMessage.Forward forward) {
+      admit(from, forward.call(), envelope, Tenancy::call);
+      return;
+    }
+    if (envelope.body() instanceof ShardMessage.Watching watching) {
+      slots.deliver(envelope.shard(), it -> it.topics(desk).receive(envelope.from(), watching));
+      return;
+    }
+    // Ordering or patching is cheaper than a call, but grows with what a message carries.
+    if (envelope.body() instanceof ShardMessage.Submit submit) {
+      slots.at(envelope.shard()).work += submit.batch().length / 256;
+    }
+    slots.deliver(envelope.shard(), tenancy -> tenancy.receive(envelope.from(), envelope.body()));
+  }
+
+  /** Ends, in a later turn, the attempts of any shard that has been closed. */
+  void cutOrphansSoon() {
+    if (!orphansPending) {
+      orphansPending = true;
+      site.loop().execute(this::cutOrphans);
+    }
+  }
+
+  private void cutOrphans() {
+    orphansPending = false;
+    ownAttempts.cutOrphans();
+    forwardedAttempts.cutOrphans();
+  }
+
+  private void await(Peer from, CallMessage.Await await) {
+    slots
+        .at(await.question().actor().shard())
+        .enter(
+            tenancy -> {
+              if (tenancy == null) {
+                from.send(CallMessage.Change.ending(await.watch(), Topics.NOT_HERE));
+              } else {
+                tenancy.topics(desk).await(await, from::send);
+              }
+            });
+  }
+
+  private void admit(
+      Peer from,
+      CallMessage.Call call,
+      @Nullable Envelope forwardedIn,
+      BiConsumer<Tenancy, Attempt> turn) {
+    site.stats().add(Stats.Event.CALL);
+    ActorMethod method = methodOf(call);
+    Answer objection = objection(call, method);
+    if (objection != null) {
+      from.send(Attempt.reply(call.ticket(), objection, 0, forwardedIn));
+      return;
+    }
+    slots.makeRoom();
+    Meters.Probe probe = meters.probe(call, Objects.requireNonNull(method), forwardedIn != null);
+    Attempt attempt =
+        new Attempt(probe == null ? call : probe.adopt(call), method, from, forwardedIn);
+    attempt.report(probe);
+    (forwardedIn == null ? ownAttempts : forwardedAttempts).open(attempt);
+    if (intake.hasRoom()) {
+      start(attempt, turn);
+    } else {
+      intake.defer(attempt, () -> start(attempt, turn));
+    }
+  }
+
+  private @Nullable ActorMethod methodOf(CallMessage.Call call) {
+    ActorType<?> type = catalog.type(call.actor().type());
+    if (type == null) {
+      return null;
+    }
+    return call.method() == Delivery.METHOD
+        ? new Delivery.Method(type)
+        : type.method(call.method());
+  }
+
+  private void start(Attempt attempt, BiConsumer<Tenancy, Attempt> turn) {
+    slots
+        .at(attempt.call().actor().shard())
+        .enter(
+            tenancy -> {
+              if (tenancy == null) {
+                attempt.refuse(Answer.Cause.NOT_OWNER, "this host does not own the actor's shard");
+              } else if (!attempt.answered()) {
+                turn.accept(tenancy, attempt);
+              }
+            });
+  }
+
+  private @Nullable Answer objection(CallMessage.Call call, @Nullable ActorMethod method) {
+    if (method == null) {
+      return catalog.lacking(call.actor());
+    }
+    if (call.actor().keyBytes() > Limits.KEY_BYTES
+        || call.arguments().length > Limits.ARGUMENT_BYTES) {
+      return new Answer.Invalid(
+          Answer.Flaw.TOO_LARGE,
+          "a key may have " + Limits.KEY_BYTES + " bytes, and arguments " + Limits.ARGUMENT_BYTES);
+    }
+    if (!call.id().named()
+        && (call.floor() < 0
+            || call.floor() > call.id().sequence()
+            || call.id().sequence() == Long.MAX_VALUE)) {
+      return new Answer.Invalid(
+          Answer.Flaw.MALFORMED, "a call's floor must lie between 0 and its own number");
+    }
+    if (intake.turnsAway()) {
+      site.stats().refused(Answer.Cause.OVERLOADED);
+      return Intake.SHED;
+    }
+    if (ownAttempts.full()) {
+      site.stats().refused(Answer.Cause.OVERLOADED);
+      return new Answer.Refused(
+          Answer.Cause.OVERLOADED, "this host has too many calls in hand; slow down");
+    }
+    return null;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.tern.core.host;
+
+import dev.tern.core.Limits;
+import dev.tern.core.shard.Lane;
+import dev.tern.core.shard.Site;
+import dev.tern.core.store.Store;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A host's {@link Slot} for each shard number. It keeps their idle actors within one budget. */
+final class Slots {
+  private static final int TIDY_EVERY_MS = 1000;
+
+  /** Each shard is searched for idle actors about once a minute. */
+  private static final int SHARDS_A_TIDY = Limits.SHARDS / 64;
+
+  private final Site site;
+  private final HostSettings settings;
+  private final Slot.Landlord landlord;
+  private final Lane[] lanes;
+  private final @Nullable Slot[] slots = new Slot[Limits.SHARDS];
+  private int evictionHand;
+  private int tidyHand;
+
+  Slots(Site site, HostSettings settings, Slot.Landlord landlord) {
+    this.site = site;
+    this.settings = settings;
+    this.landlord = landlord;
+    this.lanes = new Lane[site.store().groups()];
+    Arrays.setAll(lanes, group -> new Lane(site, group, settings.commitIntervalNanos()));
+  }
+
+  Slot at(int shard) {
+    Slot slot = slots[shard];
+    if (slot == null) {
+      slot = new Slot(site, lanes[Store.groupOf(shard, lanes.length)], shard, landlord);
+      slots[shard] = slot;
+    }
+    return slot;
+  }
+
+  /** The shard's contents, if it is taking calls here. */
+  @Nullable Tenancy serving(int shard) {
+    return slots[shard] instanceof Slot slot ? slot.serving() : null;
+  }
+
+  Stream<Tenancy> serving() {
+    return IntStream.range(0, Limits.SHARDS).mapToObj(this::serving).filter(Objects::nonNull);
+  }
+
+  long work(int shard) {
+    return slots[shard] instanceof Slot slot ? slot.work : 0;
+  }
+
+  boolean stalled() {
+    return Arrays.stream(lanes).anyMatch(Lane::stalled);
+  }
+
+  /** Passes on a message whose sender repeats it if it is dropped. */
+  void deliver(int shard, Consumer<Tenancy> turn) {
+    makeRoom();
+    at(shard)
+        .enter(
+            tenancy -> {
+              if (tenancy != null) {
+                turn.accept(tenancy);
+              }
+            });
+  }
+
+  /** Evicts from each shard in turn until the resting actors fit their budget. */
+  void makeRoom() {
+    for (int misses = 0; site.resting().exceeded() && misses < Limits.SHARDS; ) {
+      evictionHand = (evictionHand + 1) % Limits.SHARDS;
+      misses =
+          serving(evictionHand) instanceof Tenancy tenancy && tenancy.evictOne() ? 0 : misses + 1;
+    }
+  }
+
+  void startTidying() {
+    site.loop().scheduleMs(TIDY_EVERY_MS, this::tidy);
+  }
+
+  private void tidy() {
+    site.loop().scheduleMs(TIDY_EVERY_MS, this::tidy);
+    makeRoom();
+    for (int i = 0; i < SHARDS_A_TIDY; i++) {
+      tidyHand = (tidyHand + 1) % Limits.SHARDS;
+      if (serving(tidyHand) instanceof Tenancy tenancy) {
+        tenancy.evictIdle(settings.idleS());
+      }
+    }
+  }
+}
