@@ -8,7 +8,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
-import dev.tern.core.ownership.Home;
+import dev.tern.core.ownership.HomeHeader;
 import dev.tern.core.recovery.Errand;
 import dev.tern.core.recovery.Finding;
 import dev.tern.core.recovery.Sighting;
@@ -79,7 +79,12 @@ final class Snapshot {
             .filter(value -> value.length > 0)
             .toList();
     return new ShardMessage.Handover(
-        actor, clockS, Home.readdress(image.header(), to), image.state(), verdicts, List.of());
+        actor,
+        clockS,
+        HomeHeader.readdress(image.header(), to),
+        image.state(),
+        verdicts,
+        List.of());
   }
 
   Stream<Store.Entry> memories(ActorId actor) {

@@ -119,7 +119,7 @@ public final class Departure {
           List<ActorId> held = new ArrayList<>();
           List<Moved> pointers = new ArrayList<>();
           for (Store.Entry entry : page.entries()) {
-            Location pointer = Home.pointerIn(entry.value());
+            Location pointer = HomeHeader.pointerIn(entry.value());
             if (pointer == null) {
               held.add(Keys.actorOf(entry.key()));
             } else {

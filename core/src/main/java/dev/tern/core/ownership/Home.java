@@ -12,9 +12,8 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.Affairs;
 import dev.tern.core.effects.Post;
 import dev.tern.core.link.ShardMessage;
-import dev.tern.core.link.ShardMessage.Moved;
-import dev.tern.core.link.ShardMessage.Pull;
 import dev.tern.core.link.ShardMessage.Taken;
+import dev.tern.core.ownership.HomeHeader.Standing;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
@@ -26,19 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What this region holds of one actor: the actor itself, the actor on its way out, or a pointer.
+ * {@link Transfers} decides when another region may change that.
  */
 public final class Home extends Activation {
-  /** Ordinals are on disk. */
-  public enum Standing {
-    /** Not here. The location is the best that is known. */
-    POINTER,
-    RESIDENT,
-    /** Given up for good, and held only until the location's region has taken it. */
-    MOVING;
-
-    static final Standing[] ALL = values();
-  }
-
   private final Ownership ownership;
   private final Search search;
   private Standing standing = Standing.POINTER;
@@ -65,78 +54,13 @@ public final class Home extends Activation {
       return;
     }
     learn(attempt.believed());
-    int region = region();
-    if (standing == Standing.RESIDENT || region == 0 || region == ownRegion()) {
-      search.await(attempt);
-    } else if (attempt.forwarded()) {
-      Location known = location;
-      shard.afterCommit(() -> attempt.redirect(known));
-    } else if (!shard.reaches(region)) {
-      search.lookElsewhere(attempt);
-    } else if (attempt.call().moveHere() && singleInstance() && takesActors()) {
-      pull(region);
-      search.await(() -> call(attempt));
-    } else if (standing == Standing.MOVING) {
-      // The hint that goes with the call must be durable, and the actor should get there first.
-      Location known = location;
-      shard.afterCommit(() -> ownership.forward(attempt, region, known));
-    } else {
-      ownership.forward(attempt, region, location);
-    }
-  }
-
-  /** Passes a copy's message to the sequencer, or tells the copy where that is. */
-  void receive(int from, ShardMessage.ToSequencer message) {
-    Sequencer sequencer = standing == Standing.RESIDENT ? resident().sequencer() : null;
-    if (sequencer != null) {
-      sequencer.receive(from, message);
-    } else if (standing != Standing.RESIDENT) {
-      if (from == ownRegion() && message instanceof ShardMessage.Submit) {
-        search.noteWaitingJournal();
-      }
-      pointOut(from, () -> receive(from, message));
-    }
-  }
-
-  void receive(int from, Pull pull) {
-    if (standing != Standing.RESIDENT) {
-      learn(new Location(ownRegion(), pull.generation()));
-      pointOut(from, () -> receive(from, pull));
-    } else if (pull.generation() != location.generation()) {
-      tell(from, new Moved(id, location));
-    } else if (from != ownRegion()
-        && site.cluster().topology().is(from, Topology.Standing.ACTIVE)
-        && shard.reaches(from)) {
-      moveTo(from);
-    }
-  }
-
-  void receive(int from, ShardMessage.Handover arrival) {
-    if (site.cluster().topology().recovering() || site.cluster().topology().lost(from)) {
-      return;
-    }
-    long generation = generationIn(new Input(arrival.header()));
-
-    if (hasHad(generation)) {
-      site.stats().add(Stats.Event.HANDOVER_REPEATED);
-      tell(from, new Taken(id, generation));
-      return;
-    }
-    // A sealed shard takes back only what it had itself sent to a region whose heir it became.
-    if (shard.sealed() && !(from == ownRegion() && standing == Standing.MOVING)) {
-      return;
-    }
-    if (shard.batchFull()) {
-      return;
-    }
-    install(arrival);
-    tell(from, new Taken(id, generation));
+    ownership.forwarding().route(this, attempt);
   }
 
   /** Makes this the home of an actor that no other region holds any more, unless it has been. */
   public void install(ShardMessage.Handover arrival) {
     Input header = new Input(arrival.header());
-    long generation = generationIn(header);
+    long generation = HomeHeader.read(header).location().generation();
     if (hasHad(generation)) {
       return;
     }
@@ -159,14 +83,9 @@ public final class Home extends Activation {
   }
 
   /** A generation is installed once, so one that is only pointed at here has not arrived before. */
-  private boolean hasHad(long generation) {
+  boolean hasHad(long generation) {
     return generation < location.generation()
         || (generation == location.generation() && standing == Standing.RESIDENT);
-  }
-
-  private static long generationIn(Input header) {
-    header.readEnum(Standing.ALL);
-    return Location.read(header).generation();
   }
 
   private void announce() {
@@ -251,13 +170,12 @@ public final class Home extends Activation {
    * Creates an actor in the stead of a leaving region. It skips to the second generation, so that
    * the news replaces every hint that names the leaver.
    */
-  void createFor(int leaver) {
-    if (standing == Standing.POINTER && location.generation() == 1 && takesActors()) {
+  void createForLeaver() {
+    if (standing == Standing.POINTER && location.generation() == 1) {
       settle(new Location(ownRegion(), 2));
       write(Image.NO_BYTES, null);
       search.found();
     }
-    tell(leaver, new Moved(id, location));
   }
 
   /** Has the actor fire its reminders. An alarm that is not its own is cleared. */
@@ -305,6 +223,19 @@ public final class Home extends Activation {
     return standing == Standing.RESIDENT && resident == candidate;
   }
 
+  Standing standing() {
+    return standing;
+  }
+
+  Search search() {
+    return search;
+  }
+
+  /** Null unless the actor is here, and multi-instance. */
+  @Nullable Sequencer sequencer() {
+    return standing == Standing.RESIDENT ? resident().sequencer() : null;
+  }
+
   Location location() {
     return location;
   }
@@ -321,21 +252,6 @@ public final class Home extends Activation {
     save(header(), state, change);
   }
 
-  /** A stored actor's header, as it would be if the actor had been given up to a location. */
-  public static byte[] readdress(byte[] header, Location to) {
-    Input in = new Input(header);
-    generationIn(in);
-    Output out = new Output().writeByte(Standing.MOVING.ordinal());
-    to.write(out);
-    return out.writeRaw(in.readRaw(in.remaining())).toBytes();
-  }
-
-  /** Where a stored actor went, or null if it is still held here. */
-  static @Nullable Location pointerIn(byte[] stored) {
-    Input header = new Input(Image.load(stored).header());
-    return header.readEnum(Standing.ALL) == Standing.POINTER ? Location.read(header) : null;
-  }
-
   @Override
   protected void restore(Image image) {
     if (image.header().length == 0) {
@@ -343,8 +259,9 @@ public final class Home extends Activation {
       return;
     }
     Input header = new Input(image.header());
-    standing = header.readEnum(Standing.ALL);
-    location = Location.read(header);
+    HomeHeader stored = HomeHeader.read(header);
+    standing = stored.standing();
+    location = stored.location();
     if (standing != Standing.POINTER) {
       resident = new Resident(this, shard, type, id);
       resident.readHeader(header, 0);
@@ -384,8 +301,7 @@ public final class Home extends Activation {
   protected void pursue(long nowMs) {
     if (handover != null) {
       handover.pursue(nowMs);
-    } else if (standing == Standing.RESIDENT
-        && resident().sequencer() instanceof Sequencer sequencer) {
+    } else if (sequencer() instanceof Sequencer sequencer) {
       sequencer.feed().pursue(nowMs);
     }
     if (affairs() instanceof Affairs affairs) {
@@ -421,36 +337,6 @@ public final class Home extends Activation {
     resident = new Resident(this, shard, type, id);
   }
 
-  private void pointOut(int to, Runnable again) {
-    if (region() == 0 || region() == ownRegion()) {
-      search.await(again);
-    } else {
-      tell(to, new Moved(id, location));
-    }
-  }
-
-  private void tell(int region, ShardMessage message) {
-    shard.afterCommit(() -> shard.send(region, message));
-  }
-
-  private void pull(int region) {
-    if (search.pullDue()) {
-      Pull pull = new Pull(id, location.generation());
-      if (standing == Standing.MOVING) {
-        tell(region, pull);
-      } else {
-        shard.send(region, pull);
-      }
-    }
-  }
-
-  private boolean takesActors() {
-    Topology topology = site.cluster().topology();
-    return !shard.sealed()
-        && topology.is(ownRegion(), Topology.Standing.ACTIVE)
-        && !topology.recovering();
-  }
-
   private int ownRegion() {
     return site.cluster().region();
   }
@@ -464,8 +350,7 @@ public final class Home extends Activation {
   }
 
   private byte[] header() {
-    Output out = site.scratch().truncate(0).writeByte(standing.ordinal());
-    location.write(out);
+    Output out = new HomeHeader(standing, location).write(site.scratch().truncate(0));
     if (resident != null) {
       resident.writeHeader(out);
     }

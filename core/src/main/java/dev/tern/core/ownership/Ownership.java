@@ -6,7 +6,6 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.activation.Activations;
-import dev.tern.core.directory.Location;
 import dev.tern.core.effects.Alarms;
 import dev.tern.core.effects.Post;
 import dev.tern.core.link.Retry;
@@ -14,31 +13,25 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Bequeathed;
 import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.link.ShardMessage.Moved;
-import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Chores;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.shard.Stats;
 import dev.tern.core.store.Store;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
-/** The homes of one shard, and what they have sent to other regions and not yet had answered. */
+/** The homes of one shard, and the way to them for calls and messages. */
 public final class Ownership {
-  private record Forwarded(Attempt attempt, int region, @Nullable Peer host, Location believed) {}
-
   private final Shard shard;
   private final Catalog catalog;
   private final Post post;
   private final Activations<Home> homes;
-  private final Long2ObjectLinkedOpenHashMap<Forwarded> forwarded =
-      new Long2ObjectLinkedOpenHashMap<>(2);
+  private final Transfers transfers;
+  private final Forwarding forwarding;
   private final Long2ObjectOpenHashMap<Runnable> bequests = new Long2ObjectOpenHashMap<>(2);
 
   public Ownership(Shard shard, Catalog catalog, Tern caller) {
@@ -47,6 +40,8 @@ public final class Ownership {
     this.homes =
         new Activations<>(
             shard, Keys.Role.HOME, (among, type, actor) -> new Home(this, among, type, actor));
+    this.transfers = new Transfers(shard);
+    this.forwarding = new Forwarding(shard, this, transfers);
     this.post = new Post(shard, catalog, caller, new Alarms(shard, this::ring));
     if (catalog.hasEffects()) {
       post.alarms().resume();
@@ -81,15 +76,16 @@ public final class Ownership {
   /** Takes any message but a forwarded call and a push, which are not the homes' to read. */
   public void receive(int from, ShardMessage message) {
     switch (message) {
-      case ShardMessage.Returned it -> returned(it);
-      case ShardMessage.Redirect it -> redirected(it);
+      case ShardMessage.Returned it -> forwarding.returned(it);
+      case ShardMessage.Redirect it -> forwarding.redirected(it);
       case Moved it when homes.active(it.actor()) == null -> {}
       case Moved it -> visit(it.actor(), home -> home.learn(it.location()));
-      case ShardMessage.Pull it -> visit(it.actor(), home -> home.receive(from, it));
-      case ShardMessage.Handover it -> visit(it.actor(), home -> home.receive(from, it));
+      case ShardMessage.Pull it -> visit(it.actor(), home -> transfers.receive(home, from, it));
+      case ShardMessage.Handover it -> visit(it.actor(), home -> transfers.receive(home, from, it));
       case ShardMessage.Taken it -> visit(it.actor(), home -> home.receive(it));
-      case ShardMessage.Unborn it -> visit(it.actor(), home -> home.createFor(from));
-      case ShardMessage.ToSequencer it -> visit(it.actor(), home -> home.receive(from, it));
+      case ShardMessage.Unborn it -> visit(it.actor(), home -> transfers.unborn(home, from));
+      case ShardMessage.ToSequencer it ->
+          visit(it.actor(), home -> transfers.receive(home, from, it));
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
         Runnable then = bequests.remove(it.ticket());
@@ -114,6 +110,15 @@ public final class Ownership {
     }
   }
 
+  /** See {@link Forwarding#followOwners}. */
+  public void followOwners() {
+    forwarding.followOwners();
+  }
+
+  Forwarding forwarding() {
+    return forwarding;
+  }
+
   Post post() {
     return post;
   }
@@ -128,54 +133,6 @@ public final class Ownership {
           home.ring(alarmMs);
           heard.run();
         });
-  }
-
-  void forward(Attempt attempt, int region, Location believed) {
-    while (!forwarded.isEmpty() && forwarded.get(forwarded.firstLongKey()).attempt().answered()) {
-      forwarded.removeFirst();
-    }
-    if (attempt.answered()) {
-      return;
-    }
-    if (shard.clock().longUnconfirmed()) {
-      shard.confirmClock(() -> forward(attempt, region, believed));
-      return;
-    }
-    long ticket = shard.nextTicket();
-    if (shard.send(region, new ShardMessage.Forward(attempt.call().withTicket(ticket), believed))) {
-      shard.site().stats().add(Stats.Event.CALL_FORWARDED);
-      attempt.expose();
-      forwarded.put(ticket, new Forwarded(attempt, region, hostIn(region), believed));
-    } else {
-      attempt.refuse(
-          Answer.Cause.REGION_UNREACHABLE,
-          "the actor's host in another region cannot be reached; try again");
-    }
-  }
-
-  /** Starts each call afresh whose host abroad has been replaced, and so may never answer. */
-  public void followOwners() {
-    if (forwarded.isEmpty()) {
-      return;
-    }
-    for (long ticket : forwarded.keySet().toLongArray()) {
-      Forwarded sent = forwarded.get(ticket);
-      if (sent != null && replaced(sent)) {
-        forwarded.remove(ticket);
-        Attempt attempt = sent.attempt();
-        attempt.exposeForGood();
-        visit(attempt.call().actor(), home -> home.call(attempt));
-      }
-    }
-  }
-
-  private boolean replaced(Forwarded sent) {
-    Peer now = hostIn(shard.site().cluster().topology().successor(sent.region()));
-    return now != null && !now.equals(sent.host()) && !sent.attempt().answered();
-  }
-
-  private @Nullable Peer hostIn(int region) {
-    return shard.site().cluster().owner(region, shard.number());
   }
 
   /** Has a region, or whichever answers for it by then, durably keep some memories and pointers. */
@@ -219,44 +176,5 @@ public final class Ownership {
           });
     }
     saved.run();
-  }
-
-  private void returned(ShardMessage.Returned returned) {
-    Forwarded sent = forwarded.remove(returned.ticket());
-    if (sent == null) {
-      return;
-    }
-    sent.attempt().shelter();
-    // The caller's own route is right, so it must not be told to look for another owner.
-    if (returned.answer() instanceof Answer.Refused it && it.cause() == Answer.Cause.NOT_OWNER) {
-      sent.attempt()
-          .refuse(
-              Answer.Cause.REGION_UNREACHABLE,
-              "the actor is changing hosts in another region; try again");
-    } else {
-      sent.attempt().answer(returned.answer());
-    }
-  }
-
-  private void redirected(ShardMessage.Redirect redirect) {
-    Forwarded sent = forwarded.remove(redirect.ticket());
-    if (sent == null) {
-      return;
-    }
-    Attempt attempt = sent.attempt();
-    attempt.shelter();
-    shard.site().stats().add(Stats.Event.CALL_REDIRECTED);
-    if (redirect.location().generation() <= sent.believed().generation()) {
-      attempt.refuse(
-          Answer.Cause.REGION_LEAVING,
-          "the actor's region has left, and its heir does not know yet; try again");
-      return;
-    }
-    visit(
-        attempt.call().actor(),
-        home -> {
-          home.learn(redirect.location());
-          home.call(attempt);
-        });
   }
 }

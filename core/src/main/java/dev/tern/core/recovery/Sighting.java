@@ -4,7 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
-import dev.tern.core.ownership.Home;
+import dev.tern.core.ownership.HomeHeader;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.state.Image;
 import dev.tern.core.store.Store;
@@ -23,14 +23,14 @@ public record Sighting(ActorId actor, Kind kind, Location location) {
 
   /** Reads the start of a stored actor or pointer. */
   public static Sighting ofHome(Store.Entry stored) {
-    Input header = new Input(Image.load(stored.value()).header());
+    HomeHeader header = HomeHeader.read(new Input(Image.load(stored.value()).header()));
     Kind kind =
-        switch (header.readEnum(Home.Standing.values())) {
+        switch (header.standing()) {
           case POINTER -> Kind.POINTER;
           case MOVING -> Kind.MOVING;
           case RESIDENT -> Kind.RESIDENT;
         };
-    return new Sighting(Keys.actorOf(stored.key()), kind, Location.read(header));
+    return new Sighting(Keys.actorOf(stored.key()), kind, header.location());
   }
 
   public boolean holdsState() {

@@ -1,0 +1,47 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.directory.Location;
+import dev.tern.core.state.Image;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How every stored {@link Home}'s header begins. Unless it is a pointer's, the {@link Resident}'s
+ * part follows.
+ */
+public record HomeHeader(Standing standing, Location location) {
+  /** Ordinals are on disk. */
+  public enum Standing {
+    /** Not here. The location is the best that is known. */
+    POINTER,
+    RESIDENT,
+    /** Given up for good, and held only until the location's region has taken it. */
+    MOVING;
+
+    private static final Standing[] ALL = values();
+  }
+
+  public static HomeHeader read(Input in) {
+    return new HomeHeader(in.readEnum(Standing.ALL), Location.read(in));
+  }
+
+  /** A stored actor's header, as it would be if the actor had been given up to a location. */
+  public static byte[] readdress(byte[] header, Location to) {
+    Input in = new Input(header);
+    read(in);
+    Output out = new HomeHeader(Standing.MOVING, to).write(new Output());
+    return out.writeRaw(in.readRaw(in.remaining())).toBytes();
+  }
+
+  /** Where a stored actor went, or null if it is still held here. */
+  static @Nullable Location pointerIn(byte[] stored) {
+    HomeHeader header = read(new Input(Image.load(stored).header()));
+    return header.standing == Standing.POINTER ? header.location : null;
+  }
+
+  Output write(Output out) {
+    location.write(out.writeByte(standing.ordinal()));
+    return out;
+  }
+}

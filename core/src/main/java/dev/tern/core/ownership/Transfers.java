@@ -1,0 +1,110 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.link.ShardMessage.Moved;
+import dev.tern.core.link.ShardMessage.Pull;
+import dev.tern.core.link.ShardMessage.Taken;
+import dev.tern.core.ownership.HomeHeader.Standing;
+import dev.tern.core.sequencer.Sequencer;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+
+/** What one shard says to other regions, and answers them, about who holds an actor. */
+final class Transfers {
+  private final Shard shard;
+  private final Cluster cluster;
+
+  Transfers(Shard shard) {
+    this.shard = shard;
+    this.cluster = shard.site().cluster();
+  }
+
+  boolean takesActors() {
+    Topology topology = cluster.topology();
+    return !shard.sealed()
+        && topology.is(cluster.region(), Topology.Standing.ACTIVE)
+        && !topology.recovering();
+  }
+
+  /** Asks the region that has an actor for it, unless that was done lately. */
+  void pull(Home home, int region) {
+    if (home.search().pullDue()) {
+      Pull pull = new Pull(home.id(), home.location().generation());
+      if (home.standing() == Standing.MOVING) {
+        tell(region, pull);
+      } else {
+        shard.send(region, pull);
+      }
+    }
+  }
+
+  void receive(Home home, int from, Pull pull) {
+    if (!home.occupied()) {
+      home.learn(new Location(cluster.region(), pull.generation()));
+      pointOut(home, from, () -> receive(home, from, pull));
+    } else if (pull.generation() != home.location().generation()) {
+      tellLocation(home, from);
+    } else if (from != cluster.region()
+        && cluster.topology().is(from, Topology.Standing.ACTIVE)
+        && shard.reaches(from)) {
+      home.moveTo(from);
+    }
+  }
+
+  void receive(Home home, int from, ShardMessage.Handover arrival) {
+    if (cluster.topology().recovering() || cluster.topology().lost(from)) {
+      return;
+    }
+    long generation = HomeHeader.read(new Input(arrival.header())).location().generation();
+    // A sealed shard takes back only what it had itself sent to a region whose heir it became.
+    boolean welcome =
+        !shard.sealed() || (from == cluster.region() && home.standing() == Standing.MOVING);
+    if (home.hasHad(generation)) {
+      shard.site().stats().add(Stats.Event.HANDOVER_REPEATED);
+      tell(from, new Taken(home.id(), generation));
+    } else if (welcome && !shard.batchFull()) {
+      home.install(arrival);
+      tell(from, new Taken(home.id(), generation));
+    }
+  }
+
+  /** Takes a leaving region's word that it never created the actor. */
+  void unborn(Home home, int leaver) {
+    if (takesActors()) {
+      home.createForLeaver();
+    }
+    tellLocation(home, leaver);
+  }
+
+  /** Passes a copy's message to the sequencer, or tells the copy where that is. */
+  void receive(Home home, int from, ShardMessage.ToSequencer message) {
+    if (home.sequencer() instanceof Sequencer sequencer) {
+      sequencer.receive(from, message);
+    } else if (!home.occupied()) {
+      if (from == cluster.region() && message instanceof ShardMessage.Submit) {
+        home.search().noteWaitingJournal();
+      }
+      pointOut(home, from, () -> receive(home, from, message));
+    }
+  }
+
+  private void pointOut(Home home, int to, Runnable again) {
+    if (home.region() == 0 || home.region() == cluster.region()) {
+      home.search().await(again);
+    } else {
+      tellLocation(home, to);
+    }
+  }
+
+  private void tellLocation(Home home, int region) {
+    tell(region, new Moved(home.id(), home.location()));
+  }
+
+  private void tell(int region, ShardMessage message) {
+    shard.afterCommit(() -> shard.send(region, message));
+  }
+}
