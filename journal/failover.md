@@ -86,6 +86,40 @@ code changed between runs, and also for other reasons than those above.
 
 The runs before the fixes had the compiler's priority lowered from outside, but for one of `tour.toml`.
 
+## At a real load
+
+`failover.toml` gives a region of three nodes 30,000 calls a second of peak's mix, and hits its busiest node. Each run had a virtual machine of
+8 cores. Seconds lost, and the longest wait of any call from either region:
+
+| build, scale | verdict | pause | kill | power loss | rolling restart of all three |
+| --- | --- | --- | --- | --- | --- |
+| `37ff1fc`, 0.06 | rule 7, one window | 0.89; 1.24 s | 0.22; 0.93 s | 0.49; 1.12 s | 1.67; 1.85 s |
+| shorter deadlines, 0.05 | passed | 0.52; 1.19 s | 0.11; 0.92 s | 0.32; 0.93 s | 2.19; 0.95 s |
+| `e3de42e`, 0.06 | passed | 0.76; 1.16 s | 0.27; 0.93 s | 0.52; 1.31 s | 1.36; 1.79 s |
+| `b5b12e1`, 0.06 | passed | 0.70; 1.16 s | 0.27; 0.93 s | 0.36; 1.20 s | 1.39; 0.99 s |
+| `4491b3a`, 0.06 | passed | 0.45; 1.37 s | 0.25; 0.93 s | 0.39; 1.13 s | 2.41; 1.29 s |
+| the same | passed | 0.44; 1.36 s | 0.23; 0.57 s | 0.42; 1.07 s | 1.29; 0.94 s |
+
+No rolling restart failed a call. The only calls to fail were tentative updates that their host had not journaled, 69 in a run at most.
+The slowest calls that we traced were first reads of a copy. One cause, a subscription that had gone to a host that was no more, is mended in
+`4491b3a`. One kill still had such a wait, so there is another.
+
+**We left the 800 ms alone.** Cutting 300 ms would save a third of a region's calls for that long, and [membership](membership.md) shows what
+it would do with pauses of 400 and 600 ms. The store's leader is already replaced within the same time.
+
+A graceful stop costs more than a kill. Most of its late calls come in the seconds in which the node's new JVM starts on the same 8 cores, and
+its replica catches up. We did not separate the two. Once the stop of the second node held calls of every kind for 0.7 s and more; we did not find why.
+
+## The tour on a crowded machine
+
+On a slower machine of 8 cores `tour.toml` missed 29 windows, the worst at 78%, and was void. With less inlining another missed 8. So a local cluster
+with more nodes than cores now goes without the optimizing compiler. Of six such runs, one passed, and four missed one window, always the same.
+So did a run on 16 cores, with that compiler. The sixth and latest, on `b5b12e1`, missed 12 windows and rule 8, at 96.6% and 97.7%; we do not know why.
+
+That window is the 1,302 steady `cheer` calls from virginia, of which 13 may be late. They all go to one actor in oregon, through one node, and 13 of them
+are under way in the last 80 ms before four faults begin. If those faults pick that node, these calls count as steady and cannot be on time, and one more
+is a miss. No change to the system can mend that, and we have not changed the rule or the file.
+
 ## Open
 
 - `lobby.toml` does not pass on 8 cores. It was 100.00% on time when calm, until the lobby's saves were paced anew

@@ -95,8 +95,39 @@ Five regions of about 200 hosts, idle, virtual:
 | a coordinator | about 1,020 | about 26,600 | about 205 |
 
 Each ping abroad is also the echo of the last one received, and only coordinators call on another region's
-seeds. The coordinator's cost does grow with its region. A tree of heartbeats would bound it, but would put a
-second timeout into every failover, so it has not been built.
+seeds.
+
+That table is from before **deputies**. We had thought that a tree of heartbeats would put a second timeout into every failover.
+It need not: a host whose deputy has not answered in 100 ms sends the same heartbeat to the coordinator, long before its 800 ms are
+over. A deputy gathers for 100 ms, so a frozen host is noticed that much later. It passes a broken connection on at once.
+
+There is one level, of as many deputies as the square root of the hosts. That is growth, but a region has no use for more hosts
+than its 1,024 shards, and so for no more than 32 deputies. Each further level would add 100 ms. The simulator's idle nodes:
+
+| nodes in five regions | messages sent a second: mean, most | peers: mean, most |
+| --- | --- | --- |
+| 15 | 27, 30 | 5, 6 |
+| 250 | 31, 100 | 6, 16 |
+| 1,000 | 31, 170 | 6, 25 |
+
+An election still has the candidate ask every node, and a new coordinator summon each, once.
+
+## Nodes that were dropped for no fault
+
+One node of a five-site audit was dropped six times in two and a half minutes. We suspected a blocked loop, the collector, or
+heartbeats behind bulk traffic. The logs rule those out. Its host loop and its store loop fell silent together, on separate
+connections, and the node itself replaced its silent connections, which it does only after five sweeps of a running loop. So it was
+running, and its machine's network was away in both directions. Each time it was back 0.1 to 0.8 s after the drop.
+
+TCP sends a lost packet again after about 0.2, 0.6 and 1.4 s, so we considered dialling afresh after one missed heartbeat. But the
+old connections were still silent after 1 s, which means an outage of over 0.6 s, and a new one would have come too late as well.
+
+No timeout that allows a failover in 1.5 s can bear that the first time. So the coordinator learns: a process that is back within 2 s
+of its last heartbeat is allowed 2 s for the next two minutes. A killed one is still noticed at once. We did not extend this to near
+misses, as the store's elections do, because then any busy machine would fail over late.
+
+The other such drops that we saw were on machines of 8 cores with a load average of 20 and more, mostly of nodes that had started
+seconds before. Among 250 one-core machines there was none in ten minutes.
 
 ## Telling a region from its ghost
 

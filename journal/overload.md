@@ -54,6 +54,32 @@ the 750 ms of waiting calls are refused together. Later windows hold about 5,200
 `overload-cold` missed rule 7 *before* its flood, with 98.3% on time where 99% is needed. The machine's load
 average was over 30; I did not run it again.
 
+## Cheap calls
+
+`overload-cheap.toml` has handlers of 50 µs. It offers 106,000 calls a second, and with their retries each loop reads about
+115,000 attempts a second. These runs had a virtual machine of 8 cores to themselves and the generator, with `--heap-mib 2048`.
+
+At first goodput fell to 15,000 to 30,000 for up to 15 s, with waits of 5 s and more. I took that for the generator's failure. But the intake gave
+calls twice the time of the loop's other work, and counted reading the flood as such work. Turns grew long, each read only so much, and the
+rest aged in the sockets. Now reading is discounted.
+
+While it sheds, a host also turns away at the door what its queue could not start in time. My first version of that was no better than
+nothing: a slice that only shed made calls seem slow, the door closed, the queue emptied, and shedding ended, again and again. Now it ends after 250 ms of calm.
+
+| build | lanes | verdict | goodput in each 10 s of the flood |
+| --- | --- | --- | --- |
+| before | 1; 2 | void, and missed rule 10, both times | within 2 s, at worst: 21,400; 18,000 |
+| before, on a faster machine | 2 | passed | 38,500 at worst |
+| the first version | 3 | void twice, once with rule 6 missed | within 2 s, at worst: 28,900; 28,800 |
+| now | 2 | void twice, as 1.2 and 1.7% of calls left the generator late in the first 10 s | 40,200, 42,200, 43,700; 40,200, 42,800, 44,300 |
+| now | 4 | **passed twice**; the generator then takes more of the machine | 37,300, 36,300, 37,400; 36,400, 38,700, 39,800 |
+
+What is its best? A single second flatters, as calls count in the second that they were scheduled for, and a growing queue lends to it: such
+seconds reach 53,000. So on `b5b12e1` we raised the load in seven steps of 12 s, from 1.3 to 2 times the calm rate. The best step served 42,300 a second.
+The flood on the same build and machine passed with 38,000, 38,800 and 39,900: **90% at worst**.
+
+The other three files passed on the same build, with 4,960, 3,500 and 5,500 calls a second or so.
+
 ## Slow storage
 
 `workloads/storage.toml` needed no change to the system. It was run twice, with other changes in between.
@@ -85,8 +111,7 @@ checks a second, where it had sent about 230.
 - Shedding is blind. A task's nested calls are refused like any other, which wastes the parent's work, and a
   hot actor's neighbours on its loop are refused with it.
 - A refusal is not free. The cheaper the calls, the more of the loop goes to refusing clients that retry
-  without a budget. The Java client has one by default. With 50 µs handlers and 96,000 calls a second, every
-  attempt was answered in time and the region recovered, but goodput was 40,000: **75% of its best second**.
-  That run was void, since the generator fell behind on the shared cores, so the target is unproven there.
+  without a budget. The Java client has one by default. A caller that refused calls itself while its host is shedding
+  would save nearly all of that; it is not built.
 - A sequencer's work is never shed, since its updates are already accepted. Overload by multi-instance
   updates alone was not tried.

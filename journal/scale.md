@@ -11,7 +11,7 @@ answer, but is late. The lobby carries its load until the first kill, and never 
 | cost of an idle node as the cluster grows | bounded | the median is flat from 15 nodes to 250; the busiest node's is not |
 | 1,000 simulated nodes | the invariants hold | met: 100 seeds of 100 |
 
-No workload ran on real machines after `aed8cfd`. Later commits aim at some of what follows, and are untested at this size.
+Only growth ran on real machines after `aed8cfd`; it then missed 35 windows. Later commits aim at some of what follows, and are untested at this size.
 
 ## The machines
 
@@ -124,6 +124,26 @@ Median for each node, with the highest in brackets, over 15 s. Both idle cluster
 
 The median is flat. The highest grows with the region, as a coordinator hears from every host. Under load, connections
 grow too, since an actor may call any other in its region.
+
+### Again, with deputies
+
+The same on `e3de42e`, once. Two machines had broken tunnels, so their nodes were stopped after loading and 248 ran.
+The final power cut was only a kill.
+
+There was no violation, and no host was dropped but for the faults. **Rule 7 missed 35 windows of 865**, the worst at 97.8%, which is
+worse than before. Each op was 99.4% on time or better overall. Of the 35, 21 were in virginia, where one sample showed the hypervisor taking
+0.45 cores from the generator, and 0.22 and 0.11 from two leaders of groups. Commits had also moved from 4 to 6 ms apart, and the median call from
+5.6 to 7.3 ms. We cannot say which of the two it was. The faults cost 0.13, 0.21 and 0.19 s.
+
+| median (highest) | 250, idle, before | now | under load, before | now |
+| --- | --- | --- | --- | --- |
+| CPU, % of a core | 2.8 (5.9) | 3.1 (6.3) | 6.9 (40) | 11.1 (23) |
+| packets sent a second | 103 (923) | 103 (430) | 768 (2,438) | 749 (2,032) |
+| connections | 31 (235) | 15 (91) | 124 (389) | 124 (387) |
+
+The idle cluster was measured after 85 s and not 60, by when the connections of its start have closed, so part of the fall in connections is
+not the deputies' doing. Three nodes a region still had 62 or more. They hold the store's first group, to which every store node reports once a
+second. That grows with the region, and is not mended. Under load, the directory's nodes have the most.
 
 ## The simulator
 

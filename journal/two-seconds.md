@@ -41,6 +41,11 @@ Answers after 2 s: from nodes that the audit counts, and from those that were st
 | `ownership` | 1,119 and 15,660 | 2,597 and 3,870 | 92 and 10,093; passed |
 | `links` | not run | not run | 0 and 0, the worst 1.81 s; passed |
 
+On 16 cores, with the compiler, `ownership` had **no late answer at all** in 1.1 million, the joining nodes' included. The worst took 1.69 s.
+But a later build, `b5b12e1`, **failed it** on a slower machine of 8 cores: 171,194 late, all but 19 while the callers themselves stood still, for up to 8 s.
+`handovers` failed there too, with 2,845 late, all in such stalls; `nodes` passed.
+Eight cores are too few for those two scenarios, and the slower code of a node without the compiler may have made that worse.
+
 We expected the server's changes to be enough. They took the refusals of `ownership` at 1.6 to 1.8 s from 67,000 to 6,000, but no deadline
 helps a caller that is not running, and the middle column is worse in one place.
 
