@@ -34,6 +34,15 @@ final class Journal {
   /** A backlog leaves a little at a time. Each commit, each push and each chore sends more. */
   private static final int SENT_BYTES_A_TURN = 512 << 10;
 
+  /**
+   * A backlog leaves so many times as fast as it grew. At the sequencer's full speed, it could be
+   * many times the load that the machines and the clients were sized for.
+   */
+  private static final int CATCH_UP_FACTOR = 6;
+
+  private static final int LEAST_SENT_BYTES_A_MS = 2 << 10;
+  private static final int BURST_MS = 200;
+
   /** Until the sequencer has granted any. */
   private static final int FIRST_CREDIT_BYTES = 1 << 20;
 
@@ -82,6 +91,9 @@ final class Journal {
   private long sentBytes;
   private int creditBytes = FIRST_CREDIT_BYTES;
   private boolean refilling;
+
+  /** When all that has been sent would have left at the rate that it was due. */
+  private double sentByMs = Double.NEGATIVE_INFINITY;
 
   /** {@code sender} passes a batch to the sequencer, and says whether it left. */
   Journal(Shard shard, ActorId id, Activation activation, Predicate<Batch> sender) {
@@ -155,16 +167,22 @@ final class Journal {
     journaled(link(batch));
   }
 
-  void add(Update update, Answer forecast) {
+  /** The batch that the next update will join. */
+  Batch.Builder joining() {
     if (open == null) {
       open = new Batch.Builder(accepted + 1);
       openVerdictBytes = 0;
       shard.beforeCommit(activation.pinned(this::closeBatch));
     }
-    open.add(update);
+    return open;
+  }
+
+  void add(Update update, Answer forecast) {
+    Batch.Builder batch = joining();
+    batch.add(update);
     note(update);
     openVerdictBytes += id.keyBytes() + Answers.payloadBytes(forecast);
-    if (open.sizeBytes() >= BATCH_BYTES || openVerdictBytes >= BATCH_VERDICT_BYTES) {
+    if (batch.sizeBytes() >= BATCH_BYTES || openVerdictBytes >= BATCH_VERDICT_BYTES) {
       closeBatch();
     }
   }
@@ -232,11 +250,11 @@ final class Journal {
   }
 
   private void closeBatch() {
-    if (open == null) {
+    Batch batch = openBatch();
+    open = null;
+    if (batch == null || batch.count() == 0) {
       return;
     }
-    Batch batch = open.build();
-    open = null;
     Entry entry = link(batch);
     shard.put(key(batch.first()), batch.bytes());
     shard.afterCommit(
@@ -275,7 +293,9 @@ final class Journal {
 
   private void send() {
     long limitBytes = Math.min(creditBytes, sentBytes + SENT_BYTES_A_TURN);
-    while (unsent != null && unsent.journaled && sentBytes < limitBytes) {
+    long nowMs = shard.site().loop().millis();
+    sentByMs = Math.max(sentByMs, nowMs - BURST_MS);
+    while (unsent != null && unsent.journaled && sentBytes < limitBytes && sentByMs <= nowMs) {
       if (unsent.batch == null) {
         refill(unsent);
         return;
@@ -284,8 +304,14 @@ final class Journal {
         return;
       }
       sentBytes += unsent.sizeBytes;
+      sentByMs += unsent.sizeBytes / bytesAMs();
       unsent = unsent.next;
     }
+  }
+
+  private double bytesAMs() {
+    long grewForMs = oldest == null || newest == null ? 0 : newest.closedAtMs - oldest.closedAtMs;
+    return Math.max(LEAST_SENT_BYTES_A_MS, CATCH_UP_FACTOR * totalBytes / (grewForMs + 1.0));
   }
 
   private void refill(Entry from) {

@@ -65,9 +65,13 @@ final class TentativeView {
     return baseVersion;
   }
 
-  /** Applies an update that is not yet in the journal. */
+  /** Applies an update to a readable view. If it is confirmed there, it must be journaled next. */
   Answer apply(Update update) {
-    return applyTo(current(), update);
+    LiveState state = current();
+    Batch.Builder batch = journal.joining();
+    Answer answer = state.apply(update, batch, batch.count());
+    state.checkpointIfDue();
+    return answer;
   }
 
   /** Applies a batch that is not yet in the journal. */
@@ -118,15 +122,6 @@ final class TentativeView {
     } else {
       shard.schedule(0, activation.pinned(() -> slice(own)));
     }
-  }
-
-  private static Answer applyTo(LiveState state, Update update) {
-    if (state.unreadable() instanceof Answer.Refused refusal) {
-      return refusal;
-    }
-    Answer answer = state.apply(update);
-    state.checkpointIfDue();
-    return answer;
   }
 
   private static void applyTo(LiveState state, Batch batch) {

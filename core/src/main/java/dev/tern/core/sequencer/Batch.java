@@ -43,7 +43,7 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
   }
 
   /** A batch being filled. */
-  public static final class Builder {
+  public static final class Builder implements Updates {
     private final long first;
     private final Output out = new Output(256);
     private final Packing entry = new Packing();
@@ -76,6 +76,15 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
 
     public long first() {
       return first;
+    }
+
+    public int count() {
+      return count;
+    }
+
+    @Override
+    public void forEach(ObjIntConsumer<Update> action) {
+      new Batch(first, count, out.array()).forEach(action);
     }
 
     public int sizeBytes() {
