@@ -44,7 +44,9 @@ Answers after 2 s: from nodes that the audit counts, and from those that were st
 On 16 cores, with the compiler, `ownership` had **no late answer at all** in 1.1 million, the joining nodes' included. The worst took 1.69 s.
 But a later build, `b5b12e1`, **failed it** on a slower machine of 8 cores: 171,194 late, all but 19 while the callers themselves stood still, for up to 8 s.
 `handovers` failed there too, with 2,845 late, all in such stalls; `nodes` passed.
-Eight cores are too few for those two scenarios, and the slower code of a node without the compiler may have made that worse.
+`ownership` then failed alike on a third machine, and on the second with the very build that had passed on the first: about 200,000 late each.
+So it is the machines and not the build. Eight cores are too few for those two scenarios. The slower code of a node without the compiler may well
+make that worse, and we have no run with it on those machines.
 
 We expected the server's changes to be enough. They took the refusals of `ownership` at 1.6 to 1.8 s from 67,000 to 6,000, but no deadline
 helps a caller that is not running, and the middle column is worse in one place.
