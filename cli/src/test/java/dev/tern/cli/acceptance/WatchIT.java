@@ -27,6 +27,7 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 class WatchIT {
   private static final int LOGS = 24;
+  private static final int FIRST_FROM_OREGON = 16;
   private static final List<String> ENTRIES =
       IntStream.range(0, 24).mapToObj(String::valueOf).toList();
 
@@ -42,12 +43,13 @@ class WatchIT {
       appendToAll(virginia, ENTRIES.getFirst()).join();
       List<Watcher> watchers = new ArrayList<>();
       for (int log = 0; log < LOGS; log++) {
-        watchers.add(new Watcher(virginia, log));
-        watchers.add(new Watcher(oregon, log));
+        watchers.add(new Watcher(virginia, log, 0));
+        watchers.add(new Watcher(oregon, log, FIRST_FROM_OREGON));
       }
 
       for (int i = 1; i < ENTRIES.size(); i++) {
-        CompletableFuture<?> appended = appendToAll(i < 16 ? virginia : oregon, ENTRIES.get(i));
+        CompletableFuture<?> appended =
+            appendToAll(i < FIRST_FROM_OREGON ? virginia : oregon, ENTRIES.get(i));
         if (i == 8) {
           cluster.killFromOutside("virginia-2");
         }
@@ -86,7 +88,10 @@ class WatchIT {
     private final CompletableFuture<Boolean> sawAll = new CompletableFuture<>();
     private final Watch watch;
 
-    Watcher(Tern tern, int log) {
+    private final int firstOwn;
+
+    Watcher(Tern tern, int log, int firstOwn) {
+      this.firstOwn = firstOwn;
       watch =
           log % 2 == 0
               ? SingleLogRef.of(tern, "log-" + log).watching().entries(this::pushed)
@@ -105,8 +110,14 @@ class WatchIT {
       watch.close();
       assertThat(seen).extracting(Reading::version).hasSizeGreaterThan(2).isSorted();
       for (Reading<List<String>> reading : seen) {
-        int shown = reading.tentative() ? reading.result().size() : (int) reading.version();
-        assertThat(reading.result()).isEqualTo(ENTRIES.subList(0, shown));
+        int version = (int) reading.version();
+        List<String> expected = new ArrayList<>(ENTRIES.subList(0, version));
+        if (reading.tentative()) {
+          // One append is open at a time. A region's first may be made before the others' last is
+          // in.
+          expected.add(ENTRIES.get(Math.max(version, firstOwn)));
+        }
+        assertThat(reading.result()).isEqualTo(expected);
       }
     }
   }
