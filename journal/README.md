@@ -33,6 +33,7 @@ One page for each key decision: the problem, what was tried, and what failed.
 - [PostgreSQL as a second store](postgres.md)
 - [Two seconds: why answers were late](two-seconds.md)
 - [Watching: a standing query, and a mark that the watcher keeps](watching.md)
+- [Sight: sampling on the host, gathering on demand](sight.md)
 - [The transport](transport.md)
 - [The peak: what a call costs when each node sees few](peak.md)
 - [An actor that many clients call](many-clients.md)

@@ -42,7 +42,8 @@ record HostLoop(
             .withLeaseMs(config.host().leaseMs());
     Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);
     membership.start(host);
-    return new HostLoop(loop, stores, membership, host, new Recorder(loop, membership, host));
+    return new HostLoop(
+        loop, stores, membership, host, new Recorder(loop, membership, stores, host));
   }
 
   void traceWith(Spans spans) {

@@ -44,7 +44,9 @@ class CommandLineIT {
 
     cluster.killFromOutside("virginia-1");
     Patience.until(
-        "the crash to show", () -> cluster.run("status"), status -> status.contains("crashed"));
+        "the crash to show",
+        () -> cluster.attempt("status").output(),
+        status -> status.contains("crashed"));
     cluster.run("fault start virginia-1");
     long pid = cluster.clusterJson().at("/regions/0/nodes/0/pid").asLong();
     assertThat(pid).isNotEqualTo(node.path("pid").asLong());

@@ -56,7 +56,12 @@ final class Census {
 
   CompletableFuture<Overview.Report> take(int periods) {
     if (last == null || last.periods < periods || loop.millis() - last.atMs > FRESH_MS) {
-      last = new Taken(periods, loop.millis(), callRoll().thenCompose(_ -> askAll(periods)));
+      CompletableFuture<Overview.Report> report =
+          callRoll()
+              .thenCompose(_ -> subject.ask(Recorder::storeNodes))
+              .thenComposeAsync(
+                  stores -> askAll(stores.stream().flatMap(List::stream), periods), loop::execute);
+      last = new Taken(periods, loop.millis(), report);
     }
     return last.report;
   }
@@ -70,11 +75,11 @@ final class Census {
             loop::execute);
   }
 
-  private CompletableFuture<Overview.Report> askAll(int periods) {
+  private CompletableFuture<Overview.Report> askAll(Stream<Address> storeNodes, int periods) {
     long askedAtWallMs = loop.wallMs();
-    // Nodes that only store are in no assignment, so those in the configuration are tried too.
+    // Nodes that only store are in no assignment, so those that the hosts know of are tried too.
     List<Address> nodes =
-        Stream.concat(known.keySet().stream(), subject.config().store().nodes().stream())
+        Stream.concat(known.keySet().stream(), storeNodes)
             .map(it -> it.withEndpoint(0))
             .distinct()
             .toList();

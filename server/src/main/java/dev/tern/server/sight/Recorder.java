@@ -3,8 +3,10 @@ package dev.tern.server.sight;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.host.Host;
+import dev.tern.core.port.Address;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.sight.Heat;
+import dev.tern.store.raft.StoreAdapters;
 import dev.tern.transport.Endpoint;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -20,6 +22,7 @@ public final class Recorder {
 
   private final Endpoint loop;
   private final Membership membership;
+  private final StoreAdapters stores;
   private final Host host;
   private final long threadId = Thread.currentThread().threadId();
   private final ArrayDeque<Period> history = new ArrayDeque<>();
@@ -27,9 +30,10 @@ public final class Recorder {
   private List<Heat.Spot> hottest = List.of();
 
   /** It starts by itself. */
-  public Recorder(Endpoint loop, Membership membership, Host host) {
+  public Recorder(Endpoint loop, Membership membership, StoreAdapters stores, Host host) {
     this.loop = loop;
     this.membership = membership;
+    this.stores = stores;
     this.host = host;
     this.totals = readTotals();
     awaitNextPeriod();
@@ -49,6 +53,10 @@ public final class Recorder {
 
   MembershipStatus view() {
     return membership.status();
+  }
+
+  List<Address> storeNodes() {
+    return stores.knownNodes();
   }
 
   Reading read(int periods) {

@@ -75,6 +75,11 @@ public final class StoreAdapters {
     return directory;
   }
 
+  /** The store nodes of this region that this loop has heard of. Nothing is sent. */
+  public List<Address> knownNodes() {
+    return groups.stream().flatMap(it -> it.knownMembers().stream()).distinct().toList();
+  }
+
   /** The directory's members, from its leader. A region that leaves waits until none is its own. */
   public void directoryMembers(Consumer<Result<List<Address>>> done) {
     directory.members(done);

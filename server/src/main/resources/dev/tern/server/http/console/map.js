@@ -65,6 +65,6 @@ function drawRegion({ region, index, x, y }, radius, links, here) {
     svg("circle", { r: radius }),
     svg("text", { class: "name", y: -7 }, region.name),
     svg("text", { y: 9 }, caption),
-    nodes && svg("text", { y: 23, class: ready < nodes.length ? "short" : "" }, `${ready}/${nodes.length} ready`),
+    nodes && svg("text", { y: 23, class: ready < nodes.length ? "short" : "" }, `${ready}/${nodes.length}${nodes.length < 10 ? " ready" : ""}`),
   );
 }

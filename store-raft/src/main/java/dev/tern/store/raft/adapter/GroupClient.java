@@ -43,6 +43,11 @@ public final class GroupClient {
     questions = new ReplicaQuestions(loop, group, finder);
   }
 
+  /** The nodes that this loop has heard of as the group's members. Some may have left it. */
+  public List<Address> knownMembers() {
+    return finder.contacts().stream().map(Contact::address).toList();
+  }
+
   /** Sends the leader a message that may be lost. */
   public void tell(StoreMessage message) {
     finder.refresh();
