@@ -51,6 +51,11 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | the same | A watch of a query that its host's build lacked ended, while a call was retried. | It waits for the upgrade. | `UpgradeTest` |
 | reading the annex against the largest message | Each annexed client could hold 8 MiB of results, written whole at each call. Nine that called together crashed the shard. | One save of the annex keeps 8 MiB in all. | `WaywardActorTest` |
 | reading | One player's Java client could take all of a loop's room for watches. | Watches count against the player's allowance. | `AccessTest` |
+| reading what else can outlast an outcome | A call was **applied twice** after lying for 40 minutes in the socket of a paused node. The earlier fix relied on the node having lost its shards, which the only node of a region, or a gateway, does not. | A loop that was frozen for a minute refuses updates for 2 s. | `RetentionTest`, `CallerTest` |
+| the same | A client that woke from a long pause to news of a failover sent its overdue updates again, by when their outcomes may have been forgotten. | No attempt begins after the deadline. | `CallerTest` |
+| the same | A task whose host was paused, or whose blocking work hung, **applied its update again** long after its retry had. | A run may make updates for three minutes. | `RetentionTest` |
+| reading handovers against leaves | A late page of a handover replaced a verdict at the heir by the tentative answer before it, for ever. | Tentative memories are not inherited. | `LeavingTest` |
+| reading letters against restores | Letters were numbered by the wall clock. After a restore, those of an actor whose lost region's clock had run ahead were **dropped** as repeats. | Each era has numbers of its own. | `RestoredEffectsTest` |
 
 Two ways in which a slow HTTP client could exhaust a node's heap are in [security.md](security.md#one-clients-share).
 
@@ -60,4 +65,6 @@ None of these loses data or gives a wrong answer.
 
 - A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks. Its status says
   so, and it goes on once both have the type (`UpgradeTest`).
+- A letter that can never be delivered, such as one to a minted key of a region that does not exist, is retried for
+  ever, and keeps its sender awake. It cannot be rejected, for an earlier attempt may have got through.
 - Letters that keep multiplying around a ring of actors stall once each holds 8 MiB.

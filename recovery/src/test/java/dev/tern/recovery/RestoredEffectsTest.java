@@ -14,18 +14,23 @@ import dev.tern.testkit.market.SingleTraderRef.Requests;
 import dev.tern.testkit.world.Links;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class RestoredEffectsTest {
   private final Drill drill = new Drill(1, "tern", 0, "east", "west", "south");
 
-  @Test
-  void aBackupHoldsRemindersUndeliveredLettersAndDeletions(@TempDir Path folder) {
+  @BeforeEach
+  void deployTheMarket() {
     drill.cluster.deploy(new Catalog(Market.TYPES));
     drill.cluster.nodes().forEach(SimNode::crash);
     drill.cluster.nodes().forEach(SimNode::start);
     drill.world.runForMs(10_000);
+  }
+
+  @Test
+  void aBackupHoldsRemindersUndeliveredLettersAndDeletions(@TempDir Path folder) {
     String friend = drill.client("south").caller().mintKey();
     confirm("west", Requests.plan("sleeper", new Plan(1, "wake", 120_000, true)));
     confirm("west", Requests.close("gone", 0));
@@ -48,6 +53,24 @@ final class RestoredEffectsTest {
         .containsExactly(1L, 2L, 2L);
     assertThat(drill.call("south", Requests.books("gone")))
         .hasExactlyElementsOfTypes(Answer.Rejected.class);
+  }
+
+  @Test
+  void aRestoredActorsLettersAreNewEvenIfItsLostRegionsClockRanAhead(@TempDir Path folder) {
+    String friend = drill.client("south").caller().mintKey();
+    confirm("west", Requests.books("giver"));
+    BackupFolder backup = drill.backUp(folder, "west");
+    drill.region("west").nodes().forEach(node -> node.process().stepWallClock(86_400_000));
+    confirm("west", Requests.give("giver", new Gift(1, "giver", friend, 1, Fate.WELCOME)));
+    drill.world.runForMs(3000);
+    drill.region("west").destroy();
+    drill.declareLost("west");
+    drill.restore("east", backup);
+
+    confirm("east", Requests.give("giver", new Gift(2, "giver", friend, 1, Fate.WELCOME)));
+    drill.world.runForMs(5000);
+
+    assertThat(confirm("south", Requests.books(friend)).version()).isEqualTo(2);
   }
 
   private Answer.Confirmed confirm(String region, Request request) {

@@ -4,6 +4,7 @@ import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.caller.Slumber;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Protocol;
@@ -67,7 +68,8 @@ record Parts(List<HostLoop> hosts, @Nullable StoreNode store, List<Gateway> gate
     return loop.submit(
         () -> {
           Routes routes = new RemoteRoutes(loop, loop, config.seeds());
-          Caller caller = new Caller(loop, loop, routes, CallerSettings.withinHost());
+          Caller caller =
+              new Caller(loop, loop, routes, CallerSettings.withinHost(), new Slumber(loop));
           loop.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
           return new Gateway(loop, caller, routes);
         });

@@ -19,6 +19,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes calls from one loop, and may be used only on it. Listeners always run in a later turn. It
@@ -41,9 +42,21 @@ public final class Caller implements Tern {
   private final NumberedUpdates numbered;
   private final WatchedUpdates watched;
   private final Watches watches;
+  private final @Nullable Slumber slumber;
   private boolean closed;
 
   public Caller(Loop loop, Network network, Routes routes, CallerSettings settings) {
+    this(loop, network, routes, settings, null);
+  }
+
+  /** A caller that passes on calls which it reads from sockets needs its loop's slumber. */
+  public Caller(
+      Loop loop,
+      Network network,
+      Routes routes,
+      CallerSettings settings,
+      @Nullable Slumber slumber) {
+    this.slumber = slumber;
     this.loop = loop;
     this.routes = routes;
     this.settings = settings;
@@ -229,6 +242,12 @@ public final class Caller implements Tern {
       decline(
           listener,
           tooLarge("the arguments have", request.arguments().length, Limits.ARGUMENT_BYTES));
+      return false;
+    }
+    if (slumber != null
+        && request.method().kind() != ActorMethod.Kind.QUERY
+        && slumber.justEnded(loop.millis())) {
+      decline(listener, Slumber.JUST_ENDED);
       return false;
     }
     return hasRoom(mayBeTentative(request), listener);

@@ -207,6 +207,10 @@ final class Courier {
   }
 
   private void attempt(Exchange exchange, long nanos) {
+    if (toMs(nanos) - exchange.openedMs >= settings.deadlineMs()) {
+      // The next tick ends it. After a long pause, its host may have forgotten its outcome.
+      return;
+    }
     int shard = exchange.actor.shard();
     Link link = route(shard);
     exchange.link = link;

@@ -7,6 +7,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.activation.Activation;
+import dev.tern.core.directory.Location;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
@@ -29,6 +30,8 @@ public final class Affairs {
   /** The resident actor that affairs belong to. */
   public interface Seat {
     LiveState live();
+
+    Location location();
 
     /** Drops the running state, so that {@link #live} starts again from the saved one. */
     void revert();
@@ -71,7 +74,7 @@ public final class Affairs {
     this.id = id;
     this.activation = activation;
     this.seat = seat;
-    this.mailbag = new Mailbag(post, id, activation, this::want);
+    this.mailbag = new Mailbag(post, id, activation, seat, this::want);
     this.letterbox = new Letterbox(shard, type);
     this.turns = new Turns(shard, seat);
     this.agenda = new Agenda(post.alarms(), id);

@@ -26,7 +26,10 @@ final class Mailbag {
   /** An actor that writes to thousands leaves room in the host's caller for everyone else. */
   private static final int MAX_UNDER_WAY = 256;
 
-  private static final int NUMBERS_A_MS = 256;
+  /**
+   * Each era has numbers of its own, so an actor that was restored from a backup uses none again.
+   */
+  private static final int ERA_SHIFT = 48;
 
   private record Reply(Channel channel, Delivery sent, Acknowledgement acknowledgement) {}
 
@@ -34,6 +37,7 @@ final class Mailbag {
   private final Shard shard;
   private final ActorId id;
   private final Activation activation;
+  private final Affairs.Seat seat;
   private final Runnable onReply;
   private final Map<ActorId, Channel> channels = new LinkedHashMap<>();
   private final List<Reply> replies = new ArrayList<>(0);
@@ -45,11 +49,12 @@ final class Mailbag {
   private boolean marked;
 
   /** {@code onReply} asks for a turn in which to {@link #takeReplies}. */
-  Mailbag(Post post, ActorId id, Activation activation, Runnable onReply) {
+  Mailbag(Post post, ActorId id, Activation activation, Affairs.Seat seat, Runnable onReply) {
     this.post = post;
     this.shard = post.shard();
     this.id = id;
     this.activation = activation;
+    this.seat = seat;
     this.onReply = onReply;
   }
 
@@ -65,9 +70,8 @@ final class Mailbag {
   void add(Send letter) {
     shard.site().stats().add(Stats.Event.LETTER_SENT);
     weightBytes += letter.weightBytes();
+    lastNumber = Math.max(lastNumber, (long) seat.location().era() << ERA_SHIFT) + 1;
     long wallMs = shard.site().loop().wallMs();
-    // Keeping up with the clock, so that an actor restored from a backup uses no number again.
-    lastNumber = Math.max(lastNumber + 1, wallMs * NUMBERS_A_MS);
     channels.computeIfAbsent(letter.to(), Channel::new).add(lastNumber, letter, wallMs);
   }
 

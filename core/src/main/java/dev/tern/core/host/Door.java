@@ -10,6 +10,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
+import dev.tern.core.caller.Slumber;
 import dev.tern.core.effects.Delivery;
 import dev.tern.core.link.Envelope;
 import dev.tern.core.link.ShardMessage;
@@ -36,6 +37,7 @@ final class Door {
   private final Slots slots;
   private final Caller caller;
   private final Meters meters;
+  private final Slumber slumber;
   private final Intake intake;
   private final Topics.Desk desk;
   private final Attempts ownAttempts;
@@ -49,6 +51,7 @@ final class Door {
       Slots slots,
       Caller caller,
       Meters meters,
+      Slumber slumber,
       Budget unanswered,
       Budget watched) {
     this.site = site;
@@ -56,6 +59,7 @@ final class Door {
     this.slots = slots;
     this.caller = caller;
     this.meters = meters;
+    this.slumber = slumber;
     this.intake = new Intake(site.loop(), site.stats());
     this.desk = new Topics.Desk(catalog, this::receive, watched);
     this.ownAttempts =
@@ -147,7 +151,8 @@ final class Door {
       BiConsumer<Tenancy, Attempt> turn) {
     site.stats().add(Stats.Event.CALL);
     ActorMethod method = methodOf(call);
-    Answer objection = objection(call, method);
+    long nowMs = site.loop().millis();
+    Answer objection = objection(call, method, nowMs);
     if (objection != null) {
       from.send(Attempt.reply(call.ticket(), objection, 0, forwardedIn));
       return;
@@ -157,7 +162,7 @@ final class Door {
     Attempt attempt =
         new Attempt(probe == null ? call : probe.adopt(call), method, from, forwardedIn);
     attempt.report(probe);
-    (forwardedIn == null ? ownAttempts : forwardedAttempts).open(attempt);
+    (forwardedIn == null ? ownAttempts : forwardedAttempts).open(attempt, nowMs);
     if (intake.hasRoom()) {
       start(attempt, turn);
     } else {
@@ -188,7 +193,8 @@ final class Door {
             });
   }
 
-  private @Nullable Answer objection(CallMessage.Call call, @Nullable ActorMethod method) {
+  private @Nullable Answer objection(
+      CallMessage.Call call, @Nullable ActorMethod method, long nowMs) {
     if (method == null) {
       return catalog.lacking(call.actor());
     }
@@ -204,6 +210,10 @@ final class Door {
             || call.id().sequence() == Long.MAX_VALUE)) {
       return new Answer.Invalid(
           Answer.Flaw.MALFORMED, "a call's floor must lie between 0 and its own number");
+    }
+    if (slumber.justEnded(nowMs) && method.kind() != ActorMethod.Kind.QUERY) {
+      site.stats().refused(Answer.Cause.TIMED_OUT);
+      return Slumber.JUST_ENDED;
     }
     if (intake.turnsAway()) {
       site.stats().refused(Answer.Cause.OVERLOADED);

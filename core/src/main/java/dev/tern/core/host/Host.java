@@ -6,6 +6,7 @@ import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.caller.Slumber;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.Tenant;
 import dev.tern.core.directory.Directory;
@@ -83,11 +84,12 @@ public final class Host implements Tenant {
             new Output(4096),
             settings.leaseMs());
     meters = new Meters(loop);
-    caller = new Caller(loop, network, cluster, CallerSettings.withinHost());
+    Slumber slumber = new Slumber(loop);
+    caller = new Caller(loop, network, cluster, CallerSettings.withinHost(), slumber);
     slots = new Slots(site, settings, new Landlord());
     Budget unanswered = new Budget(LEAST_WORKING_BYTES);
     Budget watched = new Budget(Math.max(memory / 16, LEAST_WORKING_BYTES));
-    door = new Door(site, catalog, slots, caller, meters, unanswered, watched);
+    door = new Door(site, catalog, slots, caller, meters, slumber, unanswered, watched);
     network.listen(Protocol.CALL, (from, message) -> door.receive(from, CallMessage.read(message)));
     network.listen(Protocol.SHARD, (from, message) -> door.receive(from, Envelope.read(message)));
     Desk desk =

@@ -42,12 +42,20 @@ import org.slf4j.LoggerFactory;
 final class Task implements TaskContext {
   private static final Logger LOG = LoggerFactory.getLogger(Task.class);
 
+  /** Any later, an update that another run of the task made may have been forgotten. */
+  private static final long MAY_UPDATE_FOR_MS = 3 * 60_000;
+
+  private static final Answer TOO_LATE =
+      new Answer.Refused(
+          Answer.Cause.TIMED_OUT, "a task may make updates for three minutes; split the work");
+
   private final Shard shard;
   private final Caller caller;
   private final Services services;
   private final SlowTasks slowTasks;
   private final Attempt attempt;
   private final CallMessage.Call call;
+  private final long beganMs;
   private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
 
   /** The highest version of the task's own actor that it has seen. */
@@ -66,6 +74,7 @@ final class Task implements TaskContext {
     this.slowTasks = slowTasks;
     this.attempt = attempt;
     this.call = attempt.call();
+    this.beganMs = shard.site().loop().millis();
   }
 
   void start() {
@@ -101,7 +110,12 @@ final class Task implements TaskContext {
           }
           listener.accept(answer);
         };
-    if (request.method().kind() == ActorMethod.Kind.QUERY || request.idempotencyKey() != null) {
+    boolean query = request.method().kind() == ActorMethod.Kind.QUERY;
+    if (!query && shard.site().loop().millis() - beganMs > MAY_UPDATE_FOR_MS) {
+      shard.site().loop().execute(() -> watched.accept(TOO_LATE));
+      return;
+    }
+    if (query || request.idempotencyKey() != null) {
       caller.call(request, watched);
       return;
     }

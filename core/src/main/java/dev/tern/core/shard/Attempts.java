@@ -26,9 +26,9 @@ public final class Attempts {
   }
 
   /** Starts the clock on an attempt. */
-  public void open(Attempt attempt) {
+  public void open(Attempt attempt, long nowMs) {
     attempt.list = this;
-    attempt.deadlineMs = loop.millis() + patienceMs;
+    attempt.deadlineMs = nowMs + patienceMs;
     attempt.older = newest;
     if (newest == null) {
       oldest = attempt;

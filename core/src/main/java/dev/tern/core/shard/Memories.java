@@ -90,11 +90,16 @@ public final class Memories {
     }
   }
 
-  /** Keeps memories from another region, each for a full term. */
+  /**
+   * Keeps memories from another region, each for a full term. A tentative one could never be
+   * decided here, and if it came late would replace its verdict.
+   */
   public void inherit(List<Store.Entry> entries) {
     for (Store.Entry entry : entries) {
       Memory memory = Memory.read(entry.value());
-      keep(entry.key(), memory.method(), memory.answer());
+      if (!(memory.answer() instanceof Answer.Tentative)) {
+        keep(entry.key(), memory.method(), memory.answer());
+      }
     }
   }
 

@@ -38,6 +38,7 @@ final class GrowthTest {
         .allSatisfy(
             loop -> {
               assertThat(loop.messagesSent / 10).isBetween(25L, 300L);
+              assertThat(loop.bytesSent / 10).isLessThan(12_000);
               assertThat(loop.sentTo).hasSizeLessThan(45);
             });
   }

@@ -116,7 +116,7 @@ final class IntakeTest {
         new CallMessage.Call(
             ticket, ActorId.of(1, "k"), 0, CallId.NONE, 0, View.LATEST, -1, false, new byte[0]);
     Attempt attempt = new Attempt(call, null, _ -> true, null);
-    attempts.open(attempt);
+    attempts.open(attempt, loop.millis());
     long readNanos = loop.nanos;
     Runnable start =
         () -> {

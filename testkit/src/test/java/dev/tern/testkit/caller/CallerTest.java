@@ -9,7 +9,12 @@ import dev.tern.core.call.CallMessage.Call;
 import dev.tern.core.call.CallMessage.Inquiry;
 import dev.tern.core.call.CallMessage.Reply;
 import dev.tern.core.call.CallMessage.Track;
+import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.caller.Slumber;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.util.ArrayList;
@@ -71,6 +76,35 @@ final class CallerTest {
     stage.world.runForMs(2000);
 
     assertThat(update).singleElement().isInstanceOf(Answer.InDoubt.class);
+  }
+
+  @Test
+  void aCallerThatWakesLongAfterTheDeadlineSendsNothingAgain() {
+    List<Answer> answers = stage.call(UPDATE);
+    stage.client.pause(30 * 60_000);
+    // The news of the move is read before the caller's overdue timer runs.
+    stage.moveTo(stage.second);
+    stage.world.runForMs(31 * 60_000);
+
+    assertThat(stage.second.calls()).isEmpty();
+    assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
+  }
+
+  @Test
+  void aGatewayThatWakesRefusesTheUpdatesThatMayHaveLainInItsSockets() {
+    Loop loop = stage.client.newLoop();
+    Network network = stage.internet.bind(stage.client, new Address("here", "gateway", 0, 0));
+    Caller gateway =
+        new Caller(loop, network, stage, CallerSettings.withinHost(), new Slumber(loop));
+    List<Answer> answers = new ArrayList<>();
+    stage.client.pause(30 * 60_000);
+    loop.execute(() -> gateway.call(UPDATE, answers::add));
+    stage.world.runForMs(30 * 60_000 + 3000);
+    assertThat(answers).containsExactly(Slumber.JUST_ENDED);
+
+    gateway.call(UPDATE, answers::add);
+    stage.world.runForMs(10);
+    assertThat(stage.first.calls()).hasSize(1);
   }
 
   @Test

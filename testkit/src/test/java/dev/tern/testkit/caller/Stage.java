@@ -26,6 +26,7 @@ final class Stage implements Routes {
   final Internet internet = new Internet(world, new Links(world));
   final ScriptedHost first = new ScriptedHost("first");
   final ScriptedHost second = new ScriptedHost("second");
+  final SimProcess client = new SimProcess(world, "here", "client", SimProcess.Role.CLIENT);
   final Caller caller;
   int doubts;
 
@@ -33,9 +34,8 @@ final class Stage implements Routes {
   private ScriptedHost owner = first;
 
   Stage(CallerSettings settings) {
-    SimProcess process = new SimProcess(world, "here", "client", SimProcess.Role.CLIENT);
-    Network network = internet.bind(process, new Address("here", "client", 0, 0));
-    caller = new Caller(process.newLoop(), network, this, settings);
+    Network network = internet.bind(client, new Address("here", "client", 0, 0));
+    caller = new Caller(client.newLoop(), network, this, settings);
     network.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
   }
 

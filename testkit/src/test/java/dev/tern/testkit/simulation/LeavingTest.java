@@ -1,12 +1,20 @@
 package dev.tern.testkit.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardMessage.Bequest;
+import dev.tern.core.port.Address;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
+import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimRegion;
@@ -14,6 +22,7 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -121,6 +130,33 @@ final class LeavingTest {
     scenario.cluster.links().remove(cut);
     leave(scenario.west, "east");
     assertThat(versionAfter(inSouth, update)).isEqualTo(3);
+  }
+
+  @Test
+  void aPageOfMemoriesThatComesLateTakesNoVerdictBack() {
+    Request named = MultiProbeRef.Requests.append("multi", 1, 0).withIdempotencyKey("k");
+    List<Answer> answers = scenario.call(scenario.inWest, named);
+    Answer.Tentative tentative = (Answer.Tentative) answers.getFirst();
+    UpdateReceipt receipt = UpdateReceipt.parse(requireNonNull(tentative.receipt()).token());
+    leave(scenario.west, "east");
+
+    // As a host that was paused in the midst of the actor's handover would send it on waking.
+    Store.Entry stale =
+        new Store.Entry(
+            Keys.memory(receipt.actor(), receipt.region(), receipt.id()),
+            new Memory(0, receipt.method(), tentative).toBytes());
+    int heir = scenario.east.entry().orElseThrow().id();
+    Bequest page = new Bequest(1, List.of(stale), List.of());
+    SimProcess sleeper = new SimProcess(scenario.world, "west", "sleeper", SimProcess.Role.NODE);
+    scenario
+        .cluster
+        .internet()
+        .bind(sleeper, new Address("west", "sleeper", 0, 0))
+        .peer(scenario.east.seeds().getFirst())
+        .send(new Envelope(receipt.region(), heir, receipt.actor().shard(), page));
+    scenario.world.runForMs(2000);
+
+    assertThat(scenario.inquire(scenario.inEast, answers)).isInstanceOf(Answer.Confirmed.class);
   }
 
   private void leave(SimRegion region, String heir) {

@@ -2,9 +2,11 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.Services;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.RegionShape;
@@ -12,6 +14,9 @@ import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.effects.DiaryRef;
+import dev.tern.testkit.effects.DiaryType;
+import dev.tern.testkit.effects.Greeter;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.world.Links;
@@ -41,6 +46,39 @@ final class RetentionTest {
 
     scenario.world.runForMs(30 * MINUTE_MS);
     assertThat(version(scenario.call(scenario.inWest, once))).isEqualTo(3);
+  }
+
+  @Test
+  void aTaskThatWakesAfterItsRetryIsForgottenMakesNoUpdate() {
+    Services services = Services.NONE.with(Greeter.class, new Greeter());
+    scenario.deploy(new Catalog(List.of(DiaryType.INSTANCE), List.of(), services));
+    String key = scenario.inEast.caller().mintKey();
+    Request once = DiaryRef.Requests.lookUp(key, "cy").withIdempotencyKey("once");
+    scenario.inWest.caller().call(once, _ -> {});
+    scenario.world.runUntil(() -> scenario.cluster.count(Stats.Event.TASK) == 1, 1000);
+    scenario.west.nodes().getFirst().process().pause(40 * MINUTE_MS);
+    assertThat(version(scenario.call(scenario.inEast, once))).isEqualTo(1);
+
+    scenario.world.runForMs(41 * MINUTE_MS);
+
+    assertThat(version(scenario.call(scenario.inEast, DiaryRef.Requests.lines(key)))).isEqualTo(1);
+  }
+
+  @Test
+  void aHostThatWakesWithItsShardsDoesNotPassOnACallWhoseRetryIsForgotten() {
+    String key = scenario.inEast.caller().mintKey();
+    Request look = SingleProbeRef.Requests.look(key);
+    Request once = SingleProbeRef.Requests.append(key, 1, 0).withIdempotencyKey("once");
+    scenario.call(scenario.inWest, look);
+    scenario.west.nodes().getFirst().process().pause(40 * MINUTE_MS);
+    // The east's pings are ahead of the call, so on waking it seems within reach.
+    scenario.world.runForMs(300);
+    scenario.call(scenario.inWest, once);
+    assertThat(version(scenario.call(scenario.inEast, once))).isEqualTo(1);
+
+    scenario.world.runForMs(41 * MINUTE_MS);
+
+    assertThat(version(scenario.call(scenario.inWest, look))).isEqualTo(1);
   }
 
   @Test
