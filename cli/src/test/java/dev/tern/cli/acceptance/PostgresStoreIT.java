@@ -3,6 +3,7 @@ package dev.tern.cli.acceptance;
 import static dev.tern.testkit.contract.Batch.commitOf;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Store;
@@ -93,6 +94,18 @@ class PostgresStoreIT extends StoreContract {
 
       assertThat(fence(store).join().toString()).contains("another store");
     }
+  }
+
+  @Test
+  void twoRegionsNeverShareTablesWhateverTheUrlSaysOrHowLongTheirNamesAre() throws SQLException {
+    server.execute("CREATE SCHEMA games");
+    String url = server.url() + "&currentSchema=games";
+    String cluster = "c".repeat(62) + "_";
+
+    assertThat(Database.provision(url, "tern_east").identity())
+        .isNotEqualTo(Database.provision(url, "tern_west").identity());
+    assertThatThrownBy(() -> Database.provision(server.url(), cluster + "east"))
+        .hasMessageContaining("too long");
   }
 
   private static PostgresStore open(PostgresServer at, String schema) throws SQLException {

@@ -23,8 +23,14 @@ public record Database(String url, String schema, String identity) {
   /** Seconds of silence after which a server is given up, and the URL is tried afresh. */
   private static final String SILENCE_S = "10";
 
+  /** PostgreSQL cuts a longer one short, and two regions could then have the same. */
+  private static final int LONGEST_NAME = 63;
+
   /** Finds the region's tables, and makes them if no node has yet. */
   public static Database provision(String url, String schema) throws SQLException {
+    require(
+        schema.length() <= LONGEST_NAME,
+        "the schema's name, " + schema + ", is too long; shorten the cluster's or the region's");
     try (Connection connection = dial(url, schema);
         Statement sql = connection.createStatement()) {
       connection.setAutoCommit(false);
@@ -69,13 +75,20 @@ public record Database(String url, String schema, String identity) {
   private static Connection dial(String url, String schema) throws SQLException {
     Properties options = new Properties();
     options.setProperty("ApplicationName", "tern");
-    options.setProperty("currentSchema", quoted(schema));
+
     options.setProperty("connectTimeout", "2");
     options.setProperty("socketTimeout", SILENCE_S);
     options.setProperty("targetServerType", "primary");
     Connection connection = new Driver().connect(url, options);
     require(connection != null, "the URL must start with jdbc:postgresql:");
-    return connection;
+    // Not as an option of the driver's, which the URL would override for all regions alike.
+    try (Statement sql = connection.createStatement()) {
+      sql.execute("SET search_path = " + quoted(schema));
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
   }
 
   private static String quoted(String name) {
