@@ -3,6 +3,8 @@ package dev.tern.cli.acceptance;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.cli.acceptance.Reply.Status;
+import dev.tern.core.access.Role;
+import dev.tern.local.Credentials;
 import dev.tern.local.LocalNode;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -11,16 +13,30 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
 
 /** One node's HTTP interface, used with nothing of Tern's own. */
-record HttpEntrance(LocalNode node) implements Entrance {
+record HttpEntrance(LocalNode node, HttpClient http, Map<String, String> headers)
+    implements Entrance {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
+  private static final HttpClient PLAIN = builder().build();
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** In a secured cluster, it calls as a service. */
+  static HttpEntrance to(LocalNode node) {
+    return node.credentials() instanceof Credentials it
+        ? new HttpEntrance(
+            node,
+            builder().sslContext(it.trust()).build(),
+            Map.of("Authorization", "Bearer " + it.token("test", Role.SERVICE)))
+        : new HttpEntrance(node, PLAIN, Map.of());
+  }
+
+  private static HttpClient.Builder builder() {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .proxy(HttpClient.Builder.NO_PROXY);
+  }
 
   @Override
   public Reply append(String key, String entry) {
@@ -64,11 +80,12 @@ record HttpEntrance(LocalNode node) implements Entrance {
     return HttpRequest.newBuilder(node.http().resolve("/v1/actors/" + path));
   }
 
-  private static Reply send(HttpRequest.Builder request) {
+  private Reply send(HttpRequest.Builder request) {
+    headers.forEach(request::header);
     try {
       JsonNode body =
           JSON.readTree(
-              HTTP.send(request.timeout(TIMEOUT).build(), BodyHandlers.ofString()).body());
+              http.send(request.timeout(TIMEOUT).build(), BodyHandlers.ofString()).body());
       JsonNode result = body.path("result");
       return new Reply(
           Status.valueOf(body.path("status").asText().toUpperCase(Locale.ROOT)),

@@ -19,9 +19,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Real processes: a backup under load, then the loss of one region, and then of every disk. */
+/**
+ * Real, secured processes: a backup under load, then the loss of one region, and then of every
+ * disk. The last restore is into PostgreSQL, which is then backed up in its turn.
+ */
 class RecoveryIT {
-  private static final String SHAPE = " --nodes 1 --loops 1 --heap-mib 256 --base-port ";
+  private static final String SHAPE = " --secure --nodes 1 --loops 1 --heap-mib 256 --base-port ";
   private static final List<String> REGIONS = List.of("virginia", "oregon", "frankfurt");
   private static final List<String> SINGLES = Patience.keys("single", 60);
   private static final List<String> MULTIS = Patience.keys("multi", 6);
@@ -49,8 +52,15 @@ class RecoveryIT {
       loseAndRestoreOregon(cluster, beforeBackup);
     }
 
-    try (TestCluster next = new TestCluster(RecoveryIT.class)) {
-      String up = "up --regions 1 --restore " + backup + SHAPE + ClusterSpec.freeBasePort();
+    try (PostgresServer database = new PostgresServer();
+        TestCluster next = new TestCluster(RecoveryIT.class)) {
+      String up =
+          "up --regions 1 --postgres "
+              + database.url()
+              + " --restore "
+              + backup
+              + SHAPE
+              + ClusterSpec.freeBasePort();
       Path file = backup.resolve("shard-0007.gz");
       byte[] whole = Files.readAllBytes(file);
       Files.write(file, Arrays.copyOf(whole, whole.length - 1));
@@ -60,6 +70,8 @@ class RecoveryIT {
       next.run(up);
 
       assertHolds(next.http("virginia"), beforeBackup);
+      assertThat(next.run("backup --to " + backup.resolve("again")))
+          .contains("It holds " + (SINGLES.size() + MULTIS.size()) + " actors");
     }
   }
 

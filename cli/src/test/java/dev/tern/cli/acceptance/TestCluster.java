@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.cli.Main;
 import dev.tern.client.TernClient;
+import dev.tern.local.Credentials;
 import dev.tern.local.FileTrees;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalNode;
@@ -86,7 +87,14 @@ final class TestCluster implements AutoCloseable {
 
   TernClient client(String region) {
     return clients.computeIfAbsent(
-        region, _ -> TernClient.builder().seeds(local().seeds(region)).connect());
+        region,
+        _ -> {
+          TernClient.Builder client = TernClient.builder().seeds(local().seeds(region));
+          return (local().credentials() instanceof Credentials it
+                  ? it.authorize("test", client)
+                  : client)
+              .connect();
+        });
   }
 
   JavaEntrance java(String region) {
@@ -94,7 +102,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   List<HttpEntrance> http(String region) {
-    return local().nodes(region).stream().map(HttpEntrance::new).toList();
+    return local().nodes(region).stream().map(HttpEntrance::to).toList();
   }
 
   /**
