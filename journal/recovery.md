@@ -69,9 +69,10 @@ region's order skips the updates that were lost. It is the first thing to revisi
 | asking the heir about a handover that never comes | `RestoreTest` |
 | a copy starting over in a new era | `RestoreTest` |
 | skipping a region's lost positions | `RestoreTest`, and all three seeds of `DisasterTest` |
-| stopping moves | `RestoreTest`, which checks that they stop; no test makes the fork that this prevents |
+| stopping moves | `RestoreTest`, and `SafeguardsTest`, where an actor then slips between two surveys |
+| keeping a surveyed shard shut on a host that has not heard of the loss | `SafeguardsTest` |
 
-One safeguard has no test: a shard that has been surveyed stays shut on a host that has not heard of the loss.
+
 
 ### Measured
 

@@ -41,7 +41,7 @@ public final class Decoding {
         .ifPresent(sent -> assertThat(encode(reader.apply(new Input(sent)))).isEqualTo(sent));
   }
 
-  private static byte[] encode(Message message) {
+  public static byte[] encode(Message message) {
     Output out = new Output();
     message.write(out);
     return out.toBytes();

@@ -25,9 +25,13 @@ public final class Backup {
 
   private final Envoy envoy;
   private final BackupFolder folder;
-  private final Topology topology;
   private final List<Topology.Region> regions;
+
+  /** Whether all regions were asked for, which includes any that join meanwhile. */
+  private final boolean whole;
+
   private final String[] digests = new String[Limits.SHARDS];
+  private Topology topology;
   private long actors;
   private long inTransit;
 
@@ -35,9 +39,10 @@ public final class Backup {
     this.envoy = envoy;
     this.folder = folder;
     this.topology = topology;
+    this.whole = names.isEmpty();
     this.regions =
-        names.isEmpty()
-            ? topology.regions().stream().filter(region -> !region.standing().gone()).toList()
+        whole
+            ? members()
             : names.stream().distinct().map(name -> Losses.member(topology, name)).toList();
   }
 
@@ -66,7 +71,7 @@ public final class Backup {
   }
 
   private CompletableFuture<Void> copy(int shard) {
-    return snapshots(shard)
+    return snapshots(regions, shard)
         .thenCompose(first -> chase(shard, new ArrayList<>(first), inTransit(first), CHASES));
   }
 
@@ -82,7 +87,8 @@ public final class Backup {
       inTransit += missing.size();
       return completedFuture(null);
     }
-    return snapshots(shard)
+    return refuges()
+        .thenCompose(now -> snapshots(now, shard))
         .thenCompose(
             again -> {
               again.forEach(snapshot -> all.add(snapshot.of(missing)));
@@ -90,12 +96,30 @@ public final class Backup {
             });
   }
 
-  private CompletableFuture<List<Snapshot>> snapshots(int shard) {
-    return Sweep.together(regions, region -> Snapshot.take(envoy, region, shard));
+  /** The regions in which to look for an actor that has moved. */
+  private CompletableFuture<List<Topology.Region>> refuges() {
+    if (!whole) {
+      return completedFuture(regions);
+    }
+    return envoy
+        .look()
+        .thenApply(
+            latest -> {
+              topology = latest.version() > topology.version() ? latest : topology;
+              return members();
+            });
+  }
+
+  private List<Topology.Region> members() {
+    return topology.regions().stream().filter(region -> !region.standing().gone()).toList();
+  }
+
+  private CompletableFuture<List<Snapshot>> snapshots(List<Topology.Region> of, int shard) {
+    return Sweep.together(of, region -> Snapshot.take(envoy, region, shard));
   }
 
   /**
-   * The actors that no snapshot holds, although the latest pointer names a region that was read.
+   * The actors that no snapshot holds, although the latest pointer names a region that is wanted.
    */
   private Set<ActorId> inTransit(List<Snapshot> snapshots) {
     Map<ActorId, Location> latest = new HashMap<>();
@@ -108,13 +132,12 @@ public final class Backup {
                     it.location(),
                     BinaryOperator.maxBy(Comparator.comparingLong(Location::generation))));
     latest.keySet().removeAll(held(snapshots));
-    latest
-        .values()
-        .removeIf(
-            at ->
-                at.generation() == 1
-                    || regions.stream().noneMatch(region -> region.id() == at.region()));
+    latest.values().removeIf(at -> at.generation() == 1 || !wanted(at.region()));
     return latest.keySet();
+  }
+
+  private boolean wanted(int region) {
+    return whole ? !topology.gone(region) : regions.stream().anyMatch(it -> it.id() == region);
   }
 
   private static Set<ActorId> held(List<Snapshot> snapshots) {

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.Links;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,6 +63,19 @@ final class BackupTest {
     assertThat(restored(backup).confirm("east", append(2))).startsWith(0L).endsWith(2L);
   }
 
+  @Test
+  void anActorThatMovesToARegionThatJoinedMeanwhileIsFoundThere() {
+    Links.Cut delay = (from, to) -> from.name().equals("operator") && to.region().equals("west");
+    drill.cluster.links().add(delay);
+    CompletableFuture<Manifest> backup = begin();
+    drill.rejoin("north");
+    drill.confirm("north", append(1).withMoveHere());
+    drill.world.runForMs(1000);
+    drill.cluster.links().remove(delay);
+
+    assertThat(restored(backup).confirm("east", append(2))).startsWith(0L).endsWith(2L);
+  }
+
   /** Returns as the first shard begins to be read. */
   private CompletableFuture<Manifest> begin() {
     CompletableFuture<Manifest> backup = drill.beginBackup(folder());
@@ -70,8 +84,7 @@ final class BackupTest {
   }
 
   private Drill restored(CompletableFuture<Manifest> backup) {
-    drill.await(backup);
-    Drill next = new Drill(2, "tern-2", 2, "east");
+    Drill next = new Drill(2, "tern-2", drill.await(backup).topology().regions().size(), "east");
     next.restore("east", folder());
     return next;
   }

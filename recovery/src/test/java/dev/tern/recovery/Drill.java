@@ -8,8 +8,12 @@ import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import dev.tern.core.port.Result;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -22,13 +26,17 @@ import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster with a client in each region, and an operator beside one of them. */
 final class Drill {
@@ -43,11 +51,23 @@ final class Drill {
   private final Map<String, SimClient> clients = new LinkedHashMap<>();
   private final Envoy envoy;
 
+  /** While this is set, the directory's replicas lag, and tell of this topology. */
+  @Nullable Topology staleTopology;
+
   /** The operator is in the first region. */
   Drill(long seed, String name, int formerRegions, String... regionNames) {
     this.world = new World(seed);
     this.name = name;
-    this.cluster = new SimCluster(world, PROBES, Wiring.DIRECT);
+    this.cluster =
+        new SimCluster(
+            world,
+            PROBES,
+            new Wiring() {
+              @Override
+              public Directory directory(Directory directory, Loop loop) {
+                return lagging(directory);
+              }
+            });
     cluster.succeed(formerRegions);
     Stream.of(regionNames).forEach(region -> adopt(cluster.start(shape(region))));
     assertThat(cluster.awaitReady(20_000)).isTrue();
@@ -140,6 +160,22 @@ final class Drill {
     assertThat(answers.getLast()).as("in %s", region).isInstanceOf(Answer.Confirmed.class);
     byte[] result = requireNonNull(((Answer.Confirmed) answers.getLast()).result());
     return ((Sight) ((TypedMethod<?>) request.method()).decode(result)).log();
+  }
+
+  @SuppressWarnings("unchecked")
+  private Directory lagging(Directory real) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("topology") && staleTopology instanceof Topology stale) {
+            var done = (Consumer<Result<Topology>>) arguments[0];
+            real.topology(_ -> done.accept(new Result.Ok<>(stale)));
+            return null;
+          }
+          return method.invoke(real, arguments);
+        };
+    return (Directory)
+        Proxy.newProxyInstance(
+            Directory.class.getClassLoader(), new Class<?>[] {Directory.class}, handler);
   }
 
   private SimRegion adopt(SimRegion region) {

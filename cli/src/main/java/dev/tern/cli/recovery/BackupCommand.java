@@ -66,16 +66,16 @@ public final class BackupCommand implements Runnable {
                 (cluster, envoy) ->
                     Backup.take(envoy, cluster, it.regions, new BackupFolder(it.to), out::println))
             : new BackupFolder(requireNonNull(task.verify)).verify();
+    if (manifest.inTransit() > 0) {
+      throw new RecoveryFailed(
+          manifest.inTransit()
+              + " actors kept moving between regions, and are not in the backup. Take another.");
+    }
     out.printf(
         "The backup is whole. It holds %d actors of %s in cluster %s, with all that was confirmed before %s.%n",
         manifest.actors(), manifest.regionNames(), manifest.cluster(), manifest.startedAt());
     out.printf(
         "To restore it into a new cluster, found that with former_regions = %d.%n",
         manifest.topology().regions().size());
-    if (manifest.inTransit() > 0) {
-      throw new RecoveryFailed(
-          manifest.inTransit()
-              + " actors kept moving between regions, and are not in it. Take another.");
-    }
   }
 }

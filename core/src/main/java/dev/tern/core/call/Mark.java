@@ -1,5 +1,6 @@
 package dev.tern.core.call;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
@@ -13,11 +14,18 @@ import java.util.Base64;
  * @param region where the value was evaluated
  * @param epoch of the actor's shard in that region
  * @param serial of the evaluation in that epoch. It orders the tentative views of one version.
+ * @param restores how many lost regions had been recovered by then
  * @param digest of what a watcher would see, or 0 if any value would be news
  */
-public record Mark(long version, int region, long epoch, long serial, long digest) {
+public record Mark(long version, int region, long epoch, long serial, int restores, long digest) {
   /** Comes before every value. */
-  public static final Mark START = new Mark(0, 0, 0, 0, 0);
+  public static final Mark START = new Mark(0, 0, 0, 0, 0, 0);
+
+  /** How a watch ends whose mark is {@linkplain #undoes undone}. */
+  public static final Answer UNDONE =
+      new Answer.Invalid(
+          Answer.Flaw.NOT_FOUND,
+          "the actor was restored from a backup, and is older than it was; start a new watch");
 
   /** Whether a value with this mark is news to a watcher that has seen the other. */
   public boolean follows(Mark seen) {
@@ -26,9 +34,14 @@ public record Mark(long version, int region, long epoch, long serial, long diges
     return later && version >= seen.version && digest != seen.digest;
   }
 
+  /** Whether the actor has gone back since the other mark, so that waiting would not help. */
+  public boolean undoes(Mark seen) {
+    return version < seen.version && restores > seen.restores;
+  }
+
   /** The same place, after which even an equal value is news. */
   public Mark withoutDigest() {
-    return new Mark(version, region, epoch, serial, 0);
+    return new Mark(version, region, epoch, serial, restores, 0);
   }
 
   /** The mark as URL-safe text. */
@@ -56,11 +69,16 @@ public record Mark(long version, int region, long epoch, long serial, long diges
 
   void write(Output out) {
     out.writeVarLong(version).writeVarLong(region).writeVarLong(epoch).writeVarLong(serial);
-    out.writeLong(digest);
+    out.writeVarLong(restores).writeLong(digest);
   }
 
   static Mark read(Input in) {
     return new Mark(
-        in.readVarLong(), in.readVarInt(), in.readVarLong(), in.readVarLong(), in.readLong());
+        in.readVarLong(),
+        in.readVarInt(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarInt(),
+        in.readLong());
   }
 }

@@ -119,7 +119,7 @@ final class Watches {
     }
 
     void welcome(Listener listener) {
-      if (latest != null && audience.contains(listener) && !listener.offer(latest)) {
+      if (latest != null && audience.contains(listener) && !offer(listener, latest)) {
         askForAnyNewer();
         await();
       }
@@ -147,10 +147,19 @@ final class Watches {
       latest = change;
       seen = change.mark();
       for (Listener listener : List.copyOf(audience)) {
-        if (audience.contains(listener) && !listener.offer(change)) {
+        if (audience.contains(listener) && !offer(listener, change)) {
           askForAnyNewer();
         }
       }
+    }
+
+    /** Returns whether the listener needs no later value to be up to date. */
+    private boolean offer(Listener listener, Change change) {
+      if (!change.mark().undoes(listener.seen)) {
+        return listener.offer(change);
+      }
+      end(listener, Mark.UNDONE);
+      return true;
     }
 
     /**
@@ -174,10 +183,12 @@ final class Watches {
     }
 
     void end(Answer failure) {
-      for (Listener listener : List.copyOf(audience)) {
-        remove(listener);
-        loop.execute(() -> listener.tell.accept(Change.ending(id, failure)));
-      }
+      List.copyOf(audience).forEach(listener -> end(listener, failure));
+    }
+
+    private void end(Listener listener, Answer failure) {
+      remove(listener);
+      loop.execute(() -> listener.tell.accept(Change.ending(id, failure)));
     }
 
     /** The host is not told. It sends at most one more change, and then forgets the watch. */

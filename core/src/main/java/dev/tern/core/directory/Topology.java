@@ -105,6 +105,11 @@ public record Topology(long version, List<Region> regions) {
     return (int) regions.stream().filter(it -> it.standing().lost()).count();
   }
 
+  /** How many of the lost regions have been recovered. */
+  public int recovered() {
+    return (int) regions.stream().filter(it -> it.standing() == Standing.RECOVERED).count();
+  }
+
   public boolean recovering() {
     return regions.stream().anyMatch(it -> it.standing() == Standing.RECOVERING);
   }

@@ -35,10 +35,6 @@ final class Topic {
   private static final int RESULT_BYTES_A_MS = 4 << 10;
   private static final int TOPIC_BYTES = 600;
   private static final int WATCHER_BYTES = 150;
-  private static final Answer RESTORED =
-      new Answer.Invalid(
-          Answer.Flaw.NOT_FOUND,
-          "the actor was restored from a backup, and is older than it was; start a new watch");
 
   /** {@code waiting} is null from a change being sent until the watcher asks for the next. */
   private static final class Watcher {
@@ -165,7 +161,7 @@ final class Topic {
     if (Value.of(answer) instanceof Value fresh) {
       if (ofHome && fresh.version() < versionBefore) {
         // The query is linearizable, so only a restore does this.
-        end(RESTORED);
+        end(Mark.UNDONE);
         return;
       }
       // A query sent abroad may return after a later value was relayed.
@@ -201,11 +197,13 @@ final class Topic {
 
   private void offer(long watch, Watcher watcher) {
     Consumer<Change> tell = watcher.waiting;
-    if (tell != null && value != null && mark.follows(watcher.seen)) {
+    boolean undone = mark.undoes(watcher.seen);
+    if (tell != null && value != null && (undone || mark.follows(watcher.seen))) {
       watcher.waiting = null;
       waiting--;
       shard.site().stats().add(Stats.Event.WATCH_PUSHED);
-      tell.accept(new Change(watch, value.answer(), mark));
+      tell.accept(
+          undone ? Change.ending(watch, Mark.UNDONE) : new Change(watch, value.answer(), mark));
     }
   }
 

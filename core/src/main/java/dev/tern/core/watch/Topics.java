@@ -11,6 +11,7 @@ import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.Mark;
 import dev.tern.core.call.Question;
+import dev.tern.core.cluster.Cluster;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.Ownership;
 import dev.tern.core.port.Peer;
@@ -118,7 +119,14 @@ public final class Topics {
 
   /** The mark of a value that is later than all before it in this epoch. */
   Mark mark(long version, long digest) {
-    return new Mark(version, shard.site().cluster().region(), shard.epoch(), ++lastSerial, digest);
+    Cluster cluster = shard.site().cluster();
+    return new Mark(
+        version,
+        cluster.region(),
+        shard.epoch(),
+        ++lastSerial,
+        cluster.topology().recovered(),
+        digest);
   }
 
   void remove(Question question) {

@@ -1,17 +1,31 @@
 package dev.tern.core.cluster;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.Mark;
+import dev.tern.core.call.Question;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Address;
+import dev.tern.core.port.Message;
+import dev.tern.core.recovery.Errand;
+import dev.tern.core.recovery.Finding;
+import dev.tern.core.recovery.RecoveryMessage;
+import dev.tern.core.recovery.Sighting;
 import dev.tern.fuzz.Decoding;
 import dev.tern.store.raft.wire.StoreMessage;
+import dev.tern.testkit.probe.SingleProbeRef;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The decoders of the CALL, CLUSTER, SHARD and STORE protocols. */
+/** The decoders of the CALL, CLUSTER, RECOVERY, SHARD and STORE protocols. */
 final class MessagesFuzzTest {
   /** Each assignment takes nine bytes here, and two tables of all the shards once decoded. */
   static Stream<byte[]> crafted() {
@@ -20,7 +34,26 @@ final class MessagesFuzzTest {
     new ClusterMessage.Report(
             from, null, 0, 0, 0, News.NONE, Collections.nCopies(1000, Assignment.NONE))
         .write(out);
-    return Stream.of(out.toBytes());
+    return Stream.concat(Stream.of(out.toBytes()), deepMessages().map(Decoding::encode));
+  }
+
+  /** Those that a fuzzer is slow to spell out for itself. */
+  private static Stream<Message> deepMessages() {
+    ActorId actor = ActorId.of(1, "k");
+    Mark mark = new Mark(1, 2, 3, 4, 5, 6);
+    Question question = Question.of(SingleProbeRef.Requests.look("k"));
+    ShardMessage pointers =
+        new ShardMessage.Bequest(
+            0, List.of(), List.of(new ShardMessage.Moved(actor, new Location(1, 2))));
+    return Stream.of(
+        new CallMessage.Await(1, question, mark),
+        new CallMessage.Change(1, new Answer.Confirmed(1, new byte[1]), mark),
+        new RecoveryMessage.Request(1, 1, actor.shard(), new Errand.Install(1, pointers)),
+        new RecoveryMessage.Request(1, 1, 0, new Errand.Propose(Topology.afterFormer(2))),
+        new RecoveryMessage.Reply(
+            1,
+            new Finding.Sightings(
+                1, true, List.of(new Sighting(actor, Sighting.Kind.COPY, new Location(1, 2))))));
   }
 
   @MethodSource("crafted")
@@ -28,6 +61,7 @@ final class MessagesFuzzTest {
   void decode(byte[] bytes) {
     Decoding.message(bytes, CallMessage::read);
     Decoding.message(bytes, ClusterMessage::read);
+    Decoding.message(bytes, RecoveryMessage::read);
     Decoding.message(bytes, Envelope::read);
     Decoding.message(bytes, StoreMessage::read);
   }

@@ -71,7 +71,8 @@ public final class SimNode {
       Internet.Endpoint network = cluster.internet.bind(process, address(i));
       network.guard(loop, new Policy(cluster.catalog, cluster.rules));
       Store store = region.store().connect(process);
-      Directory directory = cluster.directory.connect(process, region.store());
+      Directory directory =
+          cluster.wiring.directory(cluster.directory.connect(process, region.store()), loop);
       Membership membership =
           new Membership(
               loop,
@@ -85,7 +86,7 @@ public final class SimNode {
               loop,
               network,
               cluster.wiring.store(store, loop),
-              cluster.wiring.directory(directory, loop),
+              directory,
               membership,
               cluster.catalog,
               cluster.wiring.settings(HostSettings.defaults(region.shape.memoryBytes())));
