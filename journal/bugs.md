@@ -58,6 +58,14 @@ Each has a test that failed before its fix. A seed reproduces a bug only on the 
 | reading letters against restores | Letters were numbered by the wall clock. After a restore, those of an actor whose lost region's clock had run ahead were **dropped** as repeats. | Each era has numbers of its own. | `RestoredEffectsTest` |
 
 Two ways in which a slow HTTP client could exhaust a node's heap are in [security.md](security.md#one-clients-share).
+| reading the backup against a join | A backup of all regions **silently lacked** an actor that moved, while it ran, to a region that had joined since it began. A restore then started that actor afresh. | The search for a moved actor reads the topology again. | `BackupTest` |
+| the first test of a watch across a restore | A new watch of a multi-instance actor was **shown the state that had been lost**, and then nothing, for as long as an older watch of the same query lived on its caller or gateway. | A mark counts the restores before it, and a watch whose mark a restore has undone ends. | `SafeguardsTest` |
+| reading how a schema is chosen | All regions in one database **shared one store** if the URL had `currentSchema`, or if PostgreSQL cut their long names to the same. | The schema is set after connecting, and a long name is refused. | `PostgresStoreIT` |
+| 10,000 queries of 3.6 MB over WebSockets | The node ran out of heap. A host counted the results at its gate only when it let a call in, and these had all been let in first. | A large result of a query is refused once the gate is full. A socket's large answers are counted as they are written. | `HoardingTest` |
+| reading what a socket keeps | Each watch kept its arguments, up to 64 KiB, and no bound counted them: 8 GB for each loop. | They count as the client's share of the loop's memory. | `HostileClientTest` |
+| playing a hostile player | A player's allowance at a gateway left out inquiries, watches, and the padding around arguments. So one player could hold the node's whole budget for requests. | All are charged. | `AccessTest` |
+| the same | A player who might only query a multi-instance actor could write to its copy, and use up its room for clients, by making up receipts that named the query. | A receipt must name an update. | `AccessTest` |
+| the same | A call to `/%761/actors/...` was taken for a probe, and passed both of HTTP's budgets. | A path with an escape is charged. | `ExchangeTest` |
 
 ## Known, and not fixed
 

@@ -14,6 +14,9 @@ public interface Context {
   /** When the call was accepted. */
   Instant now();
 
-  /** Random numbers seeded by the call's id. Not fit for secrets. */
+  /**
+   * Random numbers seeded by the call's id and time, which a caller can foresee. Not fit for
+   * secrets or prizes.
+   */
   RandomGenerator random();
 }

@@ -69,7 +69,7 @@ public final class Hoard {
   /** One connection's part. */
   public final class Share {
     private final Channel channel;
-    private final LongSupplier bufferedBytes;
+    private LongSupplier bufferedBytes;
     private Client client;
     private long bytes;
     private boolean left;
@@ -82,6 +82,11 @@ public final class Hoard {
 
     public void identify(Client known) {
       client = known;
+    }
+
+    /** For a connection that goes on in another protocol. */
+    public void countInstead(LongSupplier otherBytes) {
+      bufferedBytes = otherBytes;
     }
 
     /** Call it after reading or writing. It may close any client's connection, this one too. */

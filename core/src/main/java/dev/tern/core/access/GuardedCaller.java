@@ -12,6 +12,7 @@ import dev.tern.core.call.Mark;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.port.Loop;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,15 @@ public final class GuardedCaller implements Tern {
   private final Allowances allowances;
   private final Pass pass;
   private final Scope scope;
+  private final int heldBytes;
 
-  public GuardedCaller(Caller caller, Loop loop, Policy policy, Allowances allowances, Pass pass) {
+  /**
+   * @param heldBytes what the gateway holds for a request until it is answered. A body may be far
+   *     larger than the arguments in it.
+   */
+  public GuardedCaller(
+      Caller caller, Loop loop, Policy policy, Allowances allowances, Pass pass, int heldBytes) {
+    this.heldBytes = heldBytes;
     this.allowances = allowances;
     this.caller = caller;
     this.loop = loop;
@@ -38,7 +46,8 @@ public final class GuardedCaller implements Tern {
 
   @Override
   public void call(Request request, Consumer<Answer> given) {
-    Consumer<Answer> listener = admits(request, given) ? charging(request, given) : null;
+    Consumer<Answer> listener =
+        admits(request, given) ? charging(request.arguments().length, given) : null;
     if (listener == null) {
       return;
     }
@@ -52,7 +61,8 @@ public final class GuardedCaller implements Tern {
 
   /** See {@link Caller#callOnce(Request, boolean, Consumer)}. */
   public void callOnce(Request request, boolean awaitVerdict, Consumer<Answer> given) {
-    Consumer<Answer> listener = admits(request, given) ? charging(request, given) : null;
+    Consumer<Answer> listener =
+        admits(request, given) ? charging(request.arguments().length, given) : null;
     if (listener == null) {
       return;
     }
@@ -66,12 +76,7 @@ public final class GuardedCaller implements Tern {
 
   @Override
   public void inquire(String receipt, Consumer<Answer> listener) {
-    try {
-      UpdateReceipt own = scope.own(receipt);
-      caller.inquire(permitted(own).token(), outward(own.id(), listener));
-    } catch (Invalid e) {
-      decline(listener, e.answer());
-    }
+    askAfter(receipt, listener, caller::inquire);
   }
 
   /**
@@ -85,27 +90,42 @@ public final class GuardedCaller implements Tern {
 
   /** See {@link Caller#follow}. */
   public void follow(String receipt, Consumer<Answer> listener) {
-    try {
-      UpdateReceipt own = scope.own(receipt);
-      caller.follow(permitted(own).token(), outward(own.id(), listener));
-    } catch (Invalid e) {
-      decline(listener, e.answer());
-    }
+    askAfter(receipt, listener, caller::follow);
   }
 
   /**
    * See {@link Caller#watch(Request, Mark, Consumer)}. The watch is judged once, as a call of its
-   * query would be. Stop it when the pass lapses.
+   * query would be. Stop it when the pass lapses, and when it has ended.
    */
   public Runnable watch(Request query, Mark after, Consumer<CallMessage.Change> listener) {
-    return admits(query, objection -> listener.accept(CallMessage.Change.ending(0, objection)))
-        ? caller.watch(query, after, listener)
-        : () -> {};
+    Consumer<Answer> ending = objection -> listener.accept(CallMessage.Change.ending(0, objection));
+    Runnable refund = admits(query, ending) ? charge(query.arguments().length, ending) : null;
+    if (refund == null) {
+      return () -> {};
+    }
+    Runnable stop = caller.watch(query, after, listener);
+    return () -> {
+      refund.run();
+      stop.run();
+    };
   }
 
   @Override
   public String mintKey() {
     return caller.mintKey();
+  }
+
+  private void askAfter(
+      String receipt, Consumer<Answer> given, BiConsumer<String, Consumer<Answer>> ask) {
+    try {
+      UpdateReceipt own = scope.own(receipt);
+      String inward = permitted(own).token();
+      if (charging(0, given) instanceof Consumer<Answer> listener) {
+        ask.accept(inward, outward(own.id(), listener));
+      }
+    } catch (Invalid e) {
+      decline(given, e.answer());
+    }
   }
 
   private UpdateReceipt permitted(UpdateReceipt receipt) {
@@ -115,7 +135,7 @@ public final class GuardedCaller implements Tern {
           Answer.Flaw.NOT_FOUND, "this node does not have the receipt's method; ask one that does");
     }
     Answer.Invalid objection =
-        policy.objectionOfRules(pass, method, receipt.actor().key(), loop.wallMs());
+        policy.objectionToInquiry(pass, method, receipt.actor().key(), loop.wallMs());
     if (objection != null) {
       throw new Invalid(objection.flaw(), objection.reason());
     }
@@ -132,20 +152,29 @@ public final class GuardedCaller implements Tern {
   }
 
   /** Holds a player's allowance until the first answer. Null if it is used up. */
-  private @Nullable Consumer<Answer> charging(Request request, Consumer<Answer> listener) {
+  private @Nullable Consumer<Answer> charging(int argumentBytes, Consumer<Answer> listener) {
+    return charge(argumentBytes, listener) instanceof Runnable refund
+        ? answer -> {
+          refund.run();
+          listener.accept(answer);
+        }
+        : null;
+  }
+
+  /** Returns the refund, which counts once. If there is no room, it declines and returns null. */
+  private @Nullable Runnable charge(int argumentBytes, Consumer<Answer> listener) {
     if (Role.SERVICE.isHeldBy(pass.identity())) {
-      return listener;
+      return () -> {};
     }
     String subject = pass.identity().subject();
-    int[] weight = {allowances.take(subject, request.arguments().length)};
+    int[] weight = {allowances.take(subject, Math.max(argumentBytes, heldBytes))};
     if (weight[0] == 0) {
       decline(listener, Allowances.USED_UP);
       return null;
     }
-    return answer -> {
+    return () -> {
       allowances.giveBack(subject, weight[0]);
       weight[0] = 0;
-      listener.accept(answer);
     };
   }
 

@@ -32,8 +32,19 @@ public record Policy(Catalog catalog, List<Rule> rules) {
         : intercept(new InterceptedCall(pass.identity(), method, key, arguments));
   }
 
-  /** As {@link #objection}, for asking after a call that has been made already. */
-  public Answer.@Nullable Invalid objectionOfRules(
+  /**
+   * As {@link #objection}, for asking after a receipt. Anyone can make one up, and asking writes to
+   * the actor's copy, so the right to read is not enough.
+   */
+  Answer.@Nullable Invalid objectionToInquiry(
+      Pass pass, ActorMethod method, String key, long wallMs) {
+    return method.kind() == ActorMethod.Kind.UPDATE
+        ? objectionOfRules(pass, method, key, wallMs)
+        : new Answer.Invalid(
+            Flaw.MALFORMED, "no update has this receipt; pass it exactly as it was issued");
+  }
+
+  private Answer.@Nullable Invalid objectionOfRules(
       Pass pass, ActorMethod method, String key, long wallMs) {
     if (!pass.validAt(wallMs)) {
       return LAPSED;

@@ -129,7 +129,7 @@ public final class Visit implements Peer {
     Answer objection =
         method == null
             ? policy.catalog().lacking(receipt.actor())
-            : policy.objectionOfRules(pass, method, receipt.actor().key(), loop.wallMs());
+            : policy.objectionToInquiry(pass, method, receipt.actor().key(), loop.wallMs());
     if (objection != null || !charge(inquiry.ticket(), 0)) {
       return decline(inquiry.ticket(), objection != null ? objection : Allowances.USED_UP);
     }

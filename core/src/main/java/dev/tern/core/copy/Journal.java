@@ -294,7 +294,7 @@ final class Journal {
   private void send() {
     long limitBytes = Math.min(creditBytes, sentBytes + SENT_BYTES_A_TURN);
     long nowMs = shard.site().loop().millis();
-    sentByMs = Math.max(sentByMs, nowMs - BURST_MS);
+    sentByMs = Math.max(sentByMs, (double) nowMs - BURST_MS);
     while (unsent != null && unsent.journaled && sentBytes < limitBytes && sentByMs <= nowMs) {
       if (unsent.batch == null) {
         refill(unsent);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Attempt implements Runnable {
   private static final int OVERHEAD_BYTES = 300;
+  private static final int LARGE_RESULT_BYTES = 1024;
 
   private final CallMessage.Call call;
   private final ActorMethod method;
@@ -128,7 +129,13 @@ public final class Attempt implements Runnable {
   /** Answers through the shard's output gate. */
   public void answerAfterCommit(Answer answer) {
     if (list != null) {
-      list.hold(Answers.payloadBytes(answer));
+      int bytes = Answers.payloadBytes(answer);
+      // Calls are let in before their results are known. A query can still be taken back.
+      if (bytes >= LARGE_RESULT_BYTES && isQuery() && list.full()) {
+        refuse(Answer.Cause.OVERLOADED, "this host holds too many large results; slow down");
+        return;
+      }
+      list.hold(bytes);
     }
     staged = answer;
     Objects.requireNonNull(shard).afterCommit(this);

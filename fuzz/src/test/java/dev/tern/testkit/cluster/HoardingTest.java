@@ -33,10 +33,28 @@ final class HoardingTest {
             ? MultiProbeRef.Requests.append("k", Long.MIN_VALUE, 0)
             : SingleProbeRef.Requests.append("k", Long.MIN_VALUE, 0);
     for (int sequence = 0; sequence < CALLS; sequence++) {
-      call(request, sequence);
+      call(request, sequence, 0);
     }
     siege.restart();
     siege.requireService();
+  }
+
+  @Test
+  void queriesThatWereAllLetInAtOnceCannotHoldAnyAmountOfResultsAtTheGate() {
+    for (int sequence = 0; sequence < CALLS; sequence++) {
+      call(SingleProbeRef.Requests.append("k", Long.MIN_VALUE, 0), sequence, sequence);
+    }
+    siege.restart();
+    siege.resultBytes = 0;
+
+    // They wait together for the actor to be loaded, and would hold over 100 MB.
+    for (int ticket = 0; ticket < 3000; ticket++) {
+      send(SingleProbeRef.Requests.look("k"), ticket, 0);
+    }
+    siege.world.runForMs(2000);
+
+    assertThat(siege.unanswered).isEmpty();
+    assertThat(siege.resultBytes).isBetween(1L << 20, 40L << 20);
   }
 
   @Test
@@ -55,7 +73,14 @@ final class HoardingTest {
     siege.requireService();
   }
 
-  private void call(Request request, long sequence) {
+  private void call(Request request, long sequence, long floor) {
+    send(request, sequence, floor);
+    if (sequence % 100 == 99) {
+      siege.world.runForMs(300);
+    }
+  }
+
+  private void send(Request request, long sequence, long floor) {
     siege.send(
         siege.hosts.getFirst(),
         sequence,
@@ -64,13 +89,10 @@ final class HoardingTest {
             ActorId.of(request.method().type().id(), request.key()),
             request.method().id(),
             CallId.numbered(1, sequence),
-            0,
+            floor,
             request.view(),
             request.ifVersion(),
             false,
             request.arguments()));
-    if (sequence % 100 == 99) {
-      siege.world.runForMs(300);
-    }
   }
 }

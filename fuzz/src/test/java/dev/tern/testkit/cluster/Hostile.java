@@ -7,6 +7,8 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.Mark;
+import dev.tern.core.call.Question;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -34,7 +36,7 @@ final class Hostile {
     ActorId actor = ActorId.of(request.method().type().id(), request.key());
     int method = rarely() ? request().method().id() : request.method().id();
     CallId id = new CallId(rarely(), data.consumeInt(0, 2), number());
-    return switch (data.consumeInt(0, 9)) {
+    return switch (data.consumeInt(0, 12)) {
       case 1, 2 ->
           new CallMessage.Track(
               actor,
@@ -48,6 +50,10 @@ final class Hostile {
               ticket, new UpdateReceipt(data.consumeInt(0, 3), actor, method, id, number()));
       case 5 -> new CallMessage.Reply(number() << 12 | 1, answer(), number());
       case 6 -> new CallMessage.Verdict(actor, id, answer());
+      case 10, 11 ->
+          new CallMessage.Await(
+              number(), Question.of(request.withView(data.pickValue(View.values()))), mark());
+      case 12 -> new CallMessage.Change(number(), answer(), mark());
       default ->
           new CallMessage.Call(
               ticket,
@@ -78,6 +84,11 @@ final class Hostile {
       case 7 -> SingleProbeRef.Requests.look(key);
       default -> SingleProbeRef.Requests.relay(key, 7, data.pickValue(KEYS), data.pickValue(KEYS));
     };
+  }
+
+  private Mark mark() {
+    return new Mark(
+        number(), data.consumeInt(0, 3), number(), number(), data.consumeInt(0, 1), number());
   }
 
   private Answer answer() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
+import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
@@ -48,6 +49,8 @@ final class Siege {
           });
   final List<Peer> hosts = new ArrayList<>();
   final Set<Long> unanswered = new HashSet<>();
+
+  long resultBytes;
 
   Siege() {
     for (String name : List.of("west", "east")) {
@@ -95,6 +98,7 @@ final class Siege {
   private void hear(CallMessage message) {
     if (message instanceof CallMessage.Reply reply) {
       assertThat(unanswered.remove(reply.ticket())).as("the first reply to %s", reply).isTrue();
+      resultBytes += Answers.payloadBytes(reply.answer());
     }
   }
 

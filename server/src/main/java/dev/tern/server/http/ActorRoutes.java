@@ -47,7 +47,7 @@ final class ActorRoutes {
             .withTrace(Trace.parse(headers.get("traceparent")));
     ActorMethod method = request.method();
     boolean awaitVerdict = target.choice("wait", WAITS).equals("confirmed");
-    callerFor(pass)
+    callerFor(pass, body.length)
         .callOnce(request, awaitVerdict, answer -> respond.accept(AnswerJson.of(method, answer)));
   }
 
@@ -66,8 +66,8 @@ final class ActorRoutes {
   }
 
   /** {@code /v1/receipts/{receipt}} */
-  void inquire(Pass pass, String token, Consumer<Response> respond) {
-    GuardedCaller caller = callerFor(pass);
+  void inquire(Pass pass, String token, int bodyBytes, Consumer<Response> respond) {
+    GuardedCaller caller = callerFor(pass, bodyBytes);
     ActorMethod method = methodOf(caller.own(token));
     caller.inquire(token, answer -> respond.accept(AnswerJson.of(method, answer)));
   }
@@ -81,9 +81,14 @@ final class ActorRoutes {
     return Response.text(200, Response.JSON, OpenApi.of(catalog));
   }
 
-  GuardedCaller callerFor(Pass pass) {
+  GuardedCaller callerFor(Pass pass, int heldBytes) {
     return new GuardedCaller(
-        gateway.caller(), gateway.endpoint(), policy, gateway.endpoint().allowances(), pass);
+        gateway.caller(),
+        gateway.endpoint(),
+        policy,
+        gateway.endpoint().allowances(),
+        pass,
+        heldBytes);
   }
 
   /** {@code /v1/keys} */

@@ -54,9 +54,12 @@ final class Exchange {
     charge(HttpUtil.getContentLength(request, 0L), isCall() ? OVERHEAD_BYTES : 0);
   }
 
-  /** Probes and metrics pass for free, or an overloaded node would be taken for a dead one. */
+  /**
+   * Probes and metrics pass for free, or an overloaded node would be taken for a dead one. A path
+   * with an escape may be anything.
+   */
   private boolean isCall() {
-    return request.uri().startsWith("/v1/");
+    return request.uri().startsWith("/v1/") || request.uri().contains("%");
   }
 
   HttpRequest request() {

@@ -97,7 +97,7 @@ final class Router {
       require(HttpMethod.GET, request);
       target.allowOnly(List.of());
       if (punctuality.admits(respond)) {
-        actors.inquire(pass, target.path().get(2), respond);
+        actors.inquire(pass, target.path().get(2), body.length, respond);
       }
     } else {
       String path = "/" + String.join("/", target.path());

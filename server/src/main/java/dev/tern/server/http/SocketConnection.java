@@ -38,6 +38,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
    */
   private static final long IDLE_MS = 60_000;
 
+  /** These are counted one by one, because a turn could bring more of them than memory holds. */
+  private static final int LARGE_ANSWER_BYTES = 16 << 10;
+
   private final Channel channel;
   private final Loop loop;
   private final Fanout fanout;
@@ -58,12 +61,17 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     this.fanout = door.fanout();
     this.share = share;
     this.session = new SocketSession(this, door, admitted);
+    share.countInstead(session::watchedBytes);
   }
 
   /** Sends a JSON object, with the id added as its first field. */
   void send(long id, byte[] object) {
     write(id, object);
-    flushSoon();
+    if (object.length < LARGE_ANSWER_BYTES) {
+      flushSoon();
+    } else {
+      flush();
+    }
   }
 
   /** Pushes a watch's value when it can, unless a later one has come by then. */
@@ -100,13 +108,16 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
-    if (closing) {
+    if (closing || !channel.isOpen()) {
       return;
     }
     active = true;
     switch (frame) {
       case TextWebSocketFrame _ when session.lapsed() -> closeLapsed();
-      case TextWebSocketFrame _ -> session.receive(ByteBufUtil.getBytes(frame.content()));
+      case TextWebSocketFrame _ -> {
+        session.receive(ByteBufUtil.getBytes(frame.content()));
+        share.grew();
+      }
       case PingWebSocketFrame _ -> {
         channel.write(new PongWebSocketFrame(frame.content().retain()), channel.voidPromise());
         flushSoon();
@@ -143,7 +154,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   private void write(long id, byte[] object) {
-    if (!closing) {
+    if (!closing && channel.isOpen()) {
       ByteBuf text = channel.alloc().buffer(object.length + 32);
       text.writeCharSequence("{\"id\":" + id + ",", StandardCharsets.US_ASCII);
       text.writeBytes(object, 1, object.length - 1);

@@ -27,13 +27,15 @@ final class SocketSession {
   private static final Response NO_ROOM =
       Response.overloaded("this socket or its node has too many requests open; let some end");
 
+  private record Watch(Runnable stop, int bytes) {}
+
   private final SocketConnection socket;
   private final SocketDoor door;
   private final Consumer<Pass> admitted;
 
-  /** The way to stop each watch, by its id. */
-  private final Map<Long, Runnable> watches = new HashMap<>(2);
+  private final Map<Long, Watch> watches = new HashMap<>(2);
 
+  private long watchedBytes;
   private int openCalls;
   private @Nullable Pass pass;
 
@@ -45,6 +47,11 @@ final class SocketSession {
 
   boolean lapsed() {
     return pass != null && !pass.validAt(door.gateway().endpoint().wallMs());
+  }
+
+  /** The keys and arguments of the watches, which stay in memory for as long as those last. */
+  long watchedBytes() {
+    return watchedBytes;
   }
 
   void receive(byte[] text) {
@@ -72,7 +79,7 @@ final class SocketSession {
       send(id, greet(op, message.textOrNull("token")));
       return;
     }
-    GuardedCaller caller = door.actors().callerFor(pass);
+    GuardedCaller caller = door.actors().callerFor(pass, bytes);
     switch (op) {
       case "call" -> {
         Request request = request(message);
@@ -147,7 +154,11 @@ final class SocketSession {
     if (full()) {
       send(id, NO_ROOM);
     } else {
-      watches.put(id, caller.watch(query, after, change -> changed(id, query.method(), change)));
+      ActorMethod method = query.method();
+      int bytes = query.key().length() + query.arguments().length;
+      watchedBytes += bytes;
+      watches.put(
+          id, new Watch(caller.watch(query, after, change -> changed(id, method, change)), bytes));
     }
   }
 
@@ -162,7 +173,8 @@ final class SocketSession {
   }
 
   private void unwatch(long id) {
-    if (watches.remove(id) instanceof Runnable stop) {
+    if (watches.remove(id) instanceof Watch(Runnable stop, int bytes)) {
+      watchedBytes -= bytes;
       stop.run();
       socket.withdraw(id);
     }

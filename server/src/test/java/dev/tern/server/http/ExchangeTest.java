@@ -31,6 +31,7 @@ class ExchangeTest {
     Exchange first = open("/v1/receipts/r");
 
     assertThat(code(open("/v1/receipts/r"))).isEqualTo(429);
+    assertThat(code(open("/%761/receipts/r"))).as("the same path, escaped").isEqualTo(429);
     assertThat(open("/healthz").answered()).isFalse();
     first.release();
     assertThat(open("/v1/receipts/r").answered()).isFalse();

@@ -2,13 +2,16 @@ package dev.tern.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.server.Loopback;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +21,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HostileClientTest {
   private static final String APPEND = "/v1/actors/SingleLog/k/append";
 
-  private final ScriptedNode node = new ScriptedNode();
+  /** A silent call outlasts the test, and so does whatever waits behind it. */
+  private final ScriptedNode node =
+      new ScriptedNode(CallerSettings.withinHost().withRetries(600_000, 0, 0, false));
+
   private final List<Socket> sockets = new ArrayList<>();
 
   @AfterEach
@@ -93,6 +99,82 @@ class HostileClientTest {
 
     assertThat(Loopback.post(node.port, APPEND, "[\"" + "x".repeat(900_000) + "\"]").code())
         .isEqualTo(409);
+  }
+
+  @Test
+  void theResponsesOfAConnectionThatHasGoneAreLetGoThoughOneOfItsCallsRunsOn() throws Exception {
+    node.answer = new Answer.Rejected("x".repeat(1 << 20), false);
+    long before = heapBytes();
+    String call = "POST " + APPEND + " HTTP/1.1\r\nContent-Length: 5\r\n\r\n[\"x\"]";
+    Socket socket = send(call.replace("/k/", "/silent/"));
+    for (int i = 0; i < 50; i++) {
+      socket.getOutputStream().write(call.getBytes(ISO_8859_1));
+      node.calls.take();
+    }
+    awaitHeap(bytes -> bytes > before + (45 << 20));
+
+    socket.setSoLinger(true, 0);
+    socket.close();
+
+    awaitHeap(bytes -> bytes < before + (25 << 20));
+  }
+
+  @Test
+  void socketsThatWatchWithLargeArgumentsAreDroppedBeforeTheyFillTheHeap() throws Exception {
+
+    String watch =
+        "{'op':'watch','actor':'Echo','key':'k','method':'text','args':['"
+            + "x".repeat(60_000)
+            + "'],'id':";
+    int plenty = 10 * 1000; // 600 MB
+
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              for (int sent = 0; sent < plenty; ) {
+                Socket socket = webSocket();
+                for (int id = 1; id <= 1000; id++, sent++) {
+                  say(socket, watch + id + "}");
+                }
+              }
+              // The one that holds most goes first, and that need not be the last.
+              for (Socket socket : sockets) {
+                say(socket, "{'op':'ping','id':0}");
+                socket.getInputStream().skipNBytes(1);
+              }
+            });
+  }
+
+  private Socket webSocket() throws IOException {
+    Socket socket = send(Frames.KNOCK);
+    skipLines(socket, 5);
+    say(socket, "{'op':'hello','id':0}");
+    skipLines(socket, 1);
+    return socket;
+  }
+
+  private static void skipLines(Socket socket, int lines) throws IOException {
+    for (int seen = 0; seen < lines; ) {
+      seen += socket.getInputStream().readNBytes(1)[0] == '\n' ? 1 : 0;
+    }
+  }
+
+  private static void say(Socket socket, String singleQuoted) throws IOException {
+    socket
+        .getOutputStream()
+        .write(Frames.text(singleQuoted.replace('\'', '"').getBytes(ISO_8859_1)));
+  }
+
+  private static void awaitHeap(LongPredicate expected) throws InterruptedException {
+    for (int tries = 0; tries < 100 && !expected.test(heapBytes()); tries++) {
+      Thread.sleep(100);
+    }
+    assertThat(heapBytes()).matches(expected::test);
+  }
+
+  private static long heapBytes() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
   @Test

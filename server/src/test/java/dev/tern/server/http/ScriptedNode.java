@@ -14,6 +14,7 @@ import dev.tern.lanternfall.probe.MultiLogType;
 import dev.tern.lanternfall.probe.SingleLogType;
 import dev.tern.server.Loopback;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.json.EchoType;
 import dev.tern.server.security.Access;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
@@ -41,10 +42,13 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
       Transport.listening(TransportSettings.of("test", "east"), "127.0.0.1", 0);
 
   ScriptedNode() {
+    this(CallerSettings.withinHost());
+  }
+
+  ScriptedNode(CallerSettings patience) {
     transport.endpoint(0).listen(Protocol.CALL, (from, in) -> host(from, CallMessage.read(in)));
     loop = transport.endpoint(1);
-    Caller caller =
-        loop.submit(() -> new Caller(loop, loop, this, CallerSettings.withinHost())).join();
+    Caller caller = loop.submit(() -> new Caller(loop, loop, this, patience)).join();
     loop.listen(Protocol.CALL, (_, in) -> caller.receive(CallMessage.read(in)));
     NodeConfig config =
         NodeConfig.of(
@@ -64,7 +68,10 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
             config,
             transport,
             List.of(new Gateway(loop, caller, this)),
-            new Access(config, new Catalog(List.of(SingleLogType.INSTANCE, MultiLogType.INSTANCE))),
+            new Access(
+                config,
+                new Catalog(
+                    List.of(SingleLogType.INSTANCE, MultiLogType.INSTANCE, EchoType.INSTANCE))),
             this);
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.testkit.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Forbidden;
@@ -9,12 +10,19 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Answer.Flaw;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
+import dev.tern.core.access.Allowances;
+import dev.tern.core.access.GuardedCaller;
 import dev.tern.core.access.KeyPattern;
 import dev.tern.core.access.Pass;
+import dev.tern.core.access.Policy;
 import dev.tern.core.access.Rule;
+import dev.tern.core.access.Scope;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.Mark;
+import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
@@ -27,20 +35,25 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Rules, interceptors and scopes, on the simulator. A tag of 13 is one that nobody may append. */
 final class AccessTest {
+  private static final List<Rule> RULES =
+      List.of(
+          new Rule(Rule.ANY, "SingleProbe", KeyPattern.parse("{sub}"), Set.of(Rule.ANY)),
+          new Rule(Rule.ANY, "MultiProbe", KeyPattern.parse("guild-*"), Set.of(Rule.ANY)),
+          new Rule(Rule.ANY, "MultiProbe", KeyPattern.parse("notices"), Set.of(Rule.QUERIES)));
+
+  private final Allowances allowances = new Allowances();
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private final Set<String> intercepted = new HashSet<>();
   private boolean keysTrusted = true;
 
   AccessTest() {
-    scenario.cluster.secure(
-        List.of(
-            new Rule(Rule.ANY, "SingleProbe", KeyPattern.parse("{sub}"), Set.of(Rule.ANY)),
-            new Rule(Rule.ANY, "MultiProbe", KeyPattern.parse("guild-*"), Set.of(Rule.ANY))),
-        Pass.OPEN);
+    scenario.cluster.secure(RULES, Pass.OPEN);
     scenario.deploy(new Catalog(Simulation.PROBES.types(), List.of(this::intercept)));
   }
 
@@ -73,6 +86,74 @@ final class AccessTest {
 
   private static boolean is(Flaw flaw, Answer answer) {
     return answer instanceof Answer.Invalid it && it.flaw() == flaw;
+  }
+
+  /** A gateway in the west, on which the player's requests each tie up so many bytes. */
+  private GuardedCaller gateway(String name, int heldBytes) {
+    Policy policy = new Policy(Simulation.PROBES, RULES);
+    Pass pass = Pass.until(Long.MAX_VALUE, Identity.of(name));
+    SimClient node = scenario.inWest;
+    return new GuardedCaller(
+        node.caller(), node.process().newLoop(), policy, allowances, pass, heldBytes);
+  }
+
+  /** Anyone can make a receipt up. */
+  private UpdateReceipt forged(Request request) {
+    ActorId actor = ActorId.of(request.method().type().id(), request.key());
+    int west = scenario.west.entry().orElseThrow().id();
+    return new UpdateReceipt(west, actor, request.method().id(), CallId.numbered(7, 0), 0);
+  }
+
+  private static String labelled(UpdateReceipt receipt, String subject) {
+    Answer answer = new Answer.Tentative(0, null, null, 0, 0, 0, receipt);
+    return requireNonNull(((Answer.Tentative) new Scope(subject).labelled(answer)).receipt())
+        .token();
+  }
+
+  @Test
+  void oneWhoMayOnlyReadCannotWriteToACopyByAskingAfterAQuery() {
+    UpdateReceipt receipt = forged(MultiProbeRef.Requests.look("notices"));
+    List<Answer> answers = new ArrayList<>();
+
+    player(scenario.west, "eve").caller().inquire(receipt.token(), answers::add);
+    gateway("eve", 0).inquire(labelled(receipt, "eve"), answers::add);
+    scenario.world.runForMs(2000);
+
+    assertThat(answers).hasSize(2).allMatch(it -> is(Flaw.MALFORMED, it));
+  }
+
+  @Test
+  void aPlayersAllowancePaysForPaddingAndForInquiries() {
+    String receipt = labelled(forged(MultiProbeRef.Requests.append("guild-1", 1, 0)), "eve");
+    GuardedCaller eve = gateway("eve", 1 << 20);
+    List<Consumer<Consumer<Answer>>> ways =
+        List.of(
+            told -> eve.call(append("eve", 1), told),
+            told -> eve.inquire(receipt, told),
+            told -> eve.follow(receipt, told));
+
+    for (Consumer<Consumer<Answer>> ask : ways) {
+      List<Answer> answers = new ArrayList<>();
+      IntStream.range(0, 10).forEach(_ -> ask.accept(answers::add));
+      scenario.world.runForMs(2000);
+
+      assertThat(answers).hasSize(10).filteredOn(Answer.Refused.class::isInstance).hasSize(7);
+    }
+  }
+
+  @Test
+  void aGatewaysWatchesArePaidForUntilTheyAreStopped() {
+    GuardedCaller eve = gateway("eve", 3 << 20);
+    Request look = SingleProbeRef.Requests.look("eve");
+    List<Answer> answers = new ArrayList<>();
+
+    Runnable first = eve.watch(look, Mark.START, _ -> {});
+    eve.watch(look, Mark.START, change -> answers.add(change.answer()));
+    first.run();
+    eve.watch(look, Mark.START, change -> answers.add(change.answer()));
+    scenario.world.runForMs(2000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Refused.class, Answer.Confirmed.class);
   }
 
   private static Request append(String key, long tag) {
