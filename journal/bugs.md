@@ -66,6 +66,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | playing a hostile player | A player's allowance at a gateway left out inquiries, watches, and the padding around arguments. So one player could hold the node's whole budget for requests. | All are charged. | `AccessTest` |
 | the same | A player who might only query a multi-instance actor could write to its copy, and use up its room for clients, by making up receipts that named the query. | A receipt must name an update. | `AccessTest` |
 | the same | A call to `/%761/actors/...` was taken for a probe, and passed both of HTTP's budgets. | A path with an escape is charged. | `ExchangeTest` |
+| the `Messages` fuzzer | A request to install an actor could name one shard and carry an actor of another. The restore sends none such. | It is malformed. | `MessagesFuzzTest` |
 
 ## Known, and not fixed
 

@@ -78,3 +78,7 @@ The unit tests passed, and then a script killed a real node with a 512 MiB heap 
 After that the node outlived both, and 10,000 idle connections on either port, and 1.5 million pipelined requests.
 Other callers were served during the idle connections and the unfinished bodies. During the floods of real requests they
 were refused or in doubt, for over 3 s: an open cluster has no subjects by which to share a host's time.
+
+A later review killed the same node again, with 20 WebSockets that each asked 500 times for 3.6 MB ([bugs.md](bugs.md)).
+After the fix it lived through that, and through 200 HTTP connections that asked 50 times. The slowest of a bystander's
+first four calls took 0.31 s and 0.88 s, in one run each on a busy machine. Before the fix, the second flood had held one for 1.82 s.

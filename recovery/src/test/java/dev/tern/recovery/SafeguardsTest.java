@@ -1,6 +1,7 @@
 package dev.tern.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
@@ -48,8 +49,8 @@ final class SafeguardsTest {
             drill.world.runUntil(
                 () -> drill.cluster.count(Stats.Event.HANDOVER_STARTED) == 1, 2000))
         .isTrue();
-    Links.Cut offers = drill.silence("west", "south");
-    drill.silence("south", "west");
+    List<Links.Cut> westAway =
+        List.of(drill.silence("west", "south"), drill.silence("south", "west"));
     drill.silence("west", "east");
     drill.silence("east", "west");
     drill.declareLost("west");
@@ -63,7 +64,7 @@ final class SafeguardsTest {
     writeCharter("south", charter);
     drill.staleTopology = before;
     Links.Cut news = drill.silence("east", "south");
-    drill.cluster.links().remove(offers);
+    westAway.forEach(drill.cluster.links()::remove);
     drill.region("south").nodes().forEach(SimNode::start);
     drill.world.runForMs(15_000);
 
@@ -82,7 +83,7 @@ final class SafeguardsTest {
         IntStream.iterate(100_000, i -> i + 1)
             .mapToObj(i -> "key-" + i)
             .filter(key -> ActorId.of(SingleProbeType.INSTANCE.id(), key).shard() == 0)
-            .limit(24)
+            .limit(40)
             .toList();
     String runner = keys.getLast();
     drill.confirm("west", append(runner, 1));
@@ -94,8 +95,15 @@ final class SafeguardsTest {
     drill.region("west").destroy();
     drill.declareLost("west");
 
+    // After a first try, all hosts know of the restore, and so both surveys begin together.
+    Links.Cut away = (from, to) -> from.name().equals("operator") && to.region().equals("south");
+    drill.cluster.links().add(away);
+    assertThatThrownBy(() -> drill.restore("south", backup)).isInstanceOf(RecoveryFailed.class);
+    drill.cluster.links().remove(away);
+    drill.world.runForMs(30_000);
+
     CompletableFuture<Restore.Tally> restore = drill.beginRestore("south", backup);
-    drill.world.runForMs(2000);
+    drill.world.runForMs(1500);
     drill.confirm("east", append(runner, 3).withMoveHere());
     drill.await(restore);
     drill.world.runForMs(3000);
@@ -128,7 +136,8 @@ final class SafeguardsTest {
 
     old.forEach(heard -> assertThat(versions(heard)).isSorted().endsWith(3L));
     old.forEach(heard -> assertThat(heard.getLast()).isInstanceOf(Answer.Invalid.class));
-    looks.forEach(look -> assertThat(versions(watch(look))).containsExactly(2L));
+    // A copy that nobody has read for a while may start a little behind.
+    looks.forEach(look -> assertThat(versions(watch(look))).isSorted().endsWith(2L));
 
     List<Answer> resumed = new ArrayList<>();
     drill

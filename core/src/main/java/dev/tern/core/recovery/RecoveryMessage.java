@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
@@ -47,11 +48,18 @@ public sealed interface RecoveryMessage extends Message {
             case 2 -> new Errand.Capture();
             case 3 -> new Errand.Survey(in.readVarLong());
             case 4 -> new Errand.Turn(in.readVarLong(), in.readVarInt());
-            case 5 -> new Errand.Install(in.readVarLong(), Envelope.read(in).body());
+            case 5 -> new Errand.Install(in.readVarLong(), parcelFor(shard, Envelope.read(in)));
 
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);
+    }
+
+    private static ShardMessage parcelFor(int shard, Envelope envelope) {
+      if (envelope.shard() != shard) {
+        throw new Malformed("a parcel is for another shard than its request");
+      }
+      return envelope.body();
     }
   }
 
