@@ -27,13 +27,16 @@ histogram, so those three go to the Prometheus registry beneath it.
 | --- | --- | --- |
 | in turn, on 16 cores of a machine whose other 16 were busy: round 1 | 76,814 | 101,784 |
 | round 2, in the other order | 82,474 | 89,220 |
+| round 3 | 93,126 | 86,945 |
 | both at once, on the busy cores: pair 1 | 101,987 | 91,412 |
 | pair 2 | 112,845 | 109,698 |
 | pair 3 | 91,312 | 91,927 |
+| pair 4 | 83,975 | 84,950 |
+| pair 5 | 117,336 | 111,710 |
 
-Round 1 looked like a loss of a quarter. But neighbours move this figure by that much ([security.md](security.md) met the same), so the
-two builds were then run side by side, to share their neighbours. Those six runs were void on the overloaded machine,
-and pairs 1 and 2 carried only 62% and 92% of the load. None of this resolves a few percent. A share within one run does:
+Rounds 1 and 2 looked like a loss of 25% and 8%. But neighbours move this figure by that much ([security.md](security.md) met the same), so the
+two builds were then run side by side, to share their neighbours. Those ten runs were void or late on the overloaded machine,
+and pairs 1, 2 and 5 carried only 62%, 92% and 98% of the load. None of this resolves a few percent. A share within one run does:
 **0.27% of the nodes' CPU** was in the two `sight` packages (84 of 31,136 samples over 30 s; async-profiler, the compiler's
 threads left out; the run was too late to pass). That leaves out the few counts in other classes. The cost of a traced
 call, and of an open console, was not measured.
