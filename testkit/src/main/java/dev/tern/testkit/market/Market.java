@@ -51,6 +51,11 @@ public final class Market {
   private final Set<String> mourned = new LinkedHashSet<>();
 
   private final List<String> resurrected = new ArrayList<>();
+
+  /** By true time, whatever the hosts' clocks say. A mayfly rejects a call only once deleted. */
+  private final Map<String, Long> livesUntilMs = new LinkedHashMap<>();
+
+  private final List<String> diedYoung = new ArrayList<>();
   private final double gapMs;
   private final double moveShare;
   private final double closeShare;
@@ -119,6 +124,9 @@ public final class Market {
     if (!resurrected.isEmpty()) {
       throw new Violation("DeletedStaysDeleted", resurrected + " answered after being deleted");
     }
+    if (!diedYoung.isEmpty()) {
+      throw new Violation("RemindersFire", diedYoung + " expired before their time");
+    }
     new Audit(living, deleted, archive, confirmedGifts).check();
   }
 
@@ -148,7 +156,12 @@ public final class Market {
       if (mayflies.isEmpty() || world.chance(0.3)) {
         mayflies.add(client.caller().mintKey());
       }
-      call(client, MayflyRef.Requests.touch(pick(mayflies)), _ -> {});
+      String mayfly = pick(mayflies);
+      long untilMs = world.millis() + MayflyType.INSTANCE.expiryMs();
+      call(
+          client,
+          MayflyRef.Requests.touch(mayfly),
+          _ -> livesUntilMs.merge(mayfly, untilMs, Math::max));
     }
   }
 
@@ -201,6 +214,9 @@ public final class Market {
                 if (knownDeleted) {
                   resurrected.add(key);
                 }
+              } else if (answer instanceof Answer.Rejected
+                  && world.millis() < livesUntilMs.getOrDefault(key, Long.MIN_VALUE)) {
+                diedYoung.add(key);
               }
             });
   }
