@@ -43,8 +43,7 @@ final class CatchUpBenchmark {
 
   static void main(String[] args) throws IOException {
     Path folder = Files.createTempDirectory(Path.of(args[3]), "store");
-    try {
-      Rig rig = new Rig(folder);
+    try (Rig rig = new Rig(folder)) {
       List<Node> nodes = rig.nodes("home", 3);
       for (Node node : nodes) {
         rig.start(StoreSettings.defaults(node, nodes, 1, Rig.addresses(nodes), 512 << 20));
@@ -54,7 +53,7 @@ final class CatchUpBenchmark {
           new CatchUpBenchmark(rig, rig.caller(nodes, 1), Integer.parseInt(args[0]));
       benchmark.load(Integer.parseInt(args[1]));
       benchmark.run(nodes, Integer.parseInt(args[2]));
-      nodes.forEach(rig::stop);
+
     } finally {
       Folders.delete(folder);
     }

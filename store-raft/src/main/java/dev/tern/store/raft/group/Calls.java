@@ -177,6 +177,8 @@ final class Calls implements Courier {
         call,
         () -> {
           wire.loop().scheduleMs(wire.timeoutMs(), () -> repeat(call, install));
+          long snapshotIndex = install.getMeta().getLastIncludedIndex();
+          laggards.fetching(call.to(), snapshotIndex, announcedCommit);
           send(call, install);
         });
   }
@@ -203,8 +205,17 @@ final class Calls implements Courier {
 
   /** Whether a follower that still answers is fetching the snapshot. */
   boolean isSendingSnapshot() {
+    return heardMs.keySet().stream().anyMatch(it -> isInstalling(it) && answers(it));
+  }
+
+  private boolean isInstalling(Address member) {
     return pending.values().stream()
-        .anyMatch(call -> call.kind() == Kind.INSTALL_SNAPSHOT && answers(call.to()));
+        .anyMatch(call -> call.kind() == Kind.INSTALL_SNAPSHOT && call.to().equals(member));
+  }
+
+  /** The followers that still answer, and are catching up from a snapshot. */
+  List<Address> recovering() {
+    return laggards.recovering(announcedCommit).stream().filter(this::answers).toList();
   }
 
   private boolean answers(Address member) {
@@ -230,7 +241,9 @@ final class Calls implements Courier {
     }
     Runnable complete = () -> call.callback().complete(response, null);
     if (call.kind() == Kind.APPEND) {
-      if (response instanceof AppendEntriesResponse append && append.hasLastLogIndex()) {
+      if (response instanceof AppendEntriesResponse append
+          && append.hasLastLogIndex()
+          && !isInstalling(call.to())) {
         laggards.heard(call.to(), append.getLastLogIndex());
       }
       if (response instanceof AppendEntriesResponse append && append.getSuccess()) {

@@ -160,7 +160,8 @@ final class Member {
 
   /**
    * The next snapshot drops the log up to this one. It waits for a member that is behind that, for
-   * as long as the log is the shorter way to catch up, and for one that is fetching this snapshot.
+   * as long as the log is the shorter way to catch up, and for one that has just had to fetch a
+   * snapshot.
    */
   private boolean logStillNeeded() {
     Snapshot last = disk.snapshot();
@@ -170,6 +171,7 @@ final class Member {
     long logBytes = disk.log.sizeBytes();
     boolean wanted =
         calls.isSendingSnapshot()
+            || calls.laggards.need(last.position().index(), calls.recovering())
             || (logBytes < last.bytes() / 2
                 && calls.laggards.need(last.position().index(), leadership.roster().everyone()));
     return wanted && logBytes < disk.snapshots.toFile().getUsableSpace() / FREE_DISK_PARTS;

@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,14 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
   private static final String PREFIX = "snapshot_";
   private static final String MANIFEST = "manifest";
   private static final String FILES = "machine";
+
+  /**
+   * A folded file is not in the page cache until its checksum is taken, which also serves the reads
+   * after a failover. Reading a fold's files back to back held up the disk's fsyncs for 10 ms.
+   */
+  private static final long REST_NANOS_A_BYTE = 10;
+
+  private static final long LONGEST_REST_NANOS = 40_000_000;
 
   static Path folder(Path snapshots, long index) {
     return snapshots.resolve(PREFIX + index);
@@ -86,6 +95,7 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
       Integer known = previous == null ? null : previous.checksumIfShared(folder, name);
       if (known == null) {
         Folders.sync(file);
+        LockSupport.parkNanos(Math.min(Files.size(file) * REST_NANOS_A_BYTE, LONGEST_REST_NANOS));
       }
       checksums.put(name, known == null ? checksum(file) : known);
       bytes += Files.size(file);

@@ -24,6 +24,14 @@ class LaggardsTest {
   }
 
   @Test
+  void oneThatWasSentASnapshotIsWaitedForUntilItFallsTwiceAsFarBehind() {
+    laggards.fetching(SLOW, 1000, 1500);
+    laggards.heard(SLOW, 1200);
+    assertThat(laggards.recovering(2200)).containsExactly(SLOW);
+    assertThat(laggards.recovering(2201)).isEmpty();
+  }
+
+  @Test
   void aSilentMemberNeedsItUntilItIsRemoved() {
     laggards.heard(QUICK, 900);
     assertThat(laggards.need(500, ALL)).isTrue();
