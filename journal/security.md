@@ -82,3 +82,16 @@ were refused or in doubt, for over 3 s: an open cluster has no subjects by which
 A later review killed the same node again, with 20 WebSockets that each asked 500 times for 3.6 MB ([bugs.md](bugs.md)).
 After the fix it lived through that, and through 200 HTTP connections that asked 50 times. The slowest of a bystander's
 first four calls took 0.31 s and 0.88 s, in one run each on a busy machine. Before the fix, the second flood had held one for 1.82 s.
+
+**The 2 s bound does not hold under every flood.** One loop was sent pipelined queries as fast as it would read them,
+for 12 s, while a bystander made one call at a time, each on a new connection. One run each, on a busy machine:
+
+| flooding connections | result of each query | the bystander's slowest answer |
+| --- | --- | --- |
+| 20 | empty | 0.22 s |
+| 200 | empty | 0.54 s |
+| 200 | 3.6 MB | 1.74 s |
+| 1,000 | empty | 2.33 s; 1 of 29 took over 2 s |
+| 1,000 | 3.6 MB | 3.03 s; 1 of 16 took over 2 s |
+
+By the code, a turn reads 64 requests or more from every such connection, and a newcomer needs several turns. It is not fixed.
