@@ -75,6 +75,16 @@ late, so the leader split the region's commits over two rounds. The median call 
 - **Short scheduler slices** (`sched_setattr`, 0.5 ms) for the loops and the log, so that they would get ahead of compilers and
   starting JVMs. On two overloaded machines, player updates on time were 36% and 82% with them, and 44% and 89% without. Dropped.
 
+## A region that leaves
+
+`ownership.toml` at scale 0.2 missed only rule 8, and only in the leave: for 22 s up to 44% of calls were late, in every region.
+Each host gave up 16 pages of actors at a time, 2 MB, and calls in the heir waited behind commits of that size. It was done in 27 s
+of the 90 that it had.
+
+A fixed slower pace would have left a larger region unfinished when its machines are destroyed. So `host.leave_s` says how long
+there is, `Exodus` starts a few handovers every 3 ms to fit that, and a host that falls behind hurries. On 16 shared cores, one run each,
+the share on time in each 5 s of the leave went from 83 to 93%, to 99.2 to 99.7%. The leave took 40 s instead of 26.
+
 ## Other loads
 
 These are variations of `players.toml` on three nodes, one run each, to see whether anything depends on its shape.

@@ -39,7 +39,8 @@ record HostLoop(
     HostSettings settings =
         HostSettings.defaults(config.host().memoryBytes() / config.host().loops())
             .withCommitIntervalNanos(config.host().commitIntervalNanos())
-            .withLeaseMs(config.host().leaseMs());
+            .withLeaseMs(config.host().leaseMs())
+            .withLeaveS(config.host().leaveS());
     Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);
     membership.start(host);
     return new HostLoop(

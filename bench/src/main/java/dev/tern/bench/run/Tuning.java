@@ -1,5 +1,6 @@
 package dev.tern.bench.run;
 
+import dev.tern.bench.workload.Fault;
 import dev.tern.bench.workload.Op;
 import dev.tern.bench.workload.Workload;
 import java.util.Map;
@@ -12,6 +13,9 @@ final class Tuning {
 
   /** Of what a slow sync leaves of the deadline. The rest is for the client, the hops and slack. */
   private static final double INTERVAL_SHARE = 0.4;
+
+  /** Of the time that a leave has. What has not left by its end is destroyed. */
+  private static final double LEAVE_SHARE = 0.6;
 
   private Tuning() {}
 
@@ -29,6 +33,11 @@ final class Tuning {
       settings.putIfAbsent(
           "host.commit_interval_us", Math.max(LEAST_INTERVAL_US, (int) intervalUs));
     }
+    workload.faults().stream()
+        .filter(it -> it.type() == Fault.Type.REGION_LEAVE)
+        .mapToInt(it -> (int) Math.ceil(LEAVE_SHARE * it.forS()))
+        .min()
+        .ifPresent(seconds -> settings.putIfAbsent("host.leave_s", seconds));
     return settings;
   }
 }

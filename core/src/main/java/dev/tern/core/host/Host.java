@@ -12,7 +12,7 @@ import dev.tern.core.cluster.Tenant;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.link.Envelope;
 import dev.tern.core.link.Links;
-import dev.tern.core.ownership.Departure;
+import dev.tern.core.ownership.Exodus;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Protocol;
@@ -49,7 +49,7 @@ public final class Host implements Tenant {
   private final Meters meters;
   private final Slots slots;
   private final Door door;
-  private final Departure.Turns departureTurns = new Departure.Turns();
+  private final Exodus exodus;
 
   public Host(
       Loop loop,
@@ -60,6 +60,7 @@ public final class Host implements Tenant {
       Catalog catalog,
       HostSettings settings) {
     this.catalog = catalog;
+    exodus = new Exodus(loop, 1000 * settings.leaveS());
     long memory = settings.memoryBytes();
     long working = Math.max(memory / 8, LEAST_WORKING_BYTES);
     Stats stats = new Stats();
@@ -197,7 +198,7 @@ public final class Host implements Tenant {
         .forEach(
             tenancy -> {
               tenancy.followOwners();
-              tenancy.departIfLeaving(departureTurns);
+              tenancy.departIfLeaving(exodus);
             });
   }
 
@@ -205,7 +206,7 @@ public final class Host implements Tenant {
     @Override
     public Tenancy open(Shard shard, List<Outbox.Sender> senders) {
       Tenancy tenancy = new Tenancy(shard, catalog, caller, senders);
-      tenancy.departIfLeaving(departureTurns);
+      tenancy.departIfLeaving(exodus);
       return tenancy;
     }
 

@@ -9,21 +9,27 @@ package dev.tern.core.host;
  * @param idleS how long an unused actor stays in memory
  * @param leaseMs 0 to check the fence for every read. Otherwise reads trust the last check for this
  *     long, and a new owner waits as long. All of a region's hosts must agree on it.
+ * @param leaveS the time over which to hand the actors to the heir, if the region leaves
  */
-public record HostSettings(long memoryBytes, long commitIntervalNanos, long idleS, long leaseMs) {
+public record HostSettings(
+    long memoryBytes, long commitIntervalNanos, long idleS, long leaseMs, long leaveS) {
   public static HostSettings defaults(long memoryBytes) {
-    return new HostSettings(memoryBytes, 6_000_000, 30 * 60, 0);
+    return new HostSettings(memoryBytes, 6_000_000, 30 * 60, 0, 30);
   }
 
   public HostSettings withCommitIntervalNanos(long nanos) {
-    return new HostSettings(memoryBytes, nanos, idleS, leaseMs);
+    return new HostSettings(memoryBytes, nanos, idleS, leaseMs, leaveS);
   }
 
   public HostSettings withIdleS(long seconds) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, seconds, leaseMs);
+    return new HostSettings(memoryBytes, commitIntervalNanos, seconds, leaseMs, leaveS);
   }
 
   public HostSettings withLeaseMs(long ms) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, idleS, ms);
+    return new HostSettings(memoryBytes, commitIntervalNanos, idleS, ms, leaveS);
+  }
+
+  public HostSettings withLeaveS(long seconds) {
+    return new HostSettings(memoryBytes, commitIntervalNanos, idleS, leaseMs, seconds);
   }
 }

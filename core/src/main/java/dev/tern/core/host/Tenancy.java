@@ -17,6 +17,7 @@ import dev.tern.core.copy.Estate;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.Departure;
+import dev.tern.core.ownership.Exodus;
 import dev.tern.core.ownership.Ownership;
 import dev.tern.core.port.Peer;
 import dev.tern.core.recovery.Contents;
@@ -176,7 +177,7 @@ final class Tenancy {
   }
 
   /** Starts emptying the shard, if the region is leaving. */
-  void departIfLeaving(Departure.Turns turns) {
+  void departIfLeaving(Exodus exodus) {
     Cluster cluster = shard.site().cluster();
     Topology.Region own = cluster.topology().region(cluster.region());
     if (departure == null && own != null && own.standing() == Topology.Standing.LEAVING) {
@@ -185,7 +186,7 @@ final class Tenancy {
               shard,
               ownership,
               () -> !strangers && copies.active().stream().allMatch(Copy::drained),
-              turns);
+              exodus);
       departure.start(own.heir());
     }
   }

@@ -8,12 +8,9 @@ import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.store.Store;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -27,30 +24,6 @@ public final class Departure {
   private static final int LOOK_AGAIN_MS = 100;
   private static final int STUCK_AFTER_MS = 5000;
 
-  /** Bounds how many of a host's shards move actors at once, so that callers hardly notice. */
-  public static final class Turns {
-    private static final int AT_ONCE = 16;
-
-    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
-    private final Set<Departure> moving = new HashSet<>();
-
-    private boolean take(Departure departure, Runnable later) {
-      if (moving.contains(departure) || moving.size() < AT_ONCE) {
-        moving.add(departure);
-        return true;
-      }
-      waiting.add(later);
-      return false;
-    }
-
-    private void giveBack(Departure departure) {
-      moving.remove(departure);
-      for (int free = AT_ONCE - moving.size(); free > 0 && !waiting.isEmpty(); free--) {
-        waiting.remove().run();
-      }
-    }
-  }
-
   /** The memory, if any, that stands at the heir for one of the shard's entries. */
   private interface Legacy {
     Optional<Store.Entry> of(Store.Entry entry);
@@ -59,19 +32,21 @@ public final class Departure {
   private final Shard shard;
   private final Ownership ownership;
   private final BooleanSupplier journalsDrained;
-  private final Turns turns;
+  private final Exodus exodus;
   private boolean emptied;
   private String awaited = "";
   private long awaitedSinceMs;
 
-  public Departure(Shard shard, Ownership ownership, BooleanSupplier journalsDrained, Turns turns) {
+  public Departure(
+      Shard shard, Ownership ownership, BooleanSupplier journalsDrained, Exodus exodus) {
     this.shard = shard;
     this.ownership = ownership;
     this.journalsDrained = journalsDrained;
-    this.turns = turns;
+    this.exodus = exodus;
   }
 
   public void start(int heir) {
+    exodus.enrol(this, ownership.homes().restingCount());
     shard.meta().seal(heir);
     shard.afterCommit(() -> moveActors(Keys.images(Keys.Role.HOME)));
   }
@@ -103,7 +78,7 @@ public final class Departure {
 
   /** Call this when the shard is lost. */
   public void abandon() {
-    turns.giveBack(this);
+    exodus.finish(this);
   }
 
   /**
@@ -137,21 +112,25 @@ public final class Departure {
                 page,
                 this::moveActors,
                 () -> {
-                  turns.giveBack(this);
+                  exodus.finish(this);
                   awaitJournals();
                 });
-          } else if (turns.take(this, () -> resume(from))) {
+          } else if (exodus.take(this, () -> resume(from))) {
             await(whyStill(held.getFirst()));
-            held.forEach(actor -> ownership.visit(actor, home -> home.moveTo(shard.heir())));
-            shard.schedule(LOOK_AGAIN_MS, () -> awaitHandovers(held, from));
+            held.forEach(actor -> exodus.pace(() -> shard.run(() -> move(actor))));
+            exodus.pace(() -> shard.schedule(LOOK_AGAIN_MS, () -> awaitHandovers(held, from)));
           }
         });
   }
 
+  private void move(ActorId actor) {
+    ownership.visit(actor, home -> home.moveTo(shard.heir()));
+  }
+
   private void resume(byte[] from) {
     if (shard.closed()) {
-      turns.giveBack(this);
-    } else if (turns.take(this, () -> resume(from))) {
+      exodus.finish(this);
+    } else if (exodus.take(this, () -> resume(from))) {
       moveActors(from);
     }
   }

@@ -16,7 +16,8 @@ public record HostConfig(
     List<Path> apps,
     long commitIntervalNanos,
     long lingerNanos,
-    long leaseMs) {
+    long leaseMs,
+    long leaveS) {
   static HostConfig read(Settings settings, Path base) {
     // Half of the cores, up to a point: the store needs some, and fewer loops make fuller batches.
     int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
@@ -27,6 +28,7 @@ public record HostConfig(
         settings.list("host.apps", List.of(), path -> base.resolve(Values.text(path))),
         settings.number("host.commit_interval_us", 6000, 0, 1_000_000) * 1000L,
         settings.number("host.linger_us", 0, 0, 100_000) * 1000L,
-        settings.number("host.lease_ms", 0, 0, 1000));
+        settings.number("host.lease_ms", 0, 0, 1000),
+        settings.number("host.leave_s", 30, 1, 86_400));
   }
 }
