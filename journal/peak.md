@@ -85,6 +85,14 @@ A fixed slower pace would have left a larger region unfinished when its machines
 there is, `Exodus` starts a few handovers every 3 ms to fit that, and a host that falls behind hurries. On 16 shared cores, one run each,
 the share on time in each 5 s of the leave went from 83 to 93%, to 99.2 to 99.7%. The leave took 40 s instead of 26.
 
+## Reads that all went to the leader
+
+A read of a shard that had just been written went to the group's leader, since a follower would be behind. At scale 1 every shard
+has always just been written. On five sites the leaders' reading threads took up to half a core, and most followers' next to none.
+
+But the actor being loaded is idle by definition. `RecentWrites` now remembers the last batch that wrote to each of 64 buckets of a
+shard's keys, and a read asks only for that batch. It does so only for an epoch of which it has seen every batch.
+
 ## Other loads
 
 These are variations of `players.toml` on three nodes, one run each, to see whether anything depends on its shape.

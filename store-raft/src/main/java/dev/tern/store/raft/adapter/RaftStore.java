@@ -71,17 +71,24 @@ public final class RaftStore implements Store {
 
   @Override
   public void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
-    ask(mark, RegionRequests.read(mark, key), RegionRequests::readValue, done);
+    RecentWrites.Need need = recentWrites.ofKey(mark, key, loop.millis());
+    ask(need, RegionRequests.read(need.mark(), key), RegionRequests::readValue, done);
   }
 
   @Override
   public void scan(Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done) {
-    ask(mark, RegionRequests.scan(mark, from, to, maxBytes), RegionRequests::readPage, done);
+    RecentWrites.Need need = recentWrites.ofShard(mark, loop.millis());
+    ask(need, RegionRequests.scan(mark, from, to, maxBytes), RegionRequests::readPage, done);
   }
 
   private <T> void ask(
-      Mark mark, byte[] question, Function<Input, T> reader, Consumer<Result<T>> done) {
-    boolean leaderFirst = recentWrites.includes(mark.shard(), loop.millis());
-    groups.get(Store.groupOf(mark.shard(), groups())).ask(question, leaderFirst, reader, done);
+      RecentWrites.Need need,
+      byte[] question,
+      Function<Input, T> reader,
+      Consumer<Result<T>> done) {
+
+    groups
+        .get(Store.groupOf(need.mark().shard(), groups()))
+        .ask(question, need.recent(), reader, done);
   }
 }
