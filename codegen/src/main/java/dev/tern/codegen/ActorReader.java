@@ -157,6 +157,8 @@ final class ActorReader {
         if (world.isPresent() && RejectionProof.holds(world.get(), body, recordsOf(method))) {
           clean.add(method.getSimpleName().toString());
         }
+      } else {
+        checks.checkReachable(method);
       }
     }
     return clean;
@@ -266,7 +268,7 @@ final class ActorReader {
     }
     if (RESERVED.contains(name) || Names.hash(name) < FIRST_METHOD_ID) {
       mistakes.report(
-          method, "Generated code needs the name " + name + " for itself", "Rename the method");
+          method, "Generated code needs the name '" + name + "' for itself", "Rename the method");
     }
   }
 

@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import javax.lang.model.element.ExecutableElement;
+import javax.lang.model.element.Modifier;
+import javax.lang.model.element.Name;
 import javax.lang.model.element.VariableElement;
 import javax.lang.model.util.ElementFilter;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,7 @@ final class SourceChecks {
   private final Mistakes mistakes;
   private final TreePath actor;
   private final Map<String, ValueType> state = new HashMap<>();
+  private final Set<String> statics = new HashSet<>();
   private final Set<Tree> reported = new HashSet<>();
 
   SourceChecks(Trees trees, StructModel actor, Mistakes mistakes) {
@@ -62,6 +65,9 @@ final class SourceChecks {
     this.mistakes = mistakes;
     this.actor = trees.getPath(actor.element());
     actor.members().forEach(member -> state.put(member.name(), member.type()));
+    ElementFilter.fieldsIn(actor.element().getEnclosedElements()).stream()
+        .filter(field -> field.getModifiers().contains(Modifier.STATIC))
+        .forEach(field -> statics.add(field.getSimpleName().toString()));
   }
 
   static List<MethodTree> methodsOf(ClassTree type) {
@@ -80,6 +86,44 @@ final class SourceChecks {
     for (MethodTree method : withHelpers(trees.getTree(update))) {
       if (!method.getModifiers().toString().contains(SUPPRESSION)) {
         checkDeterministic(method);
+        checkLeavesStaticsAlone(method);
+      }
+    }
+  }
+
+  /** A public method that nothing marks or calls has surely lost its annotation. */
+  void checkReachable(ExecutableElement method) {
+    Name name = method.getSimpleName();
+    if (method.getModifiers().contains(Modifier.PUBLIC)
+        && !method.getModifiers().contains(Modifier.STATIC)
+        && trees.getTree(method).getModifiers().getAnnotations().isEmpty()
+        && nodesOf(actor.getLeaf()).stream().noneMatch(node -> mentions(node, name))) {
+      mistakes.report(
+          method,
+          "No caller can reach " + name,
+          "Mark it @Update if it changes state and @Query if it only reads, or remove public");
+    }
+  }
+
+  private static boolean mentions(Tree node, Name method) {
+    return switch (node) {
+      case MethodInvocationTree call -> method.contentEquals(simpleName(call.getMethodSelect()));
+      case MemberReferenceTree reference -> method.contentEquals(reference.getName());
+      default -> false;
+    };
+  }
+
+  private void checkLeavesStaticsAlone(MethodTree method) {
+    List<Tree> nodes = nodesOf(method);
+    Set<String> locals = declaredIn(nodes);
+    for (Tree node : nodes) {
+      if (assignedBy(node) instanceof IdentifierTree field
+          && statics.contains(field.toString())
+          && !locals.contains(field.toString())) {
+        report(
+            node,
+            field + " is static, so it is never saved and differs from node to node",
+            "Remove static; what all keys share belongs in an actor of its own");
       }
     }
   }
@@ -95,11 +139,7 @@ final class SourceChecks {
   private void checkReadOnly(ExecutableElement reader, String label, String remedy) {
     for (MethodTree method : withHelpers(trees.getTree(reader))) {
       List<Tree> nodes = nodesOf(method);
-      Set<String> locals =
-          nodes.stream()
-              .filter(VariableTree.class::isInstance)
-              .map(node -> ((VariableTree) node).getName().toString())
-              .collect(toSet());
+      Set<String> locals = declaredIn(nodes);
       for (Tree node : nodes) {
         String field = fieldChangedBy(node, locals);
         if (field != null) {
@@ -199,19 +239,29 @@ final class SourceChecks {
   }
 
   private @Nullable String fieldChangedBy(Tree node, Set<String> locals) {
+    if (node instanceof MethodInvocationTree call
+        && call.getMethodSelect() instanceof MemberSelectTree select
+        && MUTATORS.contains(select.getIdentifier().toString())) {
+      String field = fieldUnder(select.getExpression(), locals);
+      return state.get(field) instanceof ValueType.Container ? field : null;
+    }
+    return assignedBy(node) instanceof Tree place ? fieldUnder(place, locals) : null;
+  }
+
+  private static @Nullable Tree assignedBy(Tree node) {
     return switch (node) {
-      case AssignmentTree assignment -> fieldUnder(assignment.getVariable(), locals);
-      case CompoundAssignmentTree assignment -> fieldUnder(assignment.getVariable(), locals);
-      case UnaryTree step when step.getKind().name().endsWith("CREMENT") ->
-          fieldUnder(step.getExpression(), locals);
-      case MethodInvocationTree call
-          when call.getMethodSelect() instanceof MemberSelectTree select
-              && MUTATORS.contains(select.getIdentifier().toString()) -> {
-        String field = fieldUnder(select.getExpression(), locals);
-        yield state.get(field) instanceof ValueType.Container ? field : null;
-      }
+      case AssignmentTree assignment -> assignment.getVariable();
+      case CompoundAssignmentTree assignment -> assignment.getVariable();
+      case UnaryTree step when step.getKind().name().endsWith("CREMENT") -> step.getExpression();
       default -> null;
     };
+  }
+
+  private static Set<String> declaredIn(List<Tree> nodes) {
+    return nodes.stream()
+        .filter(VariableTree.class::isInstance)
+        .map(node -> ((VariableTree) node).getName().toString())
+        .collect(toSet());
   }
 
   /** The stored field that an expression such as {@code this.slots[3]} is part of. */

@@ -67,6 +67,8 @@ class MistakesTest {
           int n; @Update void a() { n = new Random().nextInt(); }         | use its random()
           @Update String a() { return b(); } String b() { return "" + UUID.randomUUID(); } | use its random()
           Set<String> n; @Update void a() { n = new HashSet<>(); }        | Use LinkedHashSet
+          static long n; @Update void a() { n++; }                        | n is static, so it is never saved
+          long n; public void a() { n++; }                                | Mark it @Update
           """)
   void aMistakeGetsOneErrorThatSaysHowToMendIt(String members, String advice) {
     assertThat(Compilation.ofHero(members).complaints())
@@ -79,6 +81,9 @@ class MistakesTest {
   @ValueSource(
       strings = {
         "",
+        "static int n; @Update int a(int n) { return n += 2; }",
+        "@Query int a() { return this.b(); } public int b() { return 1; }",
+        "@Override public String toString() { return \"hero\"; }",
         "int n; @Query int a(int n) { n++; return n; }",
         "interface Shop {} final transient Shop shop; Hero(Shop shop) { this.shop = shop; }",
         "int n; transient int twice; @OnLoad void a() { twice = 2 * n; }",
