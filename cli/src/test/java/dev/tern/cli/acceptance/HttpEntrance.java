@@ -19,7 +19,7 @@ import java.util.Map;
 record HttpEntrance(LocalNode node, HttpClient http, Map<String, String> headers)
     implements Entrance {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final HttpClient PLAIN = builder().build();
+  static final HttpClient PLAIN = builder().build();
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** In a secured cluster, it calls as a service. */

@@ -1,5 +1,6 @@
 package dev.tern.cli.acceptance;
 
+import static dev.tern.cli.acceptance.HttpEntrance.PLAIN;
 import static dev.tern.cli.acceptance.Patience.insist;
 import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,7 +22,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -49,11 +49,6 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SightIT {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
   private static final List<String> REGIONS = List.of("virginia", "oregon", "frankfurt");
   private static final String CALLERS_SPAN = "00f067aa0ba902b7";
 
@@ -129,7 +124,7 @@ class SightIT {
     String fromSocket = newTraceId();
     URI door = URI.create(node("oregon").toString().replace("http", "ws") + "/v1/socket");
     WebSocket socket =
-        HTTP.newWebSocketBuilder().buildAsync(door, new WebSocket.Listener() {}).join();
+        PLAIN.newWebSocketBuilder().buildAsync(door, new WebSocket.Listener() {}).join();
     socket.sendText("{\"id\":1,\"op\":\"hello\"}", true).join();
     socket
         .sendText(
@@ -341,6 +336,6 @@ class SightIT {
   }
 
   private static String send(HttpRequest.Builder request) {
-    return HTTP.sendAsync(request.build(), BodyHandlers.ofString()).join().body();
+    return PLAIN.sendAsync(request.build(), BodyHandlers.ofString()).join().body();
   }
 }

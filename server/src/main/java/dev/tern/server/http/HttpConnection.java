@@ -1,7 +1,6 @@
 package dev.tern.server.http;
 
 import dev.tern.core.access.Pass;
-import dev.tern.core.port.Loop;
 import dev.tern.transport.Crowd;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Hoard;
@@ -58,11 +57,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Budget budget;
   private final Queue<Exchange> open = new ArrayDeque<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final IdleTimer idle;
   private @Nullable Exchange reading;
-  private Loop.@Nullable Timer idleCheck;
   private Hoard.@Nullable Share share;
   private @Nullable String subject;
-  private boolean active;
   private boolean finishing;
   private boolean hangingUp;
   private boolean flushDue;
@@ -71,6 +69,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.crowd = crowd;
     this.channel = channel;
     this.loop = loop;
+    this.idle = new IdleTimer(loop, IDLE_MS, channel::close);
     this.router = router;
     this.budget = budget;
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -104,18 +103,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     share = loop.hoard().join(channel, () -> reading == null ? 0 : reading.partialBytes());
-    active = true;
     router.expect();
-    checkIdle();
-  }
-
-  private void checkIdle() {
-    if (active) {
-      active = false;
-      idleCheck = loop.scheduleMs(IDLE_MS, this::checkIdle);
-    } else {
-      channel.close();
-    }
+    idle.start();
   }
 
   @Override
@@ -137,7 +126,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (part instanceof LastHttpContent) {
       reading = null;
-      active = true;
+      idle.noteUse();
       if (open.size() == 1
           && !exchange.answered()
           && router.doorFor(exchange.request()) instanceof SocketDoor door) {
@@ -166,7 +155,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Leaves the channel to a WebSocket. Of this object only {@link #finish} still acts. */
   private void upgrade(SocketDoor door, Exchange knock) {
     open.remove().release();
-    Objects.requireNonNull(idleCheck).cancel();
+    idle.cancel();
     channel.pipeline().remove(this);
     door.open(channel, knock.request(), Objects.requireNonNull(share), this::identify);
   }
@@ -276,9 +265,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (idleCheck != null) {
-      idleCheck.cancel();
-    }
+    idle.cancel();
   }
 
   @Override

@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,14 +49,15 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   /** By the id of their watch. The arrays are shared with all the loop's other watchers. */
   private final SequencedMap<Long, byte[]> unpushed = new LinkedHashMap<>(2);
 
-  private Loop.@Nullable Timer idleCheck;
-  private boolean active = true;
+  private final IdleTimer idle;
+
   private boolean flushDue;
   private boolean closing;
 
   SocketConnection(Channel channel, SocketDoor door, Hoard.Share share, Consumer<Pass> admitted) {
     this.channel = channel;
     this.loop = door.gateway().endpoint();
+    this.idle = new IdleTimer(loop, IDLE_MS, channel::close);
     this.fanout = door.fanout();
     this.share = share;
     this.session = new SocketSession(this, door, admitted);
@@ -96,14 +96,14 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     while (!unpushed.isEmpty() && channel.isWritable()) {
       Map.Entry<Long, byte[]> next = unpushed.pollFirstEntry();
       write(next.getKey(), next.getValue());
-      active = true;
+      idle.noteUse();
     }
     flush();
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    checkIdle();
+    idle.start();
   }
 
   @Override
@@ -111,7 +111,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     if (closing || !channel.isOpen()) {
       return;
     }
-    active = true;
+    idle.noteUse();
     switch (frame) {
       case TextWebSocketFrame _ when session.lapsed() -> closeLapsed();
       case TextWebSocketFrame _ -> {
@@ -140,9 +140,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   public void channelInactive(ChannelHandlerContext context) {
     closing = true;
     session.end();
-    if (idleCheck != null) {
-      idleCheck.cancel();
-    }
+    idle.cancel();
   }
 
   @Override
@@ -187,15 +185,6 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       channel
           .writeAndFlush(new CloseWebSocketFrame(status, reason))
           .addListener(ChannelFutureListener.CLOSE);
-    }
-  }
-
-  private void checkIdle() {
-    if (active) {
-      active = false;
-      idleCheck = loop.scheduleMs(IDLE_MS, this::checkIdle);
-    } else {
-      channel.close();
     }
   }
 }
