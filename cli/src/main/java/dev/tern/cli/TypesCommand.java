@@ -1,5 +1,6 @@
 package dev.tern.cli;
 
+import dev.tern.cli.project.Project;
 import dev.tern.core.Catalog;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.ClusterSpec;
@@ -23,7 +24,7 @@ final class TypesCommand implements Callable<Integer> {
       names = "--app",
       paramLabel = "JAR",
       description =
-          "Describe this jar's actors instead of the Lanternfall sample. May be repeated.")
+          "Describe this jar's actors instead of the Lanternfall sample. A Maven project's folder is built first. May be repeated.")
   List<Path> apps = new ArrayList<>();
 
   @Option(names = "--openapi", description = "Print their OpenAPI description instead.")
@@ -32,8 +33,9 @@ final class TypesCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try {
+      List<Path> jars = apps.stream().map(Project::jarOf).toList();
       Catalog catalog =
-          Apps.loadOnly(apps.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : apps);
+          Apps.loadOnly(jars.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : jars);
       System.out.print(openApi ? OpenApi.of(catalog) : TypeScriptTypes.of(catalog));
       return ExitCode.OK;
     } catch (BadConfig e) {

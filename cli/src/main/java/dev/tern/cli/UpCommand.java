@@ -114,6 +114,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
       say("Clients trust " + credentials.authority());
       say("Make a token with: ./tern token --dir " + dir + " ana");
     }
+    say("Its console is at " + cluster.nodes().getFirst().http());
     say("Stop it with: ./tern down --dir " + dir);
   }
 

@@ -74,7 +74,7 @@ public final class LocalCluster {
               ledger.seats.stream().filter(seat -> !seat.state().holdsProcess()).toList();
           if (idle.isEmpty() && ledger.emulator.alive()) {
             throw new LocalClusterException(
-                "The cluster in %s is already up. 'tern status' shows it, and 'tern down' stops it."
+                "The cluster in %s is already up. 'tern status' shows it, 'tern upgrade' gives it a new build, and 'tern down' stops it."
                     .formatted(dir()));
           }
           launcher.kill(ledger, idle);

@@ -224,7 +224,7 @@ final class Story implements AutoCloseable {
     }
     narrator.aside(
         allSame(screens)
-            ? "One order everywhere: nothing forked. For a cluster of your own, run ./tern up --dir .tern/play"
+            ? "One order everywhere: nothing forked. For an actor of your own, run ./tern new hello"
             : "The regions DISAGREE. That is a bug in Tern; please report it with this output.");
     return allSame(screens);
   }

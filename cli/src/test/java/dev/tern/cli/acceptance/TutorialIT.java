@@ -47,6 +47,9 @@ class TutorialIT {
         default -> throw new AssertionError("no way to check " + block.group());
       }
     }
+
+    type("./tern types --app hello", false);
+    assertThat(printed).contains("Score", "Wallet");
   }
 
   @AfterEach
