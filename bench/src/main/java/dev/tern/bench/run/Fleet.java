@@ -99,7 +99,7 @@ public final class Fleet {
       config.put(
           "store.directory",
           directory().stream().map(it -> it.region() + "/" + it.address()).toList());
-      config.putAll(Tuning.settings(workload, settings));
+      config.putAll(Tuning.acrossMachines(workload, settings));
       Path file = folder.resolve(node.name() + ".toml");
       ConfigFile.write(file, config);
       lines.add(

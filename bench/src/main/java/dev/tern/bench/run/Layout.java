@@ -108,7 +108,7 @@ final class Layout {
         .basePort(options.basePort() > 0 ? options.basePort() : ClusterSpec.freeBasePort())
         .jvmOptions(jvmOptions(world))
         .apps(List.of(ClusterSpec.appOf(Ledger.class)))
-        .settings(Tuning.settings(workload, options.settings()))
+        .settings(Tuning.onOneMachine(workload, options.settings()))
         .secured(options.secured())
         .faultShim(true)
         .attached(true)

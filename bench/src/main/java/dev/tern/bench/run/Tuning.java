@@ -17,17 +17,30 @@ final class Tuning {
   /** Of the time that a leave has. What has not left by its end is destroyed. */
   private static final double LEAVE_SHARE = 0.6;
 
+  /** A call's three round trips between zones, on a bad day. */
+  private static final double NETWORK_MS = 7.5;
+
   private Tuning() {}
 
-  /** Those settings, under the ones that were asked for. */
-  static Map<String, Object> settings(Workload workload, Map<String, Object> askedFor) {
+  /** What was asked for, and the rest for nodes that share a machine with their callers. */
+  static Map<String, Object> onOneMachine(Workload workload, Map<String, Object> askedFor) {
+    return settings(workload, 0, askedFor);
+  }
+
+  static Map<String, Object> acrossMachines(Workload workload, Map<String, Object> askedFor) {
+    return settings(workload, NETWORK_MS, askedFor);
+  }
+
+  private static Map<String, Object> settings(
+      Workload workload, double networkMs, Map<String, Object> askedFor) {
     double tightestMs =
         workload.ops().stream()
             .filter(op -> !op.kind().multiInstance())
             .mapToDouble(Op::deadlineMs)
             .min()
             .orElse(Double.POSITIVE_INFINITY);
-    double intervalUs = 1000 * INTERVAL_SHARE * (tightestMs - workload.storage().syncMs().p99());
+    double intervalUs =
+        1000 * INTERVAL_SHARE * (tightestMs - networkMs - workload.storage().syncMs().p99());
     Map<String, Object> settings = new TreeMap<>(askedFor);
     if (intervalUs < USUAL_INTERVAL_US) {
       settings.putIfAbsent(
