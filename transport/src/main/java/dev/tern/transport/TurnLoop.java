@@ -35,6 +35,24 @@ final class TurnLoop extends SingleThreadIoEventLoop {
     };
   }
 
+  /**
+   * Gives timers and tasks as long as the sockets have just had. A slice alone would starve them on
+   * a loop that is behind, and among them are the deadlines and the responses.
+   */
+  @Override
+  protected int runIo() {
+    if (!hasTasks()) {
+      return super.runIo(); // It may sleep, and nothing is behind.
+    }
+    long beganNanos = System.nanoTime();
+    int handled = super.runIo();
+    long owedNanos = System.nanoTime() - beganNanos - TimeUnit.MILLISECONDS.toNanos(TASK_SLICE_MS);
+    if (owedNanos > 0) {
+      runAllTasks(owedNanos);
+    }
+    return handled;
+  }
+
   @Override
   protected void afterRunningAllTasks() {
     super.afterRunningAllTasks();
