@@ -70,6 +70,13 @@ describe('gold', () => {
     ['a reminder that fired early', 'reminder-not-early', { lantern: { startMs: 4000, endMs: 4005 } }],
   ]);
 
+  test('a wrong clock excuses a missing reminder only if it was wrong as the reminder was set', () => {
+    const missing = { ...sound, crafter: { ...sound.crafter, ...holding(80) } };
+    const wrongClock = (startMs) => [{ clocks: true, startMs, endMs: 60_000 }];
+    assert.deepEqual(brokenRules(missing, wrongClock(0)), ['note: reminder set under a wrong clock is still waiting']);
+    assert.deepEqual(brokenRules(missing, wrongClock(1000)), ['reminder-once']);
+  });
+
   test('catches a reminder that fired late', () => {
     const isMet = (lanterns) => {
       const steps = { first: sound.earn, craft: sound.craft, lantern: look('crafter', 1, 80, lanterns) };

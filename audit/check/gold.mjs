@@ -81,7 +81,10 @@ function checkLanterns({ looks, made, last }, clocksWereTrue, report) {
     }
   }
   // The sample rejects a second firing, but a lantern that is never made shows.
-  if (craft && last?.result && lanternsIn(last) === 0) report('reminder-once', craft.verdict, last);
+  if (!craft || !last?.result || lanternsIn(last) > 0) return;
+  // One that was set by a clock that ran an hour ahead is due in an hour, as the documents admit.
+  const wasSetRight = clocksWereTrue({ startMs: craft.began.startMs, endMs: craft.verdict.endMs });
+  report(wasSetRight ? 'reminder-once' : 'note: reminder set under a wrong clock is still waiting', craft.verdict, last);
 }
 
 /** What the accounts should hold between them, less what they do. */
