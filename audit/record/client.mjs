@@ -3,6 +3,7 @@ import fs from 'node:fs';
 import http from 'node:http';
 import https from 'node:https';
 import tls from 'node:tls';
+import { PacedAgent } from './handshakes.mjs';
 
 const TIMEOUT_MS = 5000;
 const OPEN_CALLS_PER_NODE = 4000;
@@ -16,7 +17,7 @@ const METHODS = {
 const OPTIONS = ['view', 'wait', 'move', 'ifVersion'];
 const POOL = { keepAlive: true, maxFreeSockets: OPEN_CALLS_PER_NODE };
 const plain = new http.Agent(POOL);
-const secure = new https.Agent(POOL);
+const secure = new PacedAgent(POOL);
 let secrets;
 let secureContext;
 
@@ -31,9 +32,12 @@ export const isCall = ({ op, restored }) => (op === 'read' || op === 'write' || 
 /** From now on trusts the authority `given.ca`, and shows the token `given.service`. */
 export function useSecrets(given) {
   secrets = given;
-  // One for each connection would cost more than its handshake, and a burst would swamp the caller.
+  // One for each connection would cost more than its handshake.
   secureContext = given && tls.createSecureContext({ ca: given.ca });
 }
+
+/** A call that has no room waits in the caller, before its attempt begins. Without TLS there is always room. */
+export const hasRoom = (node) => secure.hasRoom(node.http);
 
 export function openRequest(url, options, onResponse) {
   if (!url.startsWith('https:')) return http.request(url, { agent: plain, ...options }, onResponse);
@@ -109,7 +113,8 @@ export class Client {
 
   /** Makes one attempt through some node of the region, and returns what was recorded. */
   async attempt(region, call) {
-    const node = this.pickNode(region);
+    let node = this.pickNode(region);
+    for (; node && !hasRoom(node); node = this.pickNode(region)) await sleep(10);
     const startMs = this.nowMs();
     let answer = { status: 'unsent', reason: 'no node' };
     if (node) {

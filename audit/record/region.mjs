@@ -1,6 +1,6 @@
 // One region's callers, in a process of their own.
 import { arrivals, backOff, below, chance, client, drive, launch, patient, regions as names, rollingKey, run } from './caller.mjs';
-import { exchange, isFinal, isUnapplied, sleep } from './client.mjs';
+import { exchange, hasRoom, isFinal, isUnapplied, sleep } from './client.mjs';
 
 const region = process.argv[3];
 const here = names.indexOf(region);
@@ -62,7 +62,7 @@ function sharedSingle() {
 async function mintedSingle() {
   if (!mintedKeys.length || chance(0.02)) {
     const node = client.pickNode(region);
-    const minted = node && (await exchange(`${node.http}/v1/keys`, 'POST'));
+    const minted = node && hasRoom(node) && (await exchange(`${node.http}/v1/keys`, 'POST'));
     if (minted?.code === 200) mintedKeys = [JSON.parse(minted.text).key, ...mintedKeys.slice(0, 15)];
   }
   if (!mintedKeys.length) return;
