@@ -70,11 +70,13 @@ describe('gold', () => {
     ['a reminder that fired early', 'reminder-not-early', { lantern: { startMs: 4000, endMs: 4005 } }],
   ]);
 
-  test('a wrong clock excuses a missing reminder only if it was wrong as the reminder was set', () => {
+  test('a wrong clock excuses a missing reminder only if it was ahead, where and when the reminder was set', () => {
     const missing = { ...sound, crafter: { ...sound.crafter, ...holding(80) } };
-    const wrongClock = (startMs) => [{ clocks: true, startMs, endMs: 60_000 }];
+    const wrongClock = (startMs, region = 'east', offsetMs = 3_600_000) => [{ clock: { region, offsetMs }, startMs, endMs: 60_000 }];
     assert.deepEqual(brokenRules(missing, wrongClock(0)), ['note: reminder set under a wrong clock is still waiting']);
     assert.deepEqual(brokenRules(missing, wrongClock(1000)), ['reminder-once']);
+    assert.deepEqual(brokenRules(missing, wrongClock(0, 'west')), ['reminder-once']);
+    assert.deepEqual(brokenRules(missing, wrongClock(0, 'east', -3_600_000)), ['reminder-once']);
   });
 
   test('catches a reminder that fired late', () => {

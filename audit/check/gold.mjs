@@ -72,19 +72,21 @@ function checkGifts(giver, friend, report) {
   if (accepts && live?.result?.gold < owed) report('letter-delivered', sent.at(-1).verdict, live);
 }
 
-function checkLanterns({ looks, made, last }, clocksWereTrue, report) {
+function checkLanterns({ looks, made, last }, wrongClocks, report) {
   const [craft] = made('craftLantern');
   for (const look of looks.filter(isConfirmed).filter(lanternsIn)) {
     if (!craft || lanternsIn(look) > 1) report('reminder-once', look);
-    else if (look.endMs < craft.began.startMs + EARLIEST_LANTERN_MS && clocksWereTrue({ startMs: craft.began.startMs, endMs: look.endMs })) {
+    else if (look.endMs < craft.began.startMs + EARLIEST_LANTERN_MS && !wrongClocks(craft.began, look).length) {
       report('reminder-not-early', craft.began, look);
     }
   }
   // The sample rejects a second firing, but a lantern that is never made shows.
   if (!craft || !last?.result || lanternsIn(last) > 0) return;
   // One that was set by a clock that ran an hour ahead is due in an hour, as the documents admit.
-  const wasSetRight = clocksWereTrue({ startMs: craft.began.startMs, endMs: craft.verdict.endMs });
-  report(wasSetRight ? 'reminder-once' : 'note: reminder set under a wrong clock is still waiting', craft.verdict, last);
+  // Crafting is this player's first call, so it lived in a region through which that was sent.
+  const mayHaveSetIt = ({ region, offsetMs }) => offsetMs > 0 && craft.tries.some((sent) => sent.region === region && !sent.readBack);
+  const isPostponed = wrongClocks(craft.began, craft.verdict).some(mayHaveSetIt);
+  report(isPostponed ? 'note: reminder set under a wrong clock is still waiting' : 'reminder-once', craft.verdict, last);
 }
 
 /** What the accounts should hold between them, less what they do. */
@@ -95,14 +97,14 @@ function missingGold(accounts) {
 }
 
 /** `calls` are in the order of their starts. The treasury held `run.crownGoldBefore` as the run began. */
-export function checkGold(calls, run, report, clocksWereTrue = () => true) {
+export function checkGold(calls, run, report, wrongClocks = () => []) {
   const parties = groupBy(calls.filter(({ party }) => party), ({ party }) => party);
   let owedToCrown = 0;
   for (const attempts of parties.values()) {
     const roles = new Map([...groupBy(attempts, ({ role }) => role)].map(([role, own]) => [role, describeAccount(own)]));
     const accounts = [...roles.values()];
     accounts.forEach((account) => checkAccount(account, report));
-    accounts.forEach((account) => checkLanterns(account, clocksWereTrue, report));
+    accounts.forEach((account) => checkLanterns(account, wrongClocks, report));
     if (roles.has('giver') && roles.has('friend')) checkGifts(roles.get('giver'), roles.get('friend'), report);
     const missing = missingGold(accounts);
     if (missing < 0 || (missing > 0 && !accounts.some(({ closing }) => closing))) {

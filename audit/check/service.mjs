@@ -3,7 +3,7 @@
 // `absent` marks the nodes of a region that has yet to join or has left, which is nobody's fault.
 // `deletes` names a node that never comes back. With `frozenUntilMs`, the nodes' processes stand
 // still until then with their connections open; then they resume, or with `dies` never answer.
-// `clocks` means that some wall clock is wrong.
+// `clock` is {region, offsetMs}, for a node there whose wall clock is wrong.
 import { isCall, isFinal } from '../record/client.mjs';
 import { groupBy } from './history.mjs';
 
@@ -43,8 +43,8 @@ export class Timeline {
     return call.endMs - Math.max(call.startMs, ...freezes.map((f) => f.frozenUntilMs));
   }
 
-  clocksWereTrue(span) {
-    return !this.faults.some((f) => f.clocks && overlaps(span, f));
+  wrongClocks({ startMs }, { endMs }) {
+    return this.faults.filter((f) => f.clock && overlaps({ startMs, endMs }, f)).map(({ clock }) => clock);
   }
 
   inFailover(span) {

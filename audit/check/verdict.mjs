@@ -25,7 +25,7 @@ export function checkSafety(records, timeline) {
   }
   const game = calls.filter(isOfGame);
   game.filter(({ code, status }) => code && !CODES[status]?.includes(code)).forEach((call) => report('well-formed', call));
-  checkGold(game, timeline.run, report, (span) => timeline.clocksWereTrue(span));
+  checkGold(game, timeline.run, report, (first, last) => timeline.wrongClocks(first, last));
   for (const restore of records.filter(({ op }) => op === 'restore')) {
     const restored = records.filter((record) => record.restored === restore.what);
     checkRestore(restore, calls, restored, (rule, ...attempts) => report(`${rule}, ${restore.what}`, ...attempts));

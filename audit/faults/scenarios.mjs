@@ -42,7 +42,7 @@ const cut = (c, how, meanwhile) => between(c, `cut ${how}`, 'heal', { links: tru
 const isolate = (c, node, forS) =>
   between(c, `isolate ${node}`, `isolate --end ${node}`, { nodes: [node] }, () => seconds(forS));
 const stepClock = (c, node, offsetMs, meanwhile) =>
-  between(c, `clock -- ${node} ${offsetMs}`, `clock ${node} 0`, { clocks: true }, meanwhile);
+  between(c, `clock -- ${node} ${offsetMs}`, `clock ${node} 0`, { clock: { region: node.split('-')[0], offsetMs } }, meanwhile);
 
 /** The trap for Raft: a replica that forgot and one that lags form a majority, without the third. */
 const forgetfulMajority = (c, region, harm) => {
