@@ -67,7 +67,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same | A player who might only query a multi-instance actor could write to its copy, and use up its room for clients, by making up receipts that named the query. | A receipt must name an update. | `AccessTest` |
 | the same | A call to `/%761/actors/...` was taken for a probe, and passed both of HTTP's budgets. | A path with an escape is charged. | `ExchangeTest` |
 | the `Messages` fuzzer | A request to install an actor could name one shard and carry an actor of another. The restore sends none such. | It is malformed. | `MessagesFuzzTest` |
-| the outside audit, once it counted nodes that had just started | 1,820 answers of 1.9 million took over 2 s, the worst 2.9 s. A cold loop spent up to 570 ms on its sockets and then 2 ms on its tasks, so deadlines and responses queued for many turns. | Tasks get as long as the sockets had. | `TurnLoopTest` |
+| the outside audit, once it counted nodes that had just started | 1,820 answers of 1.9 million took over 2 s, the worst 2.9 s. A cold loop spent up to 570 ms on its sockets and then 2 ms on its tasks, so deadlines and responses queued for many turns. | Tasks get as long as the sockets had. | `TransportTest` |
 
 ## Known, and not fixed
 

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,39 @@ class TransportTest {
     assertThat(first.next()).isEqualTo("for the first");
     assertThat(second.next()).isEqualTo("for the second");
     assertThat(client.next()).isEqualTo("pong");
+  }
+
+  @Test
+  void socketsThatAreAlwaysReadyDoNotStarveTheTasks() {
+    Endpoint server = node(EAST, 0).endpoint(0);
+    Party client = client(EAST);
+    int tasks = 4000;
+    AtomicInteger reads = new AtomicInteger();
+    CompletableFuture<Integer> readsMeanwhile = new CompletableFuture<>();
+    server.listen(
+        Protocol.CALL,
+        (_, in) -> {
+          in.readString();
+          if (reads.getAndIncrement() == 0) {
+            IntStream.range(0, tasks).forEach(_ -> server.execute(() -> workForUs(50)));
+            server.execute(() -> readsMeanwhile.complete(reads.get()));
+          }
+          if (!readsMeanwhile.isDone()) {
+            client.send(server.address(), "more");
+            workForUs(100_000);
+          }
+        });
+
+    client.send(server.address(), "first");
+
+    // The tasks are worth two reads. Given only a slice after each, they would sit out sixty.
+    assertThat(readsMeanwhile.join()).isLessThan(30);
+  }
+
+  private static void workForUs(long us) {
+    for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < us * 1000; ) {
+      Thread.onSpinWait();
+    }
   }
 
   @Test
