@@ -77,6 +77,10 @@ public record Project(Path folder) {
             .directory(folder.toFile())
             .redirectErrorStream(true);
     maven.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    // An older Maven would bury the compiler's message in this JDK's warnings about Maven itself.
+    maven
+        .environment()
+        .merge("MAVEN_OPTS", "--sun-misc-unsafe-memory-access=allow", (a, b) -> a + " " + b);
     Process process = maven.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.onExit().join().exitValue() != 0) {
