@@ -2,38 +2,52 @@
 
 One page for each key decision: the problem, what was tried, and what failed.
 
-- [The baseline](baseline.md)
-- [Bugs](bugs.md)
-- [The launcher and the build](build.md)
-- [The caller](caller.md)
-- [Checking every answer at two million calls a second](checker.md)
-- [Proving that a rejection changed nothing](clean-rejections.md)
-- [The garbage collector: G1](collector.md)
-- [Effects: letters, reminders and deletion live in the header](effects.md)
-- [Failover under load: which misses were real](failover.md)
-- [The hot lobby, the hot player, and the size of an idle actor](hot-lobby.md)
-- [The local cluster: faults that are real enough to trust](local-cluster.md)
-- [Membership: who coordinates, when a host is dead, and where its shards go](membership.md)
-- [Overload and slow storage](overload.md)
-- [Ownership: the record is the authority, and the highest generation wins](ownership.md)
-- [The Raft log, and the cost of a round](raft-log.md)
-- [Reads: a fence check for each, or a lease](reads.md)
-- [The guard for a returning replica, and elections](replica-guard.md)
-- [A lost update that is sent again](resent-updates.md)
-- [Backup, restore and upgrades](recovery.md)
-- [Runs on many machines](scale.md)
-- [Security: judged at the door, and what TLS costs](security.md)
-- [Sequencing: copies follow by state deltas, not by replaying updates](sequencing.md)
+## Protocols
+
 - [The shard: one commit a loop, and actors that rest as bytes](shard.md)
-- [The simulator](simulator.md)
-- [Encoding an actor's state](state-encoding.md)
-- [The store](store.md)
-- [The tail: why 5% of calls were late when the CPU was mostly idle](tail-latency.md)
-- [A test kit and a first project](test-kit.md)
-- [PostgreSQL as a second store](postgres.md)
-- [Two seconds: why answers were late](two-seconds.md)
-- [Watching: a standing query, and a mark that the watcher keeps](watching.md)
-- [Sight: sampling on the host, gathering on demand](sight.md)
-- [The transport](transport.md)
-- [The peak: what a call costs when each node sees few](peak.md)
+- [Reads: a fence check for each, or a lease](reads.md)
+- [Ownership: the record is the authority, and the highest generation wins](ownership.md)
+- [Sequencing: copies follow by state deltas, not by replaying updates](sequencing.md)
+- [A lost update that is sent again](resent-updates.md)
+- [The caller](caller.md)
 - [An actor that many clients call](many-clients.md)
+- [Membership: who coordinates, when a host is dead, and where its shards go](membership.md)
+- [Effects: letters, reminders and deletion live in the header](effects.md)
+- [Watching: a standing query, and a mark that the watcher keeps](watching.md)
+
+## Storage
+
+- [The store](store.md)
+- [The Raft log, and the cost of a round](raft-log.md)
+- [The guard for a returning replica, and elections](replica-guard.md)
+- [PostgreSQL as a second store](postgres.md)
+- [Backup, restore and upgrades](recovery.md)
+
+## Speed, and speed under faults
+
+- [The baseline](baseline.md)
+- [The tail: why 5% of calls were late when the CPU was mostly idle](tail-latency.md)
+- [The peak: what a call costs when each node sees few](peak.md)
+- [The hot lobby, the hot player, and the size of an idle actor](hot-lobby.md)
+- [The garbage collector: G1](collector.md)
+- [The transport](transport.md)
+- [Overload and slow storage](overload.md)
+- [Failover under load: which misses were real](failover.md)
+- [Two seconds: why answers were late](two-seconds.md)
+- [Runs on many machines](scale.md)
+
+## Writing and running actors
+
+- [Encoding an actor's state](state-encoding.md)
+- [Proving that a rejection changed nothing](clean-rejections.md)
+- [A test kit and a first project](test-kit.md)
+- [Security: judged at the door, and what TLS costs](security.md)
+- [Sight: sampling on the host, gathering on demand](sight.md)
+- [The launcher and the build](build.md)
+
+## Finding out what is wrong
+
+- [Bugs](bugs.md)
+- [The simulator](simulator.md)
+- [The local cluster: faults that are real enough to trust](local-cluster.md)
+- [Checking every answer at two million calls a second](checker.md)
