@@ -93,6 +93,11 @@ final class Follower {
     return !untaken.isEmpty() || (following && cachedVersion < version);
   }
 
+  /** How many updates are in the inbox. */
+  long waitingUpdates() {
+    return inbox.isEmpty() ? 0 : received - inbox.element().first() + 1;
+  }
+
   /** The weight of all the verdicts that it has been given and has yet to take. */
   long owedBytes() {
     return untakenBytes + unsavedBytes + (filling == null ? 0 : filling.weightBytes());

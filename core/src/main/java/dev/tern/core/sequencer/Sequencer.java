@@ -1,6 +1,5 @@
 package dev.tern.core.sequencer;
 
-import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Pace;
@@ -13,8 +12,8 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
-import dev.tern.core.state.Update;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -51,12 +50,6 @@ public final class Sequencer {
   /** All that is untaken moves in one message and one batch, beside the state and the header. */
   private static final int MAX_HANDED_OVER_BYTES = 24 << 20;
 
-  /** A copy ends a batch well before this, unless the results that it foresaw were far smaller. */
-  private static final int MAX_BATCH_VERDICT_BYTES = 8 << 20;
-
-  private static final Answer TOO_MUCH_AT_ONCE =
-      new Answer.Rejected("the updates before this one returned too much; submit it again", false);
-
   /** One region's verdicts in one save. It bounds the turn in which that region takes the push. */
   private static final int MAX_UNSAVED_BYTES = 4 << 20;
 
@@ -91,15 +84,18 @@ public final class Sequencer {
   private final Feed feed;
 
   /** What has been ordered since the last save, in case it has to be done again. */
-  private final List<Ordered> unsaved = new ArrayList<>();
+  private final List<Ruling> unsaved = new ArrayList<>();
 
   private boolean sliceScheduled;
   private int nextFollower;
   private int searchesToSkip;
   private boolean retired;
-  private boolean metUnknownMethod;
 
-  private record Ordered(Follower from, Batch batch) {}
+  /** While there is one, it has the running state. */
+  private @Nullable Stint stint;
+
+  private int stintUpdates = Stint.LEAST_UPDATES;
+  private boolean publishAfterStint;
 
   public Sequencer(Shard shard, ActorId id, Activation activation, Seat seat) {
     this.shard = shard;
@@ -149,6 +145,10 @@ public final class Sequencer {
 
   /** Saves what has been ordered and stops, because the actor is being handed over. */
   public void retire() {
+    if (stint != null) {
+      stint = null;
+      orderAgain(false);
+    }
     publish();
     retired = true;
   }
@@ -169,27 +169,28 @@ public final class Sequencer {
   private void scheduleSlice() {
     if (!sliceScheduled) {
       sliceScheduled = true;
-      shard.schedule(0, activation.pinned(this::slice));
+      shard.schedule(
+          0,
+          activation.pinned(
+              () -> {
+                sliceScheduled = false;
+                slice();
+              }));
     }
   }
 
   /** Orders a batch from each region in turn, then lets the loop's other actors run. */
   private void slice() {
-    sliceScheduled = false;
-    if (retired || seat.live().unreadable() != null) {
+    if (retired || stint != null || seat.live().unreadable() != null) {
       return;
     }
     long endNanos = shard.site().loop().nanos() + SLICE_NANOS;
     List<Follower> followers = feed.followers();
-    int mostOwedBytes = shard.sealed() ? MAX_UNTAKEN_BYTES_WHEN_LEAVING : MAX_UNTAKEN_BYTES;
     int ordered = 0;
     for (int idle = 0; idle < followers.size(); ) {
       Follower follower = followers.get(nextFollower);
       nextFollower = (nextFollower + 1) % followers.size();
-      if (follower.inbox.isEmpty()
-          || follower.awaitsBuild
-          || saveIsDue(follower)
-          || follower.owedBytes() > mostOwedBytes) {
+      if (!ready(follower)) {
         idle++;
         continue;
       }
@@ -197,20 +198,15 @@ public final class Sequencer {
         shard.afterCommit(activation.pinned(this::scheduleSlice));
         return;
       }
+      if (follower.waitingUpdates() >= Stint.LEAST_UPDATES) {
+        startStint(follower);
+        return;
+      }
       idle = 0;
-      Ordered next = new Ordered(follower, follower.inbox.remove());
-      metUnknownMethod = false;
+      Ruling next = new Ruling(follower, follower.inbox.remove());
       order(next, false);
-      if (metUnknownMethod && !follower.awaitedBuild) {
-        putBack(next);
-        continue;
-      }
-      unsaved.add(next);
-      if (saveIsDue(follower)) {
-        pace.hurry();
-      } else {
-        pace.request();
-      }
+      keep(next);
+      requestSave();
       if (++ordered >= SLICE_BATCHES || shard.site().loop().nanos() > endNanos) {
         scheduleSlice();
         return;
@@ -218,13 +214,74 @@ public final class Sequencer {
     }
   }
 
+  private boolean ready(Follower follower) {
+    return !follower.inbox.isEmpty()
+        && !follower.awaitsBuild
+        && !saveIsDue(follower)
+        && follower.owedBytes()
+            <= (shard.sealed() ? MAX_UNTAKEN_BYTES_WHEN_LEAVING : MAX_UNTAKEN_BYTES);
+  }
+
+  private void startStint(Follower first) {
+    List<Follower> inTurn = new ArrayList<>(feed.followers());
+    Collections.rotate(inTurn, -inTurn.indexOf(first));
+    inTurn.removeIf(follower -> !ready(follower));
+    Stint started = new Stint(inTurn, stintUpdates);
+    stint = started;
+    shard.site().stats().add(Stats.Event.ORDERED_ASIDE);
+    Runnable ended = activation.pinned(() -> stintEnded(started));
+    started.start(shard.site().loop(), id, seat.live(), () -> shard.run(ended));
+  }
+
+  private void stintEnded(Stint ended) {
+    if (stint != ended) {
+      return;
+    }
+    stint = null;
+    long nowMs = shard.site().loop().millis();
+    stintUpdates = ended.nextUpdates(shard.site().loop().nanos());
+    for (Stint.Ruled ruled : ended.done()) {
+      Follower from = ruled.ruling().from;
+      from.inbox.remove();
+      feed.closePage(from);
+      from.filling = ruled.page();
+      feed.closePage(from);
+      keep(ruled.ruling());
+    }
+    if (publishAfterStint && !shard.batchFull()) {
+      pace.putOff(nowMs + publish());
+    } else {
+      requestSave();
+    }
+    slice();
+  }
+
+  private void keep(Ruling ruling) {
+    if (ruling.metUnknownMethod() && !ruling.from.awaitedBuild) {
+      putBack(ruling);
+    } else {
+      unsaved.add(ruling);
+      shard.site().stats().add(Stats.Event.UPDATE_SEQUENCED, ruling.batch.count());
+    }
+  }
+
+  private void requestSave() {
+    for (Follower follower : feed.followers()) {
+      if (saveIsDue(follower)) {
+        pace.hurry();
+        return;
+      }
+    }
+    pace.request();
+  }
+
   /**
    * A copy on a newer build has accepted an update that this one cannot run. Its region's queue
    * waits, and is sent again to whichever host takes over when this one is upgraded.
    */
-  private void putBack(Ordered batch) {
-    Follower from = batch.from();
-    from.inbox.addFirst(batch.batch());
+  private void putBack(Ruling ruling) {
+    Follower from = ruling.from;
+    from.inbox.addFirst(ruling.batch);
     from.awaitsBuild = true;
     orderAgain(false);
     shard.schedule(
@@ -248,50 +305,23 @@ public final class Sequencer {
     return follower.unsavedBytes >= MAX_UNSAVED_BYTES || follower.unsavedRuns >= MAX_UNSAVED_RUNS;
   }
 
-  private void order(Ordered next, boolean checkingSize) {
-    Follower from = next.from();
+  private void order(Ruling ruling, boolean checkingSize) {
+    Follower from = ruling.from;
     if (from.filling == null) {
-      from.filling =
-          new Verdicts.Builder(
-              id, from.region, next.batch().first(), next.batch().bytes().length + 64);
+      from.filling = new Verdicts.Builder(id, from.region, ruling.batch);
     }
-    Verdicts.Builder verdicts = from.filling;
-    int bytesBefore = verdicts.weightBytes();
-    Batch batch = next.batch();
-    LiveState live = seat.live();
-    batch.forEach(
-        (update, index) -> {
-          if (verdicts.weightBytes() - bytesBefore > MAX_BATCH_VERDICT_BYTES) {
-            verdicts.add(update, TOO_MUCH_AT_ONCE);
-          } else if (checkingSize) {
-            verdicts.add(update, verdict(update, live.applyAndEncode(update)));
-          } else {
-            verdicts.add(update, verdict(update, live.apply(update, batch, index)));
-          }
-        });
-    if (verdicts.weightBytes() >= PAGE_BYTES) {
+    ruling.run(seat.live(), from.filling, checkingSize);
+    if (from.filling.weightBytes() >= PAGE_BYTES) {
       feed.closePage(from);
     }
-    shard.site().stats().add(Stats.Event.UPDATE_SEQUENCED, batch.count());
-  }
-
-  private Answer verdict(Update update, Answer answer) {
-    return switch (answer) {
-      case Answer.Confirmed it -> it;
-      case Answer.Invalid it -> {
-        metUnknownMethod |= seat.live().lacks(update);
-        yield new Answer.Rejected(it.reason(), false);
-      }
-      case Answer.Refused it -> new Answer.Rejected(it.reason(), false);
-      case Answer rejected -> rejected;
-    };
   }
 
   /**
    * Saves what has been ordered, and holds at the gate a push for each copy that lacks something.
    */
   private int publish() {
-    if (retired) {
+    publishAfterStint = stint != null;
+    if (retired || publishAfterStint) {
       return 0;
     }
     feed.restartWaits();
@@ -327,7 +357,7 @@ public final class Sequencer {
    * A search that fails takes milliseconds a megabyte, and under the same load would fail again.
    */
   private byte @Nullable [] changeTo(byte[] state) {
-    long orderedBytes = unsaved.stream().mapToLong(each -> each.batch().bytes().length).sum();
+    long orderedBytes = unsaved.stream().mapToLong(each -> each.batch.bytes().length).sum();
     if (searchesToSkip > 0 && orderedBytes >= COSTLY_SEARCH_BYTES) {
       searchesToSkip--;
       return null;

@@ -56,11 +56,12 @@ public record Verdicts(int region, long first, int count, int weightBytes, byte[
     private int runs;
     private int memories;
 
-    Builder(ActorId actor, int region, long first, int expectedBytes) {
-      this.out = new Output(expectedBytes);
+    /** Begins with the verdicts on a batch, which are likely to take about as many bytes. */
+    Builder(ActorId actor, int region, Batch opening) {
+      this.out = new Output(opening.bytes().length + 64);
       this.memoryKeyBytes = actor.keyBytes() + MEMORY_OVERHEAD_BYTES;
       this.region = region;
-      this.first = first;
+      this.first = opening.first();
       out.writeInt(region).writeLong(first).writeInt(0).writeInt(0);
     }
 

@@ -52,7 +52,8 @@ public final class LiveState {
 
   private final ActorType<Object> type;
   private final ActorId id;
-  private final Output scratch;
+  private Output scratch;
+  private boolean ownsScratch;
   private final TurnContext context;
   private final RedoLog sinceCheckpoint = new RedoLog();
   private byte[] checkpoint;
@@ -89,6 +90,14 @@ public final class LiveState {
     this.scratch = scratch;
     this.context = new TurnContext(id);
     this.deleted = Arrays.equals(state, DELETED);
+  }
+
+  /** Stops sharing the scratch buffer, so that this object can be lent to another thread. */
+  public void useOwnScratch() {
+    if (!ownsScratch) {
+      ownsScratch = true;
+      scratch = new Output();
+    }
   }
 
   public boolean deleted() {

@@ -39,6 +39,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy's verdicts, when they are far too many to keep in its header. */
 final class ManyVerdictsTest {
@@ -210,6 +212,27 @@ final class ManyVerdictsTest {
     assertConfirmed(scenario.inquire(scenario.inWest, calls.get(3008)), 3009 - 4);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600})
+  void aSequencerThatIsHandedOverWhileItOrdersBesideItsLoopKeepsOneOrder(int afterMs) {
+    List<Long> versions = new ArrayList<>();
+    for (int ms = 0; ms < 2000; ms += 20) {
+      for (int i = 0; i < 600; i++) {
+        scenario.inEast.caller().call(update, answer -> noteVersion(answer, versions));
+      }
+      if (ms == afterMs) {
+        scenario.west.nodes().getFirst().requestLeave("east");
+      }
+      scenario.world.runForMs(20);
+    }
+    scenario.world.runForMs(20_000);
+
+    assertThat(scenario.west.is(Standing.LEFT)).isTrue();
+    assertThat(scenario.cluster.count(Stats.Event.ORDERED_ASIDE)).isPositive();
+    assertThat(versions).isEqualTo(LongStream.rangeClosed(1, 60_000).boxed().toList());
+    assertThat(sum(scenario.inEast)).isEqualTo(60_000);
+  }
+
   @Test
   void aSequencerThatOwesMoreVerdictsThanAMessageHoldsIsStillHandedOver() {
     List<SimRegion> far = new ArrayList<>();
@@ -227,15 +250,7 @@ final class ManyVerdictsTest {
     List<Long> versions = new ArrayList<>();
     for (int i = 0; i < 23; i++) {
       for (SimClient client : clients) {
-        client
-            .caller()
-            .call(
-                built(Requests.addOne("w", 1 << 20)),
-                answer -> {
-                  if (answer instanceof Answer.Confirmed it) {
-                    versions.add(it.version());
-                  }
-                });
+        client.caller().call(built(Requests.addOne("w", 1 << 20)), it -> noteVersion(it, versions));
       }
     }
     scenario.world.runForMs(3000);
@@ -288,6 +303,12 @@ final class ManyVerdictsTest {
     assertThat(scenario.world.runUntil(() -> region.is(Standing.LEFT), 30_000)).isTrue();
     region.destroy();
     scenario.world.runForMs(3000);
+  }
+
+  private static void noteVersion(Answer answer, List<Long> versions) {
+    if (answer instanceof Answer.Confirmed it) {
+      versions.add(it.version());
+    }
   }
 
   private static void assertConfirmed(Answer answer, long version) {

@@ -1,0 +1,97 @@
+package dev.tern.core.sequencer;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.port.Loop;
+import dev.tern.core.state.LiveState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some milliseconds of ordering, done beside the loop. The loop of a hot actor also serves its own
+ * region's calls, and could not do both.
+ *
+ * <p>The running state is lent to the stint, and the loop must not touch it until the stint has
+ * ended. The batches stay in their inboxes meanwhile, so a stint can be abandoned, with its state.
+ */
+final class Stint {
+  /** Fewer updates take less time than handing them over and back. */
+  static final int LEAST_UPDATES = 512;
+
+  private static final int MOST_UPDATES = 32_768;
+  private static final int MOST_VERDICT_BYTES = 1 << 20;
+
+  /** A save waits for the stint under way, so one should take about this long. */
+  private static final long AIMED_NANOS = 8_000_000;
+
+  record Ruled(Ruling ruling, Verdicts.Builder page) {}
+
+  private record Queue(Follower from, Iterator<Batch> batches) {}
+
+  private final List<Ruling> planned = new ArrayList<>();
+  private final List<Ruled> done = new ArrayList<>();
+  private int plannedUpdates;
+  private long beganNanos;
+  private @Nullable Throwable failure;
+
+  /** Takes a batch from each of these regions in turn, until it has so many updates. */
+  Stint(List<Follower> ready, int updates) {
+    ArrayDeque<Queue> queues = new ArrayDeque<>();
+    ready.forEach(follower -> queues.add(new Queue(follower, follower.inbox.iterator())));
+    while (plannedUpdates < updates && !queues.isEmpty()) {
+      Queue queue = queues.remove();
+      if (queue.batches().hasNext()) {
+        planned.add(new Ruling(queue.from(), queue.batches().next()));
+        plannedUpdates += planned.getLast().batch.count();
+        queues.add(queue);
+      }
+    }
+  }
+
+  /** {@code ended} runs on the loop, in a later turn. */
+  void start(Loop loop, ActorId id, LiveState live, Runnable ended) {
+    beganNanos = loop.nanos();
+    live.useOwnScratch();
+    Runnable work =
+        () -> {
+          try {
+            run(id, live);
+          } catch (RuntimeException | Error e) {
+            failure = e;
+          }
+          loop.execute(ended);
+        };
+    if (!loop.offload(work)) {
+      work.run();
+    }
+  }
+
+  /** The batches that were run, in their order. Only the last can have met an unknown method. */
+  List<Ruled> done() {
+    if (failure != null) {
+      throw new IllegalStateException("ordering failed", failure);
+    }
+    return done;
+  }
+
+  /** How many updates the next stint should take, by how long this one took. */
+  int nextUpdates(long nowNanos) {
+    long fitting = plannedUpdates * AIMED_NANOS / Math.max(1, nowNanos - beganNanos);
+    return Math.clamp(fitting, LEAST_UPDATES, MOST_UPDATES);
+  }
+
+  private void run(ActorId id, LiveState live) {
+    int verdictBytes = 0;
+    for (Ruling ruling : planned) {
+      Verdicts.Builder page = new Verdicts.Builder(id, ruling.from.region, ruling.batch);
+      ruling.run(live, page, false);
+      done.add(new Ruled(ruling, page));
+      verdictBytes += page.weightBytes();
+      if (ruling.metUnknownMethod() || verdictBytes >= MOST_VERDICT_BYTES) {
+        return;
+      }
+    }
+  }
+}
