@@ -1,6 +1,8 @@
 # The journal
 
 One page for each key decision: the problem, what was tried, and what failed.
+The *starting design* that some pages depart from was a plan made before the code. What became of it is in
+[docs/protocols.md](../docs/protocols.md).
 
 ## Protocols
 

@@ -9,7 +9,7 @@ port is narrow, but its contract is strict, and a database has its own ways of p
 | --- | --- | --- |
 | One stored function for a whole commit | Lock the rows, decide in Java, then write | Between two statements a paused host would hold its shards' locks, and its successor's fence would wait for it. |
 | One connection for a loop's commits, merging all that queued | A pool | Pipelined batches would overtake each other and be refused. Merged, a hot key is written once a round. |
-| A row for each key | A packed log, folded later | The log is cheaper by the design's early trials, but needs a folder, and reads that consult both. Not built: whoever wants the last factor of two has the default store. |
+| A row for each key | A packed log, folded later | The log is cheaper by trials made for the starting design, but needs a folder, and reads that consult both. Not built: whoever wants the last factor of two has the default store. |
 | The directory stays on Raft | A table | It spans regions, and one database does not. |
 
 **A repeat must write.** A commit whose wait for the standbys is cancelled is visible locally. Its retry then finds the

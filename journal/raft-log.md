@@ -33,7 +33,7 @@ is on the packed entries that Tern writes under load.
   remains of a torn batch can never line up with later entries.
 - Only `write` and `fdatasync` are used: no mapping and no direct I/O.
 
-## Where we depart from the design's advice
+## Where we depart from the starting design
 
 **Entry checksums.** JRaft's are a CRC64 computed in software: once on the leader, twice on each
 follower, and again each time it looks up the term of an applied entry. They are off. Instead every

@@ -1,6 +1,6 @@
 # A lost update that is sent again
 
-**The problem.** The design says that an update not journaled when its epoch ended is rejected, and that its id
+**The problem.** The starting design says that an update not journaled when its epoch ended is rejected, and that its id
 stays rejected. The audit checked just that, and failed: a host answered an update as tentative and was replaced, the
 key was repeated at its successor, and the update was confirmed behind one that was sent after it.
 
@@ -14,5 +14,5 @@ cannot both answer before journaling and keep a caller's own key rejected.
 | Reject the first receipt, and accept the repeat | Not built. One key would be both rejected and applied. |
 | Accept the repeat at a later place, and let the first receipt follow it | What happens in the cases that remain. |
 
-**This is a weaker promise than the design's,** and the audit's check was weakened with it: within a node's fault and 3 s
+**This is a weaker promise than the starting design's,** and the audit's check was weakened with it: within a node's fault and 3 s
 after, a resent or unacknowledged update may change its place. It is still applied once, and no confirmed order changes.
