@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 public final class Feed {
-  /** Shared evenly among the regions, so that one that is catching up cannot crowd out the rest. */
-  private static final int CREDIT_BYTES = 100 << 20;
+  /**
+   * Shared evenly among the regions, so that one that is catching up cannot crowd out the rest. A
+   * far region gets its share through about once a second.
+   */
+  private static final int CREDIT_BYTES = 150 << 20;
 
   /** A push is heavy if it has more verdicts than this, or more bytes than the next. */
   private static final int LIGHT_VERDICTS = 64;
