@@ -68,6 +68,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same | A call to `/%761/actors/...` was taken for a probe, and passed both of HTTP's budgets. | A path with an escape is charged. | `ExchangeTest` |
 | the `Messages` fuzzer | A request to install an actor could name one shard and carry an actor of another. The restore sends none such. | It is malformed. | `MessagesFuzzTest` |
 | the outside audit, once it counted nodes that had just started | 1,820 answers of 1.9 million took over 2 s, the worst 2.9 s. A cold loop spent up to 570 ms on its sockets and then 2 ms on its tasks, so deadlines and responses queued for many turns. | Tasks get as long as the sockets had. | `TransportTest` |
+| asking why a test had to allow a watch an older first value | A query is evaluated only while a watcher waits, and its last value is kept for up to 20 s more. A new watcher was first given that value, 12 s old in the test, as fresh. | An outdated value is evaluated again first. It is given as it is only if that fails, or is already under way. | `SafeguardsTest` |
 
 ## Known, and not fixed
 

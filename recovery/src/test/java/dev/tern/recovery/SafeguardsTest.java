@@ -136,8 +136,7 @@ final class SafeguardsTest {
 
     old.forEach(heard -> assertThat(versions(heard)).isSorted().endsWith(3L));
     old.forEach(heard -> assertThat(heard.getLast()).isInstanceOf(Answer.Invalid.class));
-    // A copy that nobody has read for a while may start a little behind.
-    looks.forEach(look -> assertThat(versions(watch(look))).isSorted().endsWith(2L));
+    looks.forEach(look -> assertThat(versions(watch(look))).containsExactly(2L));
 
     List<Answer> resumed = new ArrayList<>();
     drill

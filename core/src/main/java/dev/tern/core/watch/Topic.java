@@ -92,7 +92,10 @@ final class Topic {
     watcher.seen = await.seen();
     watcher.heardAtMs = loop.millis();
     charge();
-    offer(await.watch(), watcher);
+    // While nobody waits, nothing is evaluated, so the value may be many seconds old.
+    if (busy || !outdated) {
+      offer(await.watch(), watcher);
+    }
     evaluateIfDue();
   }
 
@@ -177,6 +180,7 @@ final class Topic {
       }
     } else if (answer instanceof Answer.Refused || answer instanceof Answer.InDoubt) {
       outdated = true;
+      watchers.forEach(this::offer);
     } else {
       end(answer);
     }
