@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.Rejected;
 import dev.tern.api.Tern;
 import dev.tern.api.View;
+import dev.tern.api.spi.ActorType;
 import dev.tern.lanternfall.Guild;
 import dev.tern.lanternfall.GuildRef;
 import dev.tern.lanternfall.MatchRef;
@@ -20,7 +21,12 @@ import dev.tern.lanternfall.TreasuryRef;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.RegionSpec;
+import dev.tern.testkit.market.ArchiveType;
+import dev.tern.testkit.market.MayflyRef;
+import dev.tern.testkit.market.MayflyType;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Lanternfall's letters, reminders, timers, deletions and services, on real processes. */
 @EnabledOnOs(OS.LINUX)
@@ -51,12 +58,12 @@ class EffectsIT {
   private static TestCluster cluster;
 
   @BeforeAll
-  static void up() {
+  static void up(@TempDir Path folder) throws IOException {
     cluster = new TestCluster(EffectsIT.class);
     ClusterSpec spec =
         ClusterSpec.builder()
             .basePort(ClusterSpec.freeBasePort())
-            .apps(List.of(ClusterSpec.appOf(Player.class)))
+            .apps(List.of(ClusterSpec.appOf(Player.class), mayflyApp(folder)))
             .faultShim(true)
             .settings(Map.of("store.memory_mib", 64))
             .jvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"))
@@ -199,6 +206,29 @@ class EffectsIT {
     assertThat(insist(match::standings)).hasSize(1);
     insist(() -> match.discard(Duration.ofSeconds(1)));
     awaitDeleted(match);
+  }
+
+  @Test
+  @Order(7)
+  void anActorExpiresByItselfOnceItsTermIsUp() {
+    Tern frankfurt = cluster.client("frankfurt");
+    MayflyRef mayfly = MayflyRef.of(frankfurt, frankfurt.mintKey());
+    long startNanos = System.nanoTime();
+    insist(mayfly::touch);
+
+    until("a mayfly to expire", () -> outcome(mayfly::books), Optional::isEmpty);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(MayflyType.INSTANCE.expiryMs()));
+  }
+
+  /** A match lasts a week, so expiry is shown by a probe that every node has but does not host. */
+  private static Path mayflyApp(Path folder) throws IOException {
+    Path services = Files.createDirectories(folder.resolve("META-INF/services"));
+    Files.write(
+        services.resolve(ActorType.class.getName()),
+        List.of(MayflyType.class.getName(), ArchiveType.class.getName()));
+    return folder;
   }
 
   /** Returns how many gifts were confirmed. */

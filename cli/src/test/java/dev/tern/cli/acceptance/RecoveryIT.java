@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Real, secured processes: a backup under load, then the loss of one region, and then of every
- * disk. The last restore is into PostgreSQL, which is then backed up in its turn.
+ * disk. That is restored into each kind of store, and PostgreSQL is then backed up in its turn.
  */
 class RecoveryIT {
   private static final String SHAPE = " --secure --nodes 1 --loops 1 --heap-mib 256 --base-port ";
@@ -52,15 +52,13 @@ class RecoveryIT {
       loseAndRestoreOregon(cluster, beforeBackup);
     }
 
-    try (PostgresServer database = new PostgresServer();
-        TestCluster next = new TestCluster(RecoveryIT.class)) {
-      String up =
-          "up --regions 1 --postgres "
-              + database.url()
-              + " --restore "
-              + backup
-              + SHAPE
-              + ClusterSpec.freeBasePort();
+    restoreIntoTheDefaultStore(beforeBackup);
+    restoreIntoPostgres(beforeBackup);
+  }
+
+  private void restoreIntoTheDefaultStore(List<Append> beforeBackup) throws IOException {
+    try (TestCluster next = new TestCluster(RecoveryIT.class)) {
+      String up = upFromBackup();
       Path file = backup.resolve("shard-0007.gz");
       byte[] whole = Files.readAllBytes(file);
       Files.write(file, Arrays.copyOf(whole, whole.length - 1));
@@ -70,9 +68,22 @@ class RecoveryIT {
       next.run(up);
 
       assertHolds(next.http("virginia"), beforeBackup);
+    }
+  }
+
+  private void restoreIntoPostgres(List<Append> beforeBackup) throws IOException {
+    try (PostgresServer database = new PostgresServer();
+        TestCluster next = new TestCluster(RecoveryIT.class)) {
+      next.run(upFromBackup() + " --postgres " + database.url());
+
+      assertHolds(next.http("virginia"), beforeBackup);
       assertThat(next.run("backup --to " + backup.resolve("again")))
           .contains("It holds " + (SINGLES.size() + MULTIS.size()) + " actors");
     }
+  }
+
+  private String upFromBackup() {
+    return "up --regions 1 --restore " + backup + SHAPE + ClusterSpec.freeBasePort();
   }
 
   private void loseAndRestoreOregon(TestCluster cluster, List<Append> beforeBackup) {
