@@ -251,9 +251,8 @@ public final class LocalRun {
             + "; all share "
             + Runtime.getRuntime().availableProcessors()
             + " cores and one disk with the generator");
-    if (!options.jvmOptions().isEmpty() || !options.settings().isEmpty()) {
-      notes.add("nodes were given " + options.jvmOptions() + " and " + options.settings());
-    }
+    notes.add("nodes were given " + spec.jvmOptions() + " and " + spec.settings());
+    notes.add("clients sent their calls in rounds of " + options.linger().toNanos() / 1000 + " us");
     notes.add(
         "approximated: power loss freezes a process and undoes its unsynced writes; clock steps and isolation act inside the process");
     if (spec.regions().size() > 1) {
