@@ -1,6 +1,6 @@
 # Bugs
 
-Each has a test that failed before its fix. A seed reproduces a bug only on the code that had it.
+Unless it says otherwise, each has a test that failed before its fix. A seed reproduces a bug only on the code that had it.
 
 | found by | what went wrong | fix | test |
 | --- | --- | --- | --- |
@@ -69,6 +69,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the `Messages` fuzzer | A request to install an actor could name one shard and carry an actor of another. The restore sends none such. | It is malformed. | `MessagesFuzzTest` |
 | the outside audit, once it counted nodes that had just started | 1,820 answers of 1.9 million took over 2 s, the worst 2.9 s. A cold loop spent up to 570 ms on its sockets and then 2 ms on its tasks, so deadlines and responses queued for many turns. | Tasks get as long as the sockets had. | `TransportTest` |
 | asking why a test had to allow a watch an older first value | A query is evaluated only while a watcher waits, and its last value is kept for up to 20 s more. A new watcher was first given that value, 12 s old in the test, as fresh. | An outdated value is evaluated again first. It is given as it is only if that fails, or is already under way. | `SafeguardsTest` |
+| reading | The stints of some 46 hot actors of one shard, ending together, could write more verdicts than one batch holds. The shard would have been reloaded. | A stint's end waits for room. | none: it needs about 60 MB in one commit |
 
 ## Known, and not fixed
 
