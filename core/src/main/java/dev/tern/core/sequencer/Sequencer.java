@@ -241,10 +241,6 @@ public final class Sequencer {
       shard.afterCommit(activation.pinned(() -> stintEnded(ended)));
       return;
     }
-    if (shard.batchFull()) {
-      shard.afterCommit(activation.pinned(() -> stintEnded(ended)));
-      return;
-    }
     stint = null;
     long nowMs = shard.site().loop().millis();
     stintUpdates = ended.nextUpdates(shard.site().loop().nanos());
