@@ -2,66 +2,145 @@
 
 ## The lobby: where it stands
 
-**lobby.toml does not pass at scale 0.5 on one machine.** Steady, 375,000 updates a second are carried with 99.9% of
-tentative answers on time. What misses is listed at the end. All figures are from a quiet virtual machine with 32 cores
-and one disk for all 15 nodes, one run each. The first three runs used shortened files.
+**`lobby.toml` passes at scale 0.05 on 16 cores. It misses rule 7 at 0.5, and rules 7 and 8 at scale 1.** At scale 1, 750,000
+updates a second are now ordered through every fault and every receipt is resolved, but too many calls are late.
+Each row is one run. Some ran from a working tree a few commits away from the one named.
 
-| run, at scale 0.5 | lobby updates on time | single-instance calls on time | confirmed p50 / p99, ms |
+### On one machine
+
+| scale, cores | commit | verdict | confirmed p99, ms | calls a server CPU-second |
+| --- | --- | --- | --- | --- |
+| 0.05, 16 | `740e21a` | passed | 473 | 13,791 |
+| 0.05, 16 | `6b8e6c5` | passed | 469 | 12,663 |
+| 0.5, 32 | `ba1e1f1` | void; rules 7 and 8 missed | | 36,380 |
+| 0.5, 32 | `72f0748` | rule 7 missed 25 windows of 690, the worst at 98.36% | 746 | 48,460 |
+
+The 16 cores were reserved on a shared machine. On machines of 8 cores, every run at 0.05 missed rule 7: the last by 4
+windows of 358, the worst at 97.9%, just after the warm-up. No run had a violation, and no node exited.
+
+At 0.5, nearly all that was late was single-instance calls, in every region at once, at 280 to 290 s. That is some 20 s after
+the backlog's journals were deleted, and tentative answers were on time, so we suspect the one disk. It takes 250 MB/s, down from
+400 to 550. **Scale 0.5 has not been run since ordering moved beside the loop** (`740e21a`).
+
+### At scale 1, in five sites
+
+Each region had three servers, of 8 cores in virginia and 6 elsewhere, and a generator of 8. The final power cut was only
+a kill, and bandwidth was not capped; see [the machines](scale.md#the-machines). A first run was spoiled by generators that started late.
+
+| run | rules broken | ordered a second, catching up | confirmed p50 / p99, ms | `score` on time | `player_update` on time |
+| --- | --- | --- | --- | --- | --- |
+| before `740e21a` | **4** (2.9 million open), 7, 9 | 0.75 to 1.2 million | 614 / 44,565 | 98.2% | 80.1% |
+| `740e21a` | 7 (367 windows of 766), 8 (98.1%) | 2.0 million | 426 / 3,883 | 96.1% | 69.1% |
+| `6b8e6c5` | 7 (422 windows), 8 (95.4%) | up to 2.3 million | 422 / 807 | 91.3% | 70.0% |
+
+The last run made 802,334 calls a second on 13.2 cores of server CPU. The partition left 36.7 million updates waiting, which
+were drained 40 s after it healed. The checker verified 250 million views whole and 11 million in part; 92,864 were too old.
+Across generators, it verified the order of writes for 9.9% of actors and their number for the rest.
+
+**Calls on time got worse as confirmations got better, and we did not show why.** The hot loop was only about half busy. Its
+node moves over 200 MB/s through a tunnel that runs on its own cores, and in the last run the hypervisor took up to 2.6 cores from
+servers and 3.7 from generators. The worst windows are virginia's single-instance calls, at 25% on time, which shared their region's one store group with the lobby.
+The next thing to try is a node and a group that hold nothing but the hot actor.
+
+### Memory while cut off
+
+Live heap in MiB, after a full collection, at scale 0.12 with heaps of 900 MiB on `6b8e6c5`. Virginia was cut off from 180 to 240 s, and the
+node with singapore's copy was killed at 200 s. At most 4.3 million updates waited. Only rule 7 was missed.
+
+| node that holds | 173 s | 188 | 205 | 220 | 234 | 250 | 264 | 294 | 325 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the sequencer | 295 | 297 | 298 | 298 | 298 | 314 | 300 | 304 | 310 |
+| oregon's copy | 100 | 105 | 122 | 131 | 131 | 118 | 105 | 106 | 107 |
+| frankfurt's | 61 | 66 | 83 | 92 | 91 | 79 | 64 | 65 | 67 |
+| sydney's | 76 | 83 | 102 | 106 | 107 | 100 | 89 | 92 | 96 |
+| singapore's, from 200 s | 56 | 61 | 82 | 103 | 103 | 101 | 93 | 93 | 95 |
+
+A copy grows by about 30 MiB and then stops, while its backlog goes on growing in the store. The sequencer's node had 153 MiB at 67 s
+and 277 during the slow storage, and did not give that back; we did not look at what holds it.
+
+## Where the bytes went
+
+We counted the log that one replica in the lobby's home region writes for an update of the workload, which carries 35
+random bytes and returns 31. The packed sizes of verdicts and journal entries were measured; the rest is calculated from
+the formats and the rates of saving.
+
+| what | before | after | by |
 | --- | --- | --- | --- |
-| short commits and turns, before the store's folds were paced | had not ended after 420 s | | |
-| with paced folds; all faults; profiled | 78.6%; the generator fell 6 s behind | 68.7% | 436 / 8,716 |
-| packed redo log, flat observations, memory touched first; no faults; G1 | 99.89% | 74.4% | 315 / 1,098 |
-| the same with ZGC | 99.95% | 88.5% | 309 / 1,008 |
+| its verdict, in the sequencer's outbox | about 66 | 39 | runs; each result packed by its likeness to the last (59 without) |
+| its journal entry, for the fifth that are local | 12 | 12 | |
+| the sequencer's state of 1 MiB | about 19 | 6 | a save may hold 4 MiB of a region's verdicts, not 768 KiB |
+| the home copy's state | about 19 | 3 | a heavy push is saved within 0.6 s, not at once |
+| the home copy's outcomes, rewritten with each save | 20 or more, unbounded | near 0 | clients get verdicts before the save, and their floors pass them |
 
-The whole file, with ZGC, gave no verdict, so only its progress lines are known. They count all calls together.
+At 750,000 updates a second, a follower there took 100 to 140 MB/s before and 50 after, other actors included.
 
-| time | on time | succeeded |
-| --- | --- | --- |
-| steady, 40 to 80 s | 99.76 to 99.98% | 100% |
-| slow storage and recovery | 97.6 to 99.6% | 99.85% or more |
-| steady, 115 to 130 s and 160 to 180 s | 91.8 to 98.5% | 100% |
-| the kill in Virginia | 93.2%, then 99.6% or more | 100% |
-| the kill inside the partition | 83.1%, then 99.8% | 96.9%, then 99.95% |
-| 225 to 255 s, around the healing | 0 to 40% | 89.7% at worst |
-| the stampede, 800,000 calls a second | 91.9 to 98.9% | 100% |
+**Not built: keeping results out of the sequencer's log.** They are two thirds of what is left. Dropping them at a crash
+would weaken a promise. Running the updates again needs every region's journal and the old code. Writing them ahead in
+the region that they are for adds a round trip to each confirmation, and on one disk saves nothing.
 
-After the stampede one node exited by itself, and calls were still open 30 s later. Its log was not kept, so the cause is
-unknown. The disk was taking 500 to 900 MB/s with no load left, which points to the outcomes described below.
+## A copy's verdicts
 
-## What was changed
+A copy kept each unacknowledged verdict as objects in its header, and wrote them all with every save. A client that died
+with five million open would have wedged the shard. We think, but did not show, that this is why a node exited at scale 0.5.
 
-The first five came from counting bytes, went in together, and have no separate figures. At one save every 64 ms the
-replicas would have written about 440 MB/s, in entries of up to 2 MB that every bystander's commit waits behind.
+| option | why not, or why |
+| --- | --- |
+| A key for each, as named outcomes have | 150,000 keys a second |
+| Ranges without results | A client that was away for a moment would lose its results |
+| Pages by order of arrival | The header needs an index of them, which grows again |
+| **Pages by client and number, appended to** | Found with no index, written once, and read only for a retry, a receipt or a client that was away |
 
-- **Fewer saves.** The sequencer pauses 1 ms for each 4 KB of state written, up to 250 ms. It saves at once when one
-  region has 768 KB of verdicts, which bounds that region's turn and lets a backlog drain.
-- **Verdicts are written ahead** in pages of 32 KB, and count only once a saved header covers them.
-- **No wasted delta.** After a search fails, the next 15 large saves skip it.
-- **Short turns.** Verdicts leave 2,048 at a time, a backlog 512 KB at a time, and large pushes 1 ms apart.
-- **More credit**, 12 MB a region. The 4.8 MB before allowed, by calculation, 190,000 updates a second from the farthest.
-- **A packed redo log.** The sequencer kept four objects for each unsaved update, for the collector to copy.
-- **Flat observations.** One thread of the bench checks all of a hot actor, and took 0.51 cores at 385,000 updates a
-  second, mostly in what looked like cache misses. Before this change the generator collapsed in the stampede; after it,
-  and with the machine's memory touched before the run, it kept up. We do not know which of the two did it.
+A receipt used to be judged by its age, which fell short after a long partition. Marks of when each range was decided do not
+mend that, because a lost update is decided an hour before its queued neighbour. So a rejection is now kept for a term
+from when the client's floor passes it, and an account knows from which number it has seen everything.
 
-## What failed
+A handover still carries its verdicts in one message, but waits until they fit. Sending them in pages would have put
+entries in the outbox of an actor that is not there yet, and an actor that comes back to its sender shares their keys.
 
-- **A copy with no pause of its own.** It seemed enough that the sequencer pauses. But a copy writes all unacknowledged
-  outcomes with every save, and in a catch-up it saved back to back: the disk took up to 990 MB/s. It now pauses by the
-  size of its header. That fix came after the last large run, and is unmeasured.
-- **Reusing every old log segment**, to delete none and fill none with zeros. Steady writes were 400 to 520 MB/s, against
-  390 to 550 before, and the stalls stayed. Dropped.
+## Ordering
 
-## The bottlenecks that remain
+| step | ns an update, one thread of a busy Xeon |
+| --- | --- |
+| at first | 500 to 650 |
+| the redo log refers to batches and keeps a checksum of results; the bench's actor makes short replies afresh | 250 to 270 |
+| with results packed by likeness, which was 13% of the profile | 360 to 460, with the machine busier |
 
-1. **The one disk.** It takes 400 to 550 MB/s, about twice the 250 MB/s that we calculate for the logs. Every 20 to 40 s all
-   five regions stall in the same seconds (p99 150 to 330 ms for 3 s, with 10% iowait). That fails single-instance calls,
-   which wait for a commit; tentative answers do not notice.
-2. **G1 on the sequencer's node**: young pauses of 14 ms at the median and 30 ms at p90. Outside the disk's stalls,
-   Virginia's p99 was about 22 ms with G1 and 14 ms with ZGC, which cost 9% more CPU.
-3. **Outcomes are rewritten whole**, and nothing but the clients' floors bounds them. They should be pages under keys of their own.
-4. **The sequencer's loop** was 75% busy under the profiler: 44% of that ordering (27% in the actor's own method), 21%
-   its region's calls. A quarter of it was array copies.
+About half of the first gain is the bench's and not Tern's: its actor cut each reply from a 4 MiB pool, and missed the cache.
+
+On separate machines that was not enough. The sequencer shares a loop with its region's copy, and in a catch-up the loop
+was full: 51% ordering, 29% calls, 5% rebasing. It ordered 0.75 to 1.2 million a second, and 2.9 million updates were
+still open after the drain. Putting the two in different shards would have touched routing, leaving and every message.
+Instead the loop lends the running state to another thread for about 8 ms at a time. Then 2.0 million a second were
+ordered, with the loop 60% busy and the other thread 86%. The actor's own method is 53% of that thread's time, nearly all
+in the loop that overwrites its body.
+
+## Keeping out of the way
+
+- Pushes and deliveries leave a little at a time, and a client takes a flood of verdicts in turns with its calls.
+- A backlog drains six times as fast as it grew, at most. On 8 cores at scale 0.05, the generator was at worst 128 to 844 ms
+  late in six runs without that, four of them void, and 65 and 83 ms late in two with it.
+- A large state is saved less often even when little of it changed, since every save encodes and decodes all of it.
+
+## What was the bench's fault
+
+- **The checker walked a gap of 16,000 empty pages for every view** for 80 s after a failover: 73% of its thread. That is
+  the likely reason why generators stalled on separate machines, which they have not done since.
+- **The generator's heap grew during the run.** At scale 0.5 that made every call of five seconds late, and the run void. Its
+  heap is now touched first, and an open call is one object instead of five. With that and the paced backlog, its greatest
+  lag fell from 1,180 ms to 39.
+- **G1 gave back the heap that a node had claimed**, down to 388 MiB of 2,100, and claimed it again inside pauses.
+
+## Earlier, and wrong guesses
+
+- The first large runs carried 375,000 updates a second with 69 to 89% of single-instance calls on time. Fewer saves,
+  verdicts written ahead in pages, short turns and more credit date from then. ZGC cut the home region's p99 from 22 ms to 14.
+- A copy with no pause of its own saved back to back in a catch-up, and the disk took up to 990 MB/s.
+- Reusing every old log segment changed nothing, and was dropped.
+- We blamed the disk whenever all five regions were late in the same second. But tentative answers were late too, and they
+  wait for no disk. Most of those seconds were the generator's.
+- Results were at first shed before they could be archived, so a catch-up of over 8 MiB dropped some. A test's count of
+  bytes showed it, once packing had changed the sizes.
+- Attaching a profiler to a running node set off so much compiling that the run was spoiled. Start it with the node.
 
 ## One single-instance actor
 

@@ -1,17 +1,17 @@
 # Runs on many machines
 
 **In short: no row on real machines is met as written.** Growth misses by one window in 865. Peak carries its load with no wrong
-answer, but is late. The lobby carries its load until the first kill, and never recovers from it in time.
+answer, but is late. The lobby carried its load until the first kill, and never recovered from it in time; [later runs](hot-lobby.md) do.
 
 | row | target | measured |
 | --- | --- | --- |
 | `peak.toml`, scale 1, 120 cores | passes | 599,489 calls/s on 29 cores of CPU and no violation; 86% of player calls on time; rules 6 to 9 missed, and the run is void |
-| `lobby.toml`, scale 1 | passes | rule 4 violated, rules 6 to 10 missed, and void |
+| `lobby.toml`, scale 1 | passes | rule 4 violated, rules 6 to 10 missed, and void; on `6b8e6c5`, only rules 7 and 8 missed |
 | 250 one-core machines | the same rules | all but rule 7, which missed one window at 98.76% |
 | cost of an idle node as the cluster grows | bounded | the median is flat from 15 nodes to 250; the busiest node's is not |
 | 1,000 simulated nodes | the invariants hold | met: 100 seeds of 100 |
 
-Only growth ran on real machines after `aed8cfd`; it then missed 35 windows. Later commits aim at some of what follows, and are untested at this size.
+Only growth and the lobby ran on real machines after `aed8cfd`; growth then missed 35 windows. Later commits aim at some of what follows, and are untested at this size.
 
 ## The machines
 
@@ -71,6 +71,8 @@ The wider window was a wrong guess. It only lengthened the queue, and sydney, wh
 1,200 a second until the others had finished.
 
 ## The lobby
+
+These are the first runs. [The hot lobby](hot-lobby.md) has what was changed, and the runs since.
 
 Three servers a region, of 4 cores and 2 loops; virginia's had 6 cores in run 1 and 8 after.
 
