@@ -47,7 +47,8 @@ On one machine, `players.toml` at scale 1.5 took 2.07 cores at 4 ms and 1.93 at 
 We took 6. At 8, a call that just misses a beat and then meets a slow sync has too little of its 20 ms left.
 
 A beat that shortens when commits slow down was considered, and not built: on a crowded machine they slow down for want of
-CPU, and more rounds would make that worse. The bench instead shortens it for a workload with tighter deadlines or slower disks.
+CPU, and more rounds would make that worse. The bench instead shortens it for a workload with tighter deadlines or slower disks,
+and across machines.
 
 The bench's clients had waited twice, for the next whole millisecond and then for their linger. They now make and send their
 calls in the same turn, every 2 ms as before.
@@ -74,6 +75,10 @@ late, so the leader split the region's commits over two rounds. The median call 
   forwarded calls 10 ms as before. By calculation that halves those writes on a small cluster. It was not measured alone.
 - **Short scheduler slices** (`sched_setattr`, 0.5 ms) for the loops and the log, so that they would get ahead of compilers and
   starting JVMs. On two overloaded machines, player updates on time were 36% and 82% with them, and 44% and 89% without. Dropped.
+- **Huge pages for native memory** (`glibc.malloc.hugetlb=1`). One run made 17,260 calls a CPU-second at scale 0.15, and we took it
+  for a gain. A repeat made 13,469, and a run without it 13,823. It had been the machine.
+- **Two loops or three** for `players.toml` at scale 4, on 16 cores: 105,899 calls a CPU-second with a p99.9 of 21 ms, against 99,005
+  and 15 ms. The bench now reckons loops from what the calls cost, and takes two.
 
 ## A region that leaves
 
@@ -83,7 +88,8 @@ of the 90 that it had.
 
 A fixed slower pace would have left a larger region unfinished when its machines are destroyed. So `host.leave_s` says how long
 there is, `Exodus` starts a few handovers every 3 ms to fit that, and a host that falls behind hurries. On 16 shared cores, one run each,
-the share on time in each 5 s of the leave went from 83 to 93%, to 99.2 to 99.7%. The leave took 40 s instead of 26.
+the share on time in each 5 s of the leave was 83 to 97% before, and 98.1 to 99.8% after. The leave took 46 s instead of 26, and that run still missed rule 8,
+with 98.8% of bystanders on time over all. The pace was then lowered by another fifth.
 
 ## Reads that all went to the leader
 

@@ -11,7 +11,7 @@ answer, but is late. The lobby carried its load until the first kill, and never 
 | cost of an idle node as the cluster grows | bounded | the median is flat from 15 nodes to 250; the busiest node's is not |
 | 1,000 simulated nodes | the invariants hold | met: 100 seeds of 100 |
 
-Only growth and the lobby ran on real machines after `aed8cfd`; growth then missed 35 windows. Later commits aim at some of what follows, and are untested at this size.
+All three ran again after `aed8cfd`. Growth then missed 35 windows, and peak was [later still](#two-later-runs-which-were-worse).
 
 ## The machines
 
@@ -55,6 +55,28 @@ From 60 s on, up to 7% of frankfurt's calls failed, and the lobby's confirmation
 Since then `configure` puts the directory on a region's last node, and `32d7ff2` ended a loop of failing commits
 on a hot actor's host. We did not show that either is the cure. Run 4 suggests that fewer, larger machines do better,
 but it had a quarter of the load and a later build, and proves nothing about frankfurt.
+
+### Two later runs, which were worse
+
+Both had 6 servers of 4 cores a region, with 2 loops each and 2 groups, and carried the whole load with no violation seen. As before,
+the order of writes across generators went almost wholly unverified.
+
+| commit | beat | player updates on time | median call, ms | server cores | rules missed | calls failed in the three faults |
+| --- | --- | --- | --- | --- | --- | --- |
+| `029154e` | 6 ms | 54.8% | 16.1 | 35.4 | 7, 8, 9; void | 465,000 |
+| `99425a4` | 3 ms, and reads from the nearest replica | 47.6% | 16.5 | 37.7 | 7, 8 | 191,000 |
+
+In the second, three generators were given `--lanes 4` and two were not. `merge` refuses that, so we changed the field in two results.
+
+**These machines were short of their own cores.** The hypervisor took up to 51% as much time from a server as it ran in the first run, and up
+to 66% in the second, and 72% from one generator. A call crosses four machines, and waits for each. Sydney, which has a twelfth of the load,
+had a median of 12 ms and only 76 to 98% on time; it had had 99.8% in run 2. No older build was run beside these, so we
+cannot show that none of the decline is Tern's own.
+
+**What is Tern's own: a failover leaves its actors cold.** In the second run Virginia, on the best machines, had 83 to 96% on time until one
+node was paused. It then had 53%, and was back to 83% two minutes later. Each of that node's 1.7 million actors is read from the
+store at its next call, and again when its shard goes back. Hosts refused 249,000 calls for waking too many. A new owner could load a shard's
+recently used actors ahead, in bulk. That is not built.
 
 ### Loading
 
