@@ -198,7 +198,7 @@ public final class Sequencer {
         shard.afterCommit(activation.pinned(this::scheduleSlice));
         return;
       }
-      if (follower.waitingUpdates() >= Stint.LEAST_UPDATES) {
+      if (follower.waitingUpdates() >= worthAStint()) {
         startStint(follower);
         return;
       }
@@ -220,6 +220,11 @@ public final class Sequencer {
         && !saveIsDue(follower)
         && follower.owedBytes()
             <= (shard.sealed() ? MAX_UNTAKEN_BYTES_WHEN_LEAVING : MAX_UNTAKEN_BYTES);
+  }
+
+  /** Fewer on a host of under a megabyte, so that the simulator's small actors get here too. */
+  private long worthAStint() {
+    return Math.clamp(shard.site().resting().limitBytes() >> 10, 2, Stint.LEAST_UPDATES);
   }
 
   private void startStint(Follower first) {
