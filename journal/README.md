@@ -21,6 +21,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 
 - [The store](store.md)
 - [The Raft log, and the cost of a round](raft-log.md)
+- [What the store costs: disk, stalls, catching up, and CPU](store-costs.md)
 - [The guard for a returning replica, and elections](replica-guard.md)
 - [PostgreSQL as a second store](postgres.md)
 - [Backup, restore and upgrades](recovery.md)

@@ -103,6 +103,23 @@ The misses:
 - The second in which the store returned had a p99 of 152 ms in the second run's last fault, and 84 ms in the
   other region after the first run's hung disks.
 
+**Later: a race in the file.** On a machine of its own it missed rules 8 and 9 in 2 runs of 6. Both times virginia came back at
+second 120, not 105. The hung disks took 15 s a sync, in a fault of 15 s. A sync that began in the fault's first milliseconds ended just before the
+fault did, and the next one hung for 15 s more. Slow syncs are now logged. In 7 of 15 later runs the log shows just that on one replica, which does no harm.
+On two, which we infer for the misses, there is no quorum whatever the store does. The syncs now take 15.5 s, so each disk hangs a little longer than it did, and once.
+
+Eight runs of eight then passed, on `2cdc665`. The miss of rule 7 above did not recur in any run on a machine of its own.
+
+| over the eight runs | |
+| --- | --- |
+| one slow disk, the leader's; then a follower's | at most 0.02 and 0.00 s lost |
+| requests a second to the store, healthy | 483 to 498 |
+| the busiest second from the first stall to the end, against that | 1.01 to 1.04 |
+| attempts answered or refused within 2 s | 100% |
+| p99 of tentative calls in the median second, slow against healthy | 0.89 to 1.02 |
+| the same in the worst second | 1.03 to 1.45, and once **1.75** (4.1 ms) |
+| their worst p99 in the five seconds after the store returned | 2.5 to 7.0 ms, which is **up to 3 times** the healthy one |
+
 With two of three nodes killed, so that the store had no quorum, the survivor sent it at most 9 commits and
 checks a second, where it had sent about 230.
 

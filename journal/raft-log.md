@@ -67,9 +67,12 @@ that took 23 µs and puts entries and barriers in one write. Besides that:
 - JRaft grows its buffer for a snapshot chunk by 1 KiB at a time, copying it each time. Raising the
   chunk size alone, as we meant to, would have made installs quadratic; the step is raised with it.
 
-Not tried: asking only one follower for a barrier, and counting an append's response as its answer.
+Not tried: asking only one follower for a barrier. Counting an append's response as its answer
+[came later](store-costs.md).
 
 ## Snapshots
+
+The intervals and rates below have [since changed](store-costs.md).
 
 A snapshot is taken after every 128 MiB of log, on a background thread while entries are applied. The
 log is kept back to the snapshot before, so a follower may lag by a whole interval and still catch up
