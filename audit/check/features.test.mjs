@@ -79,6 +79,11 @@ describe('gold', () => {
     assert.deepEqual(brokenRules(missing, wrongClock(0, 'east', -3_600_000)), ['reminder-once']);
   });
 
+  test('of two looks that overlap, the one that began later may lack a gift', () => {
+    const overlapping = { ...sound.early, startMs: 70_001, endMs: 70_002 };
+    assert.deepEqual(brokenRules({ ...sound, overlapping }), []);
+  });
+
   test('catches a reminder that fired late', () => {
     const isMet = (lanterns) => {
       const steps = { first: sound.earn, craft: sound.craft, lantern: look('crafter', 1, 80, lanterns) };

@@ -67,7 +67,8 @@ function checkGifts(giver, friend, report) {
     }
   }
   const accepts = !friend.closing && !friend.made('declineGifts').length;
-  const live = friend.looks.findLast(({ readBack }) => !readBack);
+  // Looks overlap, so the one that began last need not be the newest.
+  const live = friend.looks.filter(({ readBack }) => !readBack).toSorted((a, b) => a.version - b.version).at(-1);
   const owed = STARTING_GOLD + sum(sent.map(({ amount }) => amount));
   if (accepts && live?.result?.gold < owed) report('letter-delivered', sent.at(-1).verdict, live);
 }
