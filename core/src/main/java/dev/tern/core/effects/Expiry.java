@@ -110,11 +110,12 @@ final class Expiry {
 
   private void begin(String name, long lengthMs, long version) {
     set(name, wallMs() + lengthMs, new Term(shard.clock().nowMs(), lengthMs, version));
-    shard.meta().saveClockIfAheadS(lengthMs / PRECISION / 1000);
   }
 
   private void set(String name, long dueMs, Term term) {
     agenda.add(new Reminder(name, dueMs, new Send(id, Update.DELETE, term.toBytes(), null)));
+    // Or the next host's clock would start from long before the term began.
+    shard.meta().saveClockIfAheadS(term.lengthMs() / PRECISION / 1000);
   }
 
   private long wallMs() {
