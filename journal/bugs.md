@@ -67,12 +67,16 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same | A player who might only query a multi-instance actor could write to its copy, and use up its room for clients, by making up receipts that named the query. | A receipt must name an update. | `AccessTest` |
 | the same | A call to `/%761/actors/...` was taken for a probe, and passed both of HTTP's budgets. | A path with an escape is charged. | `ExchangeTest` |
 | the `Messages` fuzzer | A request to install an actor could name one shard and carry an actor of another. The restore sends none such. | It is malformed. | `MessagesFuzzTest` |
-| the outside audit, once it counted nodes that had just started | 1,820 answers of 1.9 million took over 2 s, the worst 2.9 s. A cold loop spent up to 570 ms on its sockets and then 2 ms on its tasks, so deadlines and responses queued for many turns. | Tasks get as long as the sockets had. | `TransportTest` |
+| the outside audit, once it counted nodes that had just started | 1,820 answers of 1.9 million took over 2 s, the worst 2.9 s. A cold loop spent up to 570 ms on its sockets and then 2 ms on its tasks, so deadlines and responses queued for many turns. | Tasks get as long as the sockets had. **That is not all of it:** a short run then passed, but the whole one missed again; see below. | `TransportTest` |
 | asking why a test had to allow a watch an older first value | A query is evaluated only while a watcher waits, and its last value is kept for up to 20 s more. A new watcher was first given that value, 12 s old in the test, as fresh. | An outdated value is evaluated again first. It is given as it is only if that fails, or is already under way. | `SafeguardsTest` |
 | reading | The stints of some 46 hot actors of one shard, ending together, could write more verdicts than one batch holds. The shard would have been reloaded. | A stint's end waits for room. | none: it needs about 60 MB in one commit |
+| seed 1146079, of 100,000 new ones | A `deleteAfter` of a few seconds came 20 s late. The actor had moved to a shard whose clock was long unsaved, and that shard then changed hosts. | An arrival saves the clock, as setting a term does. | that seed only |
+| seeds 1127217 and 1195136 | Not Tern but the checker. The simulated network delivered a call twice; the first was lost with its epoch, and the twin was accepted in the next. That is [a lost update sent again](resent-updates.md), but the checker counted one sending. | It knows which calls were repeated, and excuses one only if a later epoch was seen. | those seeds only |
 
 ## Known, and not fixed
 
+- **A node that has just restarted can answer late.** On 2-core machines with five minutes of data, 2,660 answers of 1.7 million
+  took over 2 s, the worst 3.7 s, all in the first seconds after a region resumed. None was wrong. We have no profile of it.
 None of these loses data or gives a wrong answer.
 
 - A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks. Its status says

@@ -79,7 +79,8 @@ public record WatchesAdvance(List<Vigil> vigils) implements Invariant {
           actor.versionOf(tag) > 0
               && append.appliesAt(0)
               && append.appliesAt(1)
-              && (later.epoch() == earlier.epoch() || update.sentOnce());
+              && (later.epoch() == earlier.epoch()
+                  || (update.sentOnce() && !update.first().twinned()));
       require(
           !lasting || logOf(later).contains(tag), "%s lacks %d, which %s had", later, tag, earlier);
     }

@@ -4,6 +4,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
 import dev.tern.testkit.cluster.SimClient;
@@ -18,11 +19,14 @@ import dev.tern.testkit.probe.Sight;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.World;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +103,19 @@ final class Recorder {
         .call(
             options.apply(SingleProbeRef.Requests.relay(key, tag, single, multi)),
             answer -> relayed(appends, answer));
+  }
+
+  /** Marks the appends that these calls carried. Each has arguments of its own. */
+  void noteTwins(List<CallMessage.Call> twins) {
+    Set<ByteBuffer> arguments = new HashSet<>();
+    twins.forEach(twin -> arguments.add(ByteBuffer.wrap(twin.arguments())));
+    byRequest.forEach(
+        (request, operation) -> {
+          if (operation.intent() instanceof Intent.Append
+              && arguments.contains(ByteBuffer.wrap(request.arguments()))) {
+            operation.markTwinned();
+          }
+        });
   }
 
   private void relayed(List<Operation> appends, Answer answer) {

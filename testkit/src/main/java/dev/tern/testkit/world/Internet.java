@@ -7,6 +7,7 @@ import dev.tern.core.access.Allowances;
 import dev.tern.core.access.Pass;
 import dev.tern.core.access.Policy;
 import dev.tern.core.access.Visit;
+import dev.tern.core.call.CallMessage;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
@@ -43,6 +44,7 @@ public final class Internet {
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
   private final List<Endpoint> running = new ArrayList<>();
   private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
+  private final List<CallMessage.Call> twinCalls = new ArrayList<>();
   private final Output scratch = new Output(4096);
 
   public Internet(World world, Links links) {
@@ -53,6 +55,11 @@ public final class Internet {
   /** When a message that may carry a call was duplicated. */
   public NavigableSet<Long> twinsSentNanos() {
     return twinsSentNanos;
+  }
+
+  /** The calls that were delivered twice. */
+  public List<CallMessage.Call> twinCalls() {
+    return twinCalls;
   }
 
   /** Gives a loop of the process its network, and the address to it. */
@@ -298,6 +305,10 @@ public final class Internet {
       if (befalls(mishaps.duplicate(), "network: duplicated")) {
         if (packet.protocol == Protocol.CALL || packet.protocol == Protocol.SHARD) {
           twinsSentNanos.add(world.nanos());
+        }
+        if (packet.protocol == Protocol.CALL
+            && CallMessage.read(new Input(packet.bytes)) instanceof CallMessage.Call call) {
+          twinCalls.add(call);
         }
         to.process.at(
             lastArrivalNanos + world.random().nextLong(1000 * World.MS), () -> deliver(packet));
