@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline` is commit `108f18e82973ec2e64ffb0082876a258ab309d38`, from before any work on speed. Later versions
-are measured against it, in [docs/results.md](../docs/results.md). Every run of it made for that comparison is here.
+are measured against it, in [docs/results.md](../docs/results.md). Every run of it made for the first comparison is here.
 None had a safety violation. Earlier runs, on a shared machine, are in [tail-latency.md](tail-latency.md).
 
 ## players.toml at scale 4
@@ -17,6 +17,8 @@ of those calls failed. **All three missed rule 7**, which needs 99% on time in e
 | 3 | 94.49% | 92.20% | 6.9 / 59.6 / 132.1 | 6.64 | 60,222 |
 
 The load comes from a few clients that each batch for 2 ms. Many separate clients would cost more CPU a call.
+
+Three more runs, beside `be4273b`, are in [the results](../docs/results.md#what-a-call-costs). They missed too.
 
 ## Pekko, on the same machine
 
