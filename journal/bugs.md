@@ -71,7 +71,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | asking why a test had to allow a watch an older first value | A query is evaluated only while a watcher waits, and its last value is kept for up to 20 s more. A new watcher was first given that value, 12 s old in the test, as fresh. | An outdated value is evaluated again first. It is given as it is only if that fails, or is already under way. | `SafeguardsTest` |
 | reading | The stints of some 46 hot actors of one shard, ending together, could write more verdicts than one batch holds. The shard would have been reloaded. | A stint's end waits for room. | none: it needs about 60 MB in one commit |
 | seed 1146079, of 100,000 new ones | A `deleteAfter` of a few seconds came 20 s late. The actor had moved to a shard whose clock was long unsaved, and that shard then changed hosts. | An arrival saves the clock, as setting a term does. | that seed only |
-| seeds 1127217 and 1195136 | Not Tern but the checker. The simulated network delivered a call twice; the first was lost with its epoch, and the twin was accepted in the next. That is [a lost update sent again](resent-updates.md), but the checker counted one sending. | It knows which calls were repeated, and excuses one only if a later epoch was seen. | those seeds only |
+| seeds 1127217 and 1195136 | Not Tern but the checker. The simulated network delivered a call twice; the first was lost with its epoch, and the twin was accepted in the next. That is [a lost update sent again](resent-updates.md), but the checker counted one sending. | A repeated call that two epochs each accepted counts as two attempts. The checks are unchanged. A first try excused any repeated call before a failover, and was withdrawn as too loose. | those seeds only |
 
 ## Known, and not fixed
 

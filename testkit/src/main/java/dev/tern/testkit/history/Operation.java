@@ -15,7 +15,6 @@ public final class Operation {
   private int attempts;
   private boolean byTask;
   private boolean named;
-  private boolean twinned;
 
   public Operation(Subject subject, Intent intent, String region, long startNanos) {
     this.subject = subject;
@@ -56,15 +55,6 @@ public final class Operation {
 
   public void markByTask() {
     byTask = true;
-  }
-
-  /** Whether the network delivered one of its attempts twice. */
-  public boolean twinned() {
-    return twinned;
-  }
-
-  public void markTwinned() {
-    twinned = true;
   }
 
   /** Whether it bore an idempotency key. */

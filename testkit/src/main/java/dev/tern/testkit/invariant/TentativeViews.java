@@ -35,8 +35,7 @@ final class TentativeViews implements Invariant {
       for (Heard heard : update.first().heard()) {
         if (update.sentOnce()
             && heard.answer() instanceof Answer.Tentative it
-            && heard.sight() != null
-            && !twinMayHaveRevived(actor, update.first(), it.epoch())) {
+            && heard.sight() != null) {
           places.put(
               update.append().tag(), new Place(update, it.epoch(), it.position(), heard.nanos()));
         }
@@ -59,18 +58,6 @@ final class TentativeViews implements Invariant {
         }
       }
     }
-  }
-
-  /**
-   * An update that the network delivered twice was sent twice after all. That matters only if its
-   * epoch ended, for then the twin may have been accepted anew in a later one.
-   */
-  private static boolean twinMayHaveRevived(ActorHistory actor, Operation sent, long epoch) {
-    return sent.twinned()
-        && actor.operations().stream()
-            .filter(it -> it.region().equals(sent.region()))
-            .flatMap(it -> it.heard().stream())
-            .anyMatch(it -> it.answer() instanceof Answer.Tentative later && later.epoch() > epoch);
   }
 
   private List<Long> suffix(

@@ -79,8 +79,7 @@ public record WatchesAdvance(List<Vigil> vigils) implements Invariant {
           actor.versionOf(tag) > 0
               && append.appliesAt(0)
               && append.appliesAt(1)
-              && (later.epoch() == earlier.epoch()
-                  || (update.sentOnce() && !update.first().twinned()));
+              && (later.epoch() == earlier.epoch() || update.sentOnce());
       require(
           !lasting || logOf(later).contains(tag), "%s lacks %d, which %s had", later, tag, earlier);
     }

@@ -105,15 +105,18 @@ final class Recorder {
             answer -> relayed(appends, answer));
   }
 
-  /** Marks the appends that these calls carried. Each has arguments of its own. */
-  void noteTwins(List<CallMessage.Call> twins) {
+  /**
+   * Counts one more attempt for the appends that these calls carried. Each has arguments of its
+   * own.
+   */
+  void countAgain(List<CallMessage.Call> twins) {
     Set<ByteBuffer> arguments = new HashSet<>();
     twins.forEach(twin -> arguments.add(ByteBuffer.wrap(twin.arguments())));
     byRequest.forEach(
         (request, operation) -> {
           if (operation.intent() instanceof Intent.Append
               && arguments.contains(ByteBuffer.wrap(request.arguments()))) {
-            operation.markTwinned();
+            operation.countAttempt();
           }
         });
   }

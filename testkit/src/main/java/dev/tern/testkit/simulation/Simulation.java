@@ -205,7 +205,7 @@ public final class Simulation {
       Sight last = Objects.requireNonNull(read.heard().getLast().sight(), read::toString);
       actors.add(new ActorHistory(read.subject(), recorder.operations().get(read.subject()), last));
     }
-    recorder.noteTwins(cluster.internet().twinCalls());
+    recorder.countAgain(cluster.internet().revivedCalls());
     return new History(
         actors,
         nemesis.disturbances(),

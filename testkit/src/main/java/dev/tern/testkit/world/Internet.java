@@ -44,7 +44,7 @@ public final class Internet {
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
   private final List<Endpoint> running = new ArrayList<>();
   private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
-  private final List<CallMessage.Call> twinCalls = new ArrayList<>();
+  private final Revivals revivals = new Revivals();
   private final Output scratch = new Output(4096);
 
   public Internet(World world, Links links) {
@@ -57,9 +57,9 @@ public final class Internet {
     return twinsSentNanos;
   }
 
-  /** The calls that were delivered twice. */
-  public List<CallMessage.Call> twinCalls() {
-    return twinCalls;
+  /** The calls that were delivered twice, and accepted in two epochs. */
+  public List<CallMessage.Call> revivedCalls() {
+    return revivals.calls();
   }
 
   /** Gives a loop of the process its network, and the address to it. */
@@ -243,6 +243,7 @@ public final class Internet {
       if (connection.broken) {
         return false;
       }
+      revivals.sent(to.address, message);
       message.write(scratch.truncate(0));
       if (scratch.size() > Limits.MESSAGE_BYTES) {
         throw new IllegalArgumentException("a message has " + scratch.size() + " bytes");
@@ -308,7 +309,7 @@ public final class Internet {
         }
         if (packet.protocol == Protocol.CALL
             && CallMessage.read(new Input(packet.bytes)) instanceof CallMessage.Call call) {
-          twinCalls.add(call);
+          revivals.duplicated(from.address, call);
         }
         to.process.at(
             lastArrivalNanos + world.random().nextLong(1000 * World.MS), () -> deliver(packet));
