@@ -51,8 +51,15 @@ once, on the busy cores, over 30 s (async-profiler, the compiler's threads left 
 | the JDK's engine | 6.4% | 2.3% |
 | BoringSSL | 7.8% | 1.7% |
 
-So **securing a cluster costs about 9% of its CPU** on this workload. It is little because a turn's calls share one
-record. The guess was that BoringSSL would win clearly. It was behind in every round, so the native library was taken
+That suggested 9%, which was too hopeful. On a quiet machine of 32 cores, at scale 4 and on `49f0409`, open and secured runs took turns,
+and all six passed:
+
+| | calls a server CPU-second | p99, ms |
+| --- | --- | --- |
+| open | 113,020, 116,827, 117,192 | 15.1, 13.2, 13.3 |
+| secured | 91,852, 95,530, 98,300 | 16.5, 15.3, 14.8 |
+
+So **a secured cluster does 18% fewer calls for its CPU**, and takes about 1 ms longer. We did not profile those runs. The guess was that BoringSSL would win clearly. It was behind in every round, so the native library was taken
 out again. Netty still uses it if its jar is on the class path, which may pay for large states or many new connections;
 neither was measured, nor was HTTPS. Handshakes run on two threads of their own, off the event loops.
 
