@@ -18,6 +18,7 @@
     <module>store-postgres</module>
     <module>testkit</module>
     <module>recovery</module>
+    <module>simulator</module>
     <module>server</module>
     <module>local</module>
     <module>examples/lanternfall</module>
@@ -84,6 +85,11 @@
       <dependency>
         <groupId>dev.tern</groupId>
         <artifactId>tern-recovery</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tern</groupId>
+        <artifactId>tern-simulator</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

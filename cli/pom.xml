@@ -27,6 +27,10 @@
     </dependency>
     <dependency>
       <groupId>dev.tern</groupId>
+      <artifactId>tern-simulator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tern</groupId>
       <artifactId>tern-bench</artifactId>
     </dependency>
     <dependency>

@@ -22,7 +22,7 @@ class LayeringTest {
   private static final List<List<String>> LAYERS =
       List.of(
           List.of("cli"),
-          List.of("bench", "lanternfall"),
+          List.of("bench", "lanternfall", "simulator"),
           List.of("local"),
           List.of("server", "testkit"),
           List.of("client", "recovery", "store"),
