@@ -8,6 +8,7 @@ import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.node.Holdings;
 import dev.tern.store.raft.node.ReplicaService;
 import dev.tern.store.raft.node.Steward;
+import dev.tern.store.raft.node.StorePlatform;
 import dev.tern.store.raft.node.Workers;
 import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.store.raft.wire.StoreMessage.DirectoryPlan;
@@ -28,14 +29,16 @@ import java.util.function.Function;
 /** The replicas of one node. Its methods may be called from any thread. */
 public final class StoreNode {
   private final Loop loop;
-  private final Workers workers = new Workers();
+  private final Workers workers;
   private final Holdings holdings;
   private final Steward steward;
 
-  private StoreNode(Path folder, Loop loop, Network network, StoreSettings settings)
+  private StoreNode(
+      Path folder, Loop loop, Network network, StoreSettings settings, StorePlatform platform)
       throws IOException {
     this.loop = loop;
-    holdings = new Holdings(folder, loop, network, settings, workers);
+    workers = platform.workers();
+    holdings = new Holdings(folder, loop, network, settings, platform);
     steward = new Steward(loop, network, settings, holdings);
     ReplicaService service = new ReplicaService(loop, settings.self().address(), holdings, workers);
     network.listen(
@@ -60,7 +63,17 @@ public final class StoreNode {
    */
   public static StoreNode start(Path folder, Loop loop, Network network, StoreSettings settings) {
     try {
-      return new StoreNode(folder, loop, network, settings);
+      return start(folder, loop, network, settings, StorePlatform.real(settings, folder));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot use the store's folder " + folder, e);
+    }
+  }
+
+  /** As the other {@code start}, on a platform that may be simulated. */
+  public static StoreNode start(
+      Path folder, Loop loop, Network network, StoreSettings settings, StorePlatform platform) {
+    try {
+      return new StoreNode(folder, loop, network, settings, platform);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use the store's folder " + folder, e);
     }

@@ -98,7 +98,9 @@ final class Applier extends StateMachineAdapter {
             () -> {
               Status status = Status.OK();
               try {
-                written = Snapshot.save(disk.machine, writer, disk.snapshot());
+                Path folder = disk.snapshots.getFileSystem().getPath(writer.getPath());
+                written =
+                    Snapshot.save(disk.machine, writer, folder, disk.snapshot(), wire.background());
               } catch (IOException | RuntimeException e) {
                 if (e instanceof Corrupt) {
                   onFailure.accept(e);
@@ -112,7 +114,7 @@ final class Applier extends StateMachineAdapter {
 
   @Override
   public boolean onSnapshotLoad(SnapshotReader reader) {
-    Path folder = Path.of(reader.getPath());
+    Path folder = disk.snapshots.getFileSystem().getPath(reader.getPath());
     try {
       Snapshot snapshot = Snapshot.read(folder);
       Path files = Folders.create(Snapshot.machineFiles(folder));

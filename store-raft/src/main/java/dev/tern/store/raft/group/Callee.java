@@ -1,6 +1,5 @@
 package dev.tern.store.raft.group;
 
-import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.Connection;
@@ -12,12 +11,12 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.port.Peer;
 import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.jraft.RaftNode;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,14 +32,14 @@ final class Callee {
 
   private final Wire wire;
   private final Ballot ballot;
-  private final NodeImpl node;
+  private final RaftNode node;
   private final Admission admission;
   private final Elections elections;
   private @Nullable Reply install;
   private volatile long nextChunkNanos;
   private long nextCommitMs = Long.MIN_VALUE;
 
-  Callee(Wire wire, Ballot ballot, NodeImpl node, Admission admission, Elections elections) {
+  Callee(Wire wire, Ballot ballot, RaftNode node, Admission admission, Elections elections) {
     this.wire = wire;
     this.ballot = ballot;
     this.node = node;
@@ -87,7 +86,7 @@ final class Callee {
         envelope.sender(),
         () -> {
           Message response = node.handleRequestVoteRequest(request);
-          ballot.saved().join();
+          wire.background().await(ballot.saved());
           reply.sendResponse(response);
         });
   }
@@ -124,7 +123,7 @@ final class Callee {
 
   private Message readChunk(GetFileRequest request, RpcRequestClosure done) {
     long startNanos = wire.loop().nanos();
-    Message response = FileService.getInstance().handleGetFile(request, done);
+    Message response = node.handleGetFile(request, done);
     nextChunkNanos = startNanos + (long) response.getSerializedSize() * SNAPSHOT_NANOS_A_BYTE;
     return response;
   }

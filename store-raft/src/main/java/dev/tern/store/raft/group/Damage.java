@@ -43,7 +43,11 @@ final class Damage {
   /** Durably notes the loss, and returns a folder for the remains. */
   Path admit(Position end) throws IOException {
     String name = "term-" + end.term() + "-index-" + end.index() + "-";
-    Path remains = Files.createTempDirectory(Folders.create(folder), name);
+    int number = 0;
+    while (Files.exists(folder.resolve(name + number))) {
+      number++;
+    }
+    Path remains = Files.createDirectory(Folders.create(folder).resolve(name + number));
     Folders.sync(folder);
     lost = end.max(lost());
     LOG.warn("Setting damaged data aside in {}; the other members will replace it", remains);

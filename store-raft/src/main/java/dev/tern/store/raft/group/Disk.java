@@ -2,6 +2,7 @@ package dev.tern.store.raft.group;
 
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Roster;
+import dev.tern.store.raft.group.log.Background;
 import dev.tern.store.raft.group.log.Folders;
 import dev.tern.store.raft.group.log.Salvage;
 import dev.tern.store.raft.group.log.SegmentLog;
@@ -9,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +35,7 @@ final class Disk {
   final SegmentLog log;
   final Machine machine;
   private final GroupSettings settings;
-  private final Executor background;
+  private final Background background;
   private final Consumer<IOException> onFailure;
   private final Path logFolder;
   private final Path machineFolder;
@@ -45,7 +45,7 @@ final class Disk {
       GroupSettings settings,
       Machine.Opener opener,
       Doubt doubt,
-      Executor background,
+      Background background,
       Consumer<IOException> onFailure)
       throws IOException {
     this.settings = settings;
@@ -168,7 +168,7 @@ final class Disk {
   }
 
   void close() throws IOException {
-    ballot.saved().exceptionally(alreadyReported -> null).join();
+    background.await(ballot.saved().exceptionally(alreadyReported -> null));
     try {
       machine.close();
     } finally {

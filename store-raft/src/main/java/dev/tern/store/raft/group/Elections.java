@@ -190,7 +190,7 @@ final class Elections {
             () -> {
               try {
                 blocking.run();
-                disk.ballot.saved().join();
+                wire.background().await(disk.ballot.saved());
               } catch (RuntimeException e) {
                 LOG.warn(
                     "An election in group {} was cut short: {}", wire.settings().name(), e + "");

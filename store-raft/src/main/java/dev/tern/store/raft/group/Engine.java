@@ -1,8 +1,6 @@
 package dev.tern.store.raft.group;
 
-import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
-import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.NodeOptions;
@@ -17,6 +15,7 @@ import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Verdict;
 import dev.tern.store.raft.group.jraft.CourierOptions;
 import dev.tern.store.raft.group.jraft.Names;
+import dev.tern.store.raft.group.jraft.RaftNode;
 import java.io.IOException;
 import java.util.List;
 
@@ -31,7 +30,7 @@ final class Engine {
    */
   private static final int HEARTBEAT_MS = 200;
 
-  final NodeImpl node;
+  final RaftNode node;
   private final Wire wire;
   private final Disk disk;
   private final Applier applier;
@@ -42,7 +41,7 @@ final class Engine {
     this.disk = disk;
     this.applier = applier;
     self = Names.peer(wire.self());
-    node = new NodeImpl(id, self);
+    node = wire.raft().newNode(id, self);
   }
 
   /** Blocks while the machine loads a snapshot, if it must. */
@@ -59,7 +58,6 @@ final class Engine {
       options.setInitialConf(Names.configuration(verdict.roster().members()));
     }
     tune(options.getRaftOptions());
-    NodeManager.getInstance().addAddress(self.getEndpoint());
     if (!node.init(options)) {
       throw new IOException("JRaft did not start on " + wire.settings().folder());
     }

@@ -21,6 +21,9 @@ final class Farewell {
   private Farewell() {}
 
   static void prolong(List<Path> doomed) {
+    if (doomed.isEmpty()) {
+      return;
+    }
     List<FileChannel> held = new ArrayList<>();
     for (Path file : doomed.subList(0, Math.min(doomed.size(), MOST_FILES))) {
       try {

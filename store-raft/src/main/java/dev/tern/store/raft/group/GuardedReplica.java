@@ -2,7 +2,6 @@ package dev.tern.store.raft.group;
 
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Health.Phase;
-import dev.tern.store.raft.group.jraft.GroupPool;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +46,7 @@ final class GuardedReplica implements Replica, Run.Owner {
     this.wire = wire;
     this.opener = opener;
     this.guarded = guarded;
-    jraftId = GroupPool.register(wire.settings().name(), wire.loop(), wire.background());
+    jraftId = wire.raft().register(wire.settings().name(), wire.loop(), wire.background());
     reopenMs = wire.nowMs();
   }
 

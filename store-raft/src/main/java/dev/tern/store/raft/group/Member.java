@@ -3,6 +3,7 @@ package dev.tern.store.raft.group;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.guard.Verdict;
+import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.function.Consumer;
@@ -174,7 +175,7 @@ final class Member {
             || calls.laggards.need(last.position().index(), calls.recovering())
             || (logBytes < last.bytes() / 2
                 && calls.laggards.need(last.position().index(), leadership.roster().everyone()));
-    return wanted && logBytes < disk.snapshots.toFile().getUsableSpace() / FREE_DISK_PARTS;
+    return wanted && logBytes < Folders.usableBytes(disk.snapshots) / FREE_DISK_PARTS;
   }
 
   /** Whether a leader has had this replica apply all that its log held when it became a voter. */

@@ -2,12 +2,11 @@ package dev.tern.store.raft.group;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
-import dev.tern.store.raft.group.jraft.DirectAppend;
+import dev.tern.store.raft.group.jraft.RaftNode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -23,13 +22,13 @@ final class Proposals {
   private static final int MAX_PENDING = Engine.QUEUE_SLOTS / 2;
 
   private final Loop loop;
-  private final NodeImpl node;
+  private final RaftNode node;
   private final Supplier<@Nullable Address> leader;
   private final Set<Proposal> pending = new LinkedHashSet<>();
   private final List<Task> unsent = new ArrayList<>();
   private long pendingBytes;
 
-  Proposals(Loop loop, NodeImpl node, Supplier<@Nullable Address> leader) {
+  Proposals(Loop loop, RaftNode node, Supplier<@Nullable Address> leader) {
     this.loop = loop;
     this.node = node;
     this.leader = leader;
@@ -57,7 +56,7 @@ final class Proposals {
     if (!unsent.isEmpty()) {
       List<Task> batch = List.copyOf(unsent);
       unsent.clear();
-      DirectAppend.append(node, batch);
+      node.append(batch);
     }
   }
 

@@ -6,34 +6,22 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
+import dev.tern.store.raft.group.jraft.RaftLibrary;
+import dev.tern.store.raft.group.log.Background;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /** All of a node's replicas, sharing one loop and its connections. Call it on that loop. */
 public final class Replicas {
-  private static final int MAX_BACKGROUND_THREADS = 1024;
-
   private final Loop loop;
   private final Network network;
   private final Address self;
   private final boolean guarded;
   private final Map<String, GuardedReplica> groups = new HashMap<>();
-
-  /** Its jobs wait on disks and on each other, so none may queue. Idle, it holds no thread. */
-  private final Executor background =
-      new ThreadPoolExecutor(
-          0,
-          MAX_BACKGROUND_THREADS,
-          10,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          Thread.ofPlatform().name("raft-background-", 0).daemon().factory());
+  private final RaftLibrary raft;
+  private final Background background;
 
   /**
    * @param self the address at which the other members reach this loop
@@ -42,7 +30,24 @@ public final class Replicas {
     this(loop, network, self, true);
   }
 
+  public Replicas(
+      Loop loop, Network network, Address self, RaftLibrary raft, Background background) {
+    this(loop, network, self, raft, background, true);
+  }
+
   Replicas(Loop loop, Network network, Address self, boolean guarded) {
+    this(loop, network, self, RaftLibrary.JRAFT, Background.threads(), guarded);
+  }
+
+  private Replicas(
+      Loop loop,
+      Network network,
+      Address self,
+      RaftLibrary raft,
+      Background background,
+      boolean guarded) {
+    this.raft = raft;
+    this.background = background;
     this.loop = loop;
     this.network = network;
     this.self = self;
@@ -62,7 +67,8 @@ public final class Replicas {
       throw new IllegalStateException("the group " + settings.name() + " is open; stop it first");
     }
     GuardedReplica replica =
-        new GuardedReplica(new Wire(settings, self, loop, network, background), opener, guarded);
+        new GuardedReplica(
+            new Wire(settings, self, loop, network, background, raft), opener, guarded);
     groups.put(settings.name(), replica);
     replica.tick();
     return replica;

@@ -14,6 +14,7 @@ import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Roster;
 import dev.tern.store.raft.group.jraft.Names;
+import dev.tern.store.raft.group.log.Background;
 import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,7 +26,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -84,9 +84,13 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
   }
 
   /** Has the machine write a snapshot, and makes it durable. */
-  static Snapshot save(Machine machine, SnapshotWriter writer, @Nullable Snapshot previous)
+  static Snapshot save(
+      Machine machine,
+      SnapshotWriter writer,
+      Path folder,
+      @Nullable Snapshot previous,
+      Background background)
       throws IOException {
-    Path folder = Path.of(writer.getPath());
     machine.save(machineFiles(folder));
     Map<String, Integer> checksums = new HashMap<>();
     long bytes = 0;
@@ -95,7 +99,7 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
       Integer known = previous == null ? null : previous.checksumIfShared(folder, name);
       if (known == null) {
         Folders.sync(file);
-        LockSupport.parkNanos(Math.min(Files.size(file) * REST_NANOS_A_BYTE, LONGEST_REST_NANOS));
+        background.rest(Math.min(Files.size(file) * REST_NANOS_A_BYTE, LONGEST_REST_NANOS));
       }
       checksums.put(name, known == null ? checksum(file) : known);
       bytes += Files.size(file);

@@ -8,7 +8,8 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.store.raft.group.Envelope.Kind;
-import java.util.concurrent.Executor;
+import dev.tern.store.raft.group.jraft.RaftLibrary;
+import dev.tern.store.raft.group.log.Background;
 import java.util.function.Consumer;
 
 /**
@@ -16,11 +17,22 @@ import java.util.function.Consumer;
  *
  * @param background for whatever may wait on a disk
  */
-record Wire(GroupSettings settings, Address self, Loop loop, Network network, Executor background) {
+record Wire(
+    GroupSettings settings,
+    Address self,
+    Loop loop,
+    Network network,
+    Background background,
+    RaftLibrary raft) {
   private record Letter(Wire wire, Kind kind, long id, Consumer<Output> body) implements Message {
     @Override
     public Protocol protocol() {
       return Protocol.RAFT;
+    }
+
+    @Override
+    public String toString() {
+      return wire.settings.name() + " " + kind + " " + id;
     }
 
     @Override

@@ -43,7 +43,7 @@ public final class Holdings {
   private final Address self;
   private final Workers workers;
   private final StoreFolder folder;
-  private final MemoryBudget memory;
+  private final StorePlatform.TableStorage memory;
   private final Replicas replicas;
   private final Map<Integer, HeldGroup> held = new ConcurrentHashMap<>();
 
@@ -56,15 +56,16 @@ public final class Holdings {
   private boolean stopped;
 
   /** Opens the replicas that are on the disk, and those that this node is to found. */
-  public Holdings(Path root, Loop loop, Network network, StoreSettings settings, Workers workers)
+  public Holdings(
+      Path root, Loop loop, Network network, StoreSettings settings, StorePlatform platform)
       throws IOException {
     this.loop = loop;
     this.settings = settings;
-    this.workers = workers;
+    workers = platform.workers();
     self = settings.self().address();
     folder = new StoreFolder(root);
-    memory = new MemoryBudget(settings, root);
-    replicas = new Replicas(loop, network, self);
+    memory = platform.tables();
+    replicas = new Replicas(loop, network, self, platform.raft(), platform.background());
 
     Map<Integer, List<Address>> founders = new TreeMap<>();
     Founding.members(settings.founders(), settings.groups())

@@ -15,7 +15,7 @@ import java.nio.file.Path;
  * Shares out a node's memory: a quarter to the block cache, an eighth to the directory's recent
  * writes, and the rest to those of as many groups as a founder holds.
  */
-final class MemoryBudget implements AutoCloseable {
+final class MemoryBudget implements StorePlatform.TableStorage {
   private final StoreSettings.WritePath writePath;
   private final BlockCache cache;
   private final long directoryBytes;
@@ -30,7 +30,8 @@ final class MemoryBudget implements AutoCloseable {
     groupBytes = 5 * eighth / Math.min(settings.groups(), evenShare);
   }
 
-  TableMachine.Storage storage(int group) {
+  @Override
+  public TableMachine.Storage storage(int group) {
     if (group == GroupView.DIRECTORY) {
       return folder -> new FoldedTables(folder, cache, directoryBytes, Compaction.TIERED);
     }

@@ -1,6 +1,9 @@
 package dev.tern.store.raft.node;
 
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -11,8 +14,20 @@ public final class Workers implements AutoCloseable {
   private static final int MAX_QUEUED = 4096;
   private static final long IDLE_SECONDS = 30;
 
-  private final ThreadPoolExecutor readers = pool("tern-store-read-", READERS);
-  private final ThreadPoolExecutor chores = pool("tern-store-chore-", 1);
+  private final Executor readers;
+  private final Executor chores;
+
+  public Workers() {
+    this(pool("tern-store-read-", READERS), pool("tern-store-chore-", 1));
+  }
+
+  /**
+   * @param chores runs its tasks one at a time, in order
+   */
+  public Workers(Executor readers, Executor chores) {
+    this.readers = readers;
+    this.chores = chores;
+  }
 
   /** Returns false if too much is queued already. */
   boolean read(Runnable task) {
@@ -26,11 +41,14 @@ public final class Workers implements AutoCloseable {
 
   @Override
   public void close() {
-    readers.shutdown();
-    chores.shutdown();
+    for (Executor executor : List.of(readers, chores)) {
+      if (executor instanceof ExecutorService pool) {
+        pool.shutdown();
+      }
+    }
   }
 
-  private static boolean offer(ThreadPoolExecutor pool, Runnable task) {
+  private static boolean offer(Executor pool, Runnable task) {
     try {
       pool.execute(task);
       return true;

@@ -24,7 +24,7 @@ public final class CourierOptions extends NodeOptions {
     this.courier = courier;
   }
 
-  Courier courier() {
+  public Courier courier() {
     return courier;
   }
 

@@ -40,6 +40,15 @@ public final class Folders {
     }
   }
 
+  /** The room left on a path's disk, or 0 if the disk will not say. */
+  public static long usableBytes(Path path) {
+    try {
+      return Files.getFileStore(path).getUsableSpace();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
   public static void delete(Path folder) throws IOException {
     if (Files.exists(folder)) {
       try (Stream<Path> paths = Files.walk(folder)) {

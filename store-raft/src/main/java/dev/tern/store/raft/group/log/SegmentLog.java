@@ -18,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +52,7 @@ public final class SegmentLog implements LogStorage, Closeable {
   private final Path folder;
   private final int segmentBytes;
   private final Consumer<IOException> onFailure;
+  private final Background background;
   private final Spares spares;
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private final NavigableMap<Long, Listed> rosters = new ConcurrentSkipListMap<>();
@@ -76,12 +75,13 @@ public final class SegmentLog implements LogStorage, Closeable {
       Path folder,
       Position snapshot,
       int segmentBytes,
-      Executor background,
+      Background background,
       Quarantine quarantine,
       Consumer<IOException> onFailure)
       throws IOException {
     this.folder = Folders.create(folder);
     this.segmentBytes = segmentBytes;
+    this.background = background;
     this.onFailure = onFailure;
     long next = snapshot.index() + 1;
     long sinceSnapshotBytes = 0;
@@ -133,7 +133,7 @@ public final class SegmentLog implements LogStorage, Closeable {
 
   /** How long the last append took, or the one under way has taken if that is longer. */
   public long syncMs() {
-    return Math.max(lastSyncNanos, syncing ? System.nanoTime() - syncStartNanos : 0) / 1_000_000;
+    return Math.max(lastSyncNanos, syncing ? background.nanos() - syncStartNanos : 0) / 1_000_000;
   }
 
   public boolean isSyncing() {
@@ -212,14 +212,14 @@ public final class SegmentLog implements LogStorage, Closeable {
       }
       frames.add(Frame.of(entry, frames.isEmpty()));
     }
-    syncStartNanos = System.nanoTime();
+    syncStartNanos = background.nanos();
     syncing = true;
     if (tail == null || tail.usedBytes() >= segmentBytes) {
       tail = startSegment();
     }
     int usedBefore = tail.usedBytes();
     tail.append(frames, staging);
-    lastSyncNanos = System.nanoTime() - syncStartNanos;
+    lastSyncNanos = background.nanos() - syncStartNanos;
     syncing = false;
     if (syncMs() >= ALARMING_SYNC_MS) {
       LOG.warn("Syncing {} took {} ms; check the disk", folder, syncMs());
@@ -238,7 +238,7 @@ public final class SegmentLog implements LogStorage, Closeable {
       old.close();
       spares.recycle(old.path);
     }
-    Path path = folder.resolve(Segment.name(nextIndex, ThreadLocalRandom.current().nextInt()));
+    Path path = folder.resolve(Segment.name(nextIndex, background.random().nextInt()));
     spares.moveTo(path);
     Segment segment = Segment.open(path);
     segments.put(segment.firstIndex, segment);

@@ -9,11 +9,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Queue;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +32,7 @@ final class Spares {
 
   private final Path folder;
   private final int segmentBytes;
-  private final Executor background;
+  private final Background background;
   private final Queue<Path> ready = new ConcurrentLinkedQueue<>();
   private volatile boolean closing;
 
@@ -45,7 +42,7 @@ final class Spares {
   private int recycledTogether;
   private CompletableFuture<Void> filling = CompletableFuture.completedFuture(null);
 
-  Spares(Path folder, int segmentBytes, Executor background) throws IOException {
+  Spares(Path folder, int segmentBytes, Background background) throws IOException {
     this.folder = folder;
     this.segmentBytes = segmentBytes;
     this.background = background;
@@ -88,7 +85,7 @@ final class Spares {
 
   void awaitIdle() {
     closing = true;
-    filling.join();
+    background.await(filling);
   }
 
   private static void discard(Path surplus) {
@@ -113,18 +110,18 @@ final class Spares {
         file.write(zeros.clear());
         if (file.position() % FILL_STEP_BYTES == 0 && !closing) {
           file.force(false);
-          LockSupport.parkNanos(FILL_REST_NANOS);
+          background.rest(FILL_REST_NANOS);
         }
       }
       file.force(false);
       ready.add(path);
     } catch (IOException e) {
-      boolean removed = path.toFile().delete();
-      LOG.warn("Could not prepare {} (removed: {}); the log carries on: {}", path, removed, e + "");
+      LOG.warn("Could not prepare {}; the log carries on: {}", path, e + "");
+      discard(path);
     }
   }
 
   private Path freshName() {
-    return folder.resolve(UUID.randomUUID() + SUFFIX);
+    return folder.resolve(Long.toHexString(background.random().nextLong()) + SUFFIX);
   }
 }

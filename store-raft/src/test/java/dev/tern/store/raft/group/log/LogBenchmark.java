@@ -37,7 +37,7 @@ final class LogBenchmark {
                     folder,
                     Position.NONE,
                     8 << 20,
-                    ForkJoinPool.commonPool(),
+                    ForkJoinPool.commonPool()::execute,
                     _ -> folder,
                     _ -> {});
         measure(log, bytes);

@@ -1,0 +1,33 @@
+package dev.tern.store.raft.node;
+
+import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.jraft.RaftLibrary;
+import dev.tern.store.raft.group.log.Background;
+import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.machine.TableMachine;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/**
+ * What a store node stands on, beside its loop, its network and the file system of its folder. The
+ * simulator replaces these and nothing else.
+ */
+public record StorePlatform(
+    RaftLibrary raft, Background background, Workers workers, TableStorage tables) {
+  /** Where each group keeps its tables. */
+  public interface TableStorage extends AutoCloseable {
+    TableMachine.Storage storage(int group);
+
+    @Override
+    void close();
+  }
+
+  /** JRaft, threads and RocksDB. */
+  public static StorePlatform real(StoreSettings settings, Path folder) throws IOException {
+    return new StorePlatform(
+        RaftLibrary.JRAFT,
+        Background.threads(),
+        new Workers(),
+        new MemoryBudget(settings, Folders.create(folder)));
+  }
+}
