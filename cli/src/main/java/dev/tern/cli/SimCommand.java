@@ -1,5 +1,6 @@
 package dev.tern.cli;
 
+import dev.tern.simulator.SeedKind;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.simulation.Campaign;
 import dev.tern.testkit.simulation.IdleTraffic;
@@ -7,11 +8,14 @@ import dev.tern.testkit.simulation.Report;
 import dev.tern.testkit.simulation.Simulation;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -41,6 +45,13 @@ final class SimCommand implements Callable<Integer> {
           "How many seeds to run. Default: 1 with --seed, otherwise " + DEFAULT_SEEDS + ".")
   private @Nullable Long seeds;
 
+  @Option(
+      names = "--kind",
+      converter = KindInAnyCase.class,
+      description =
+          "Runs every seed as one of: ${COMPLETION-CANDIDATES}. Default: as its number says.")
+  private @Nullable SeedKind kind;
+
   @Option(names = "--threads", description = "How many seeds run at once. Default: one a core.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -67,6 +78,13 @@ final class SimCommand implements Callable<Integer> {
       description = "Instead, measures what so many idle nodes in five regions send.")
   private int idleNodes;
 
+  static final class KindInAnyCase implements ITypeConverter<SeedKind> {
+    @Override
+    public SeedKind convert(String name) {
+      return SeedKind.valueOf(name.toUpperCase(Locale.ROOT));
+    }
+  }
+
   private long done;
   private long failed;
   private long progressNanos = System.nanoTime();
@@ -91,12 +109,21 @@ final class SimCommand implements Callable<Integer> {
     return (trace ? traceOne(first) : runMany(first, count)) ? 0 : 1;
   }
 
-  private Simulation simulation(long ofSeed) {
-    return nodes > 0 ? Simulation.ofNodes(ofSeed, nodes) : new Simulation(ofSeed);
+  private Report run(long ofSeed) {
+    Consumer<String> sink = trace ? out()::println : null;
+    if (nodes == 0) {
+      return kindOf(ofSeed).run(ofSeed, sink);
+    }
+    Simulation grown = Simulation.ofNodes(ofSeed, nodes);
+    return (sink == null ? grown : grown.traceTo(sink)).run();
+  }
+
+  private SeedKind kindOf(long ofSeed) {
+    return kind != null ? kind : SeedKind.of(ofSeed);
   }
 
   private boolean traceOne(long only) {
-    Report report = simulation(only).traceTo(out()::println).run();
+    Report report = run(only);
     describe(report);
     return report.passed();
   }
@@ -105,7 +132,7 @@ final class SimCommand implements Callable<Integer> {
     out().printf("Running seeds %d to %d.%n", first, first + count - 1);
     long startNanos = System.nanoTime();
     Campaign campaign =
-        Campaign.run(this::simulation, first, count, threads, report -> progress(report, count));
+        Campaign.runEach(this::run, first, count, threads, report -> progress(report, count));
     if (counters) {
       campaign.seedsReaching().forEach((name, reached) -> out().printf("%9d  %s%n", reached, name));
     }
@@ -147,7 +174,10 @@ final class SimCommand implements Callable<Integer> {
       out()
           .printf(
               "  Replay it with: ./tern sim --seed %d%s --trace%n",
-              report.seed(), nodes > 0 ? " --nodes " + nodes : "");
+              report.seed(),
+              nodes > 0
+                  ? " --nodes " + nodes
+                  : " --kind " + kindOf(report.seed()).name().toLowerCase(Locale.ROOT));
     }
   }
 

@@ -33,12 +33,22 @@ public final class Campaign {
       long count,
       int threads,
       Consumer<Report> progress) {
+    return runEach(seed -> simulations.apply(seed).run(), firstSeed, count, threads, progress);
+  }
+
+  /** The same, for any kind of run that ends in a report. */
+  public static Campaign runEach(
+      LongFunction<Report> runs,
+      long firstSeed,
+      long count,
+      int threads,
+      Consumer<Report> progress) {
     Campaign campaign = new Campaign();
     AtomicLong taken = new AtomicLong();
     Runnable work =
         () -> {
           for (long i = taken.getAndIncrement(); i < count; i = taken.getAndIncrement()) {
-            campaign.add(simulations.apply(firstSeed + i).run(), progress);
+            campaign.add(runs.apply(firstSeed + i), progress);
           }
         };
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {

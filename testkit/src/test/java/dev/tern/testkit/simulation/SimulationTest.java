@@ -35,7 +35,7 @@ final class SimulationTest {
             _ -> {});
 
     assertThat(campaign.failures())
-        .extracting(it -> "./tern sim --seed " + it.seed() + " shows " + it.failure())
+        .extracting(it -> "./tern sim --kind calls --seed " + it.seed() + " shows " + it.failure())
         .isEmpty();
     assertThat(campaign.seedsReaching()).containsKey("region left and was deleted");
     assertThat(campaign.seedsReaching().keySet())

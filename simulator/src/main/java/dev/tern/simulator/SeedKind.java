@@ -1,0 +1,50 @@
+package dev.tern.simulator;
+
+import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.simulation.Simulation;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a seed of {@code tern sim} simulates. Its number decides, unless a kind is asked for. */
+public enum SeedKind {
+  /** Calls, watches and letters under faults, joins and leaves. It has all the other seeds. */
+  CALLS(0, SeedKind::calls);
+
+  /** A prime, so that a kind may still choose by whether its seed is even, or a multiple of 3. */
+  private static final int CYCLE = 23;
+
+  private interface Runner {
+    Report run(long seed, @Nullable Consumer<String> trace);
+  }
+
+  private final int seedsInCycle;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Each is a reference to a static method.
+  private final Runner runner;
+
+  SeedKind(int seedsInCycle, Runner runner) {
+    this.seedsInCycle = seedsInCycle;
+    this.runner = runner;
+  }
+
+  public static SeedKind of(long seed) {
+    int left = CYCLE - Math.floorMod(seed, CYCLE);
+    for (SeedKind kind : values()) {
+      left -= kind.seedsInCycle;
+      if (left <= 0) {
+        return kind;
+      }
+    }
+    return CALLS;
+  }
+
+  /** Runs one seed. A trace, if there is one, gets a line for all that happens. */
+  public Report run(long seed, @Nullable Consumer<String> trace) {
+    return runner.run(seed, trace);
+  }
+
+  private static Report calls(long seed, @Nullable Consumer<String> trace) {
+    Simulation simulation = new Simulation(seed);
+    return (trace == null ? simulation : simulation.traceTo(trace)).run();
+  }
+}
