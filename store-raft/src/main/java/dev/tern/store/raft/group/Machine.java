@@ -3,14 +3,15 @@ package dev.tern.store.raft.group;
 import dev.tern.api.spi.Input;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * The state that a group replicates. It need not fsync as it applies: after a crash, the log is
  * replayed from whatever {@link #appliedIndex} survived.
  *
- * <p>All methods but {@link #save} are called one at a time, off the loop. A method that throws
- * {@link Corrupt} has the machine rebuilt from a sound copy. After any other exception, such as a
- * full disk, the machine is closed and opened again.
+ * <p>All methods but {@link #save}, {@link #files} and {@link #verify} are called one at a time,
+ * off the loop. A method that throws {@link Corrupt} has the machine rebuilt from a sound copy.
+ * After any other exception, such as a full disk, the machine is closed and opened again.
  */
 public interface Machine extends AutoCloseable {
   /** Opens the machine kept in a folder, or an empty one if the folder is empty. */
@@ -48,6 +49,17 @@ public interface Machine extends AutoCloseable {
 
   /** Replaces the whole state with a snapshot, leaving the snapshot's files as they are. */
   void load(Path folder) throws IOException;
+
+  /** The files that hold the state and never change, for the scrubber. Some may since have gone. */
+  default List<Path> files() {
+    return List.of();
+  }
+
+  /**
+   * Throws {@link Corrupt} if one of {@link #files}, or a file that {@link #save} wrote, fails the
+   * machine's own checksums.
+   */
+  default void verify(Path file) throws IOException {}
 
   @Override
   void close();

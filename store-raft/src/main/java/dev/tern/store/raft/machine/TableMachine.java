@@ -3,11 +3,13 @@ package dev.tern.store.raft.machine;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.store.raft.group.Machine;
+import dev.tern.store.raft.table.SortedFiles;
 import dev.tern.store.raft.table.Tables;
 import dev.tern.store.raft.table.WholeFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +77,22 @@ public final class TableMachine implements Machine {
     } finally {
       inUse.readLock().unlock();
     }
+  }
+
+  @Override
+  public List<Path> files() {
+    inUse.readLock().lock();
+    try {
+      Tables open = tables;
+      return open == null ? List.of() : open.files();
+    } finally {
+      inUse.readLock().unlock();
+    }
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    SortedFiles.verify(file);
   }
 
   @Override

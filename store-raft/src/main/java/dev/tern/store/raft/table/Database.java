@@ -169,6 +169,13 @@ final class Database implements AutoCloseable {
         : new IOException("RocksDB failed: " + e.getMessage(), e);
   }
 
+  /** A block that the disk will not give back is as lost as one that has changed. */
+  static IOException readFailure(RocksDBException e) {
+    return e.getStatus() != null && e.getStatus().getCode() == Status.Code.IOError
+        ? new Corrupt("RocksDB could not read its files: " + e.getMessage(), e)
+        : failure(e);
+  }
+
   /** Always shows the newest rows. */
   View latest() {
     return latest;
@@ -188,7 +195,7 @@ final class Database implements AutoCloseable {
     try {
       return rocks.get(view.options, rowKey);
     } catch (RocksDBException e) {
-      throw failure(e);
+      throw readFailure(e);
     }
   }
 
@@ -256,6 +263,12 @@ final class Database implements AutoCloseable {
     merging.setBytesPerSecond(usual << Math.clamp(stepsBehind, 0, 6));
   }
 
+  List<Path> files() {
+    return rocks.getLiveFilesMetaData().stream()
+        .map(file -> Path.of(file.path(), file.fileName()))
+        .toList();
+  }
+
   void checkpoint(Path target) throws IOException {
     try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
       checkpoint.createCheckpoint(target.toString());
@@ -316,7 +329,7 @@ final class Database implements AutoCloseable {
         rows.status();
         return null;
       } catch (RocksDBException e) {
-        throw failure(e);
+        throw readFailure(e);
       }
     }
 

@@ -79,6 +79,11 @@ public final class DirectTables implements Tables {
   }
 
   @Override
+  public List<Path> files() {
+    return database.files();
+  }
+
+  @Override
   public void close() {
     rows.close();
     database.close();

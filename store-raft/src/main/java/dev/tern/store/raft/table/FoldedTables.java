@@ -1,5 +1,6 @@
 package dev.tern.store.raft.table;
 
+import dev.tern.core.Check;
 import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store.Entry;
 import dev.tern.core.store.Store.Page;
@@ -27,7 +28,7 @@ import org.rocksdb.RocksDBException;
  * loses both, and the log is replayed from the index that the last fold stored.
  *
  * <p>A writer waits only if the new overlay fills before the frozen one is folded. It sees its own
- * writes at once.
+ * writes at once. A fold that fails leaves its overlay frozen, and the next to need it tries again.
  */
 public final class FoldedTables implements Tables {
   /**
@@ -62,6 +63,10 @@ public final class FoldedTables implements Tables {
 
   private volatile Layers layers;
   private long openedNanos = System.nanoTime();
+  private List<Entry> frozenProgress = List.of();
+
+  /** Set once half an entry is in the open overlay, which must then never be folded. */
+  private volatile @Nullable IOException halfApplied;
 
   /** Whether someone will soon be waiting for the fold under way. */
   private volatile boolean foldUrgent;
@@ -95,6 +100,7 @@ public final class FoldedTables implements Tables {
     writing.lock();
     try {
       if (layers.open().bytes() >= overlayBytes) {
+        retryFailedFold();
         awaitFold();
         freeze();
       } else if (layers.open().bytes() >= overlayBytes * 2 / 3 && !foldUrgent) {
@@ -106,8 +112,7 @@ public final class FoldedTables implements Tables {
         progress.publishIndex(index);
         return result;
       } catch (IOException | RuntimeException e) {
-        // Half an entry is in the overlay, so it must never be folded.
-        fold = fold.thenApply(earlier -> new IOException("an entry was left half applied", e));
+        halfApplied = new IOException("an entry was left half applied", e);
         throw e;
       } finally {
         writer.endBatch();
@@ -212,6 +217,7 @@ public final class FoldedTables implements Tables {
 
   @Override
   public void checkpoint(Path folder) throws IOException {
+    retryFailedFold();
     awaitFold();
     writing.lock();
     try {
@@ -228,6 +234,11 @@ public final class FoldedTables implements Tables {
   }
 
   @Override
+  public List<Path> files() {
+    return database.files();
+  }
+
+  @Override
   public void close() {
     foldUrgent = true;
     fold.join();
@@ -237,30 +248,52 @@ public final class FoldedTables implements Tables {
   }
 
   private void awaitFold() throws IOException {
-    IOException failure = fold.join();
+    IOException failure = halfApplied == null ? fold.join() : halfApplied;
     if (failure != null) {
       throw failure;
     }
   }
 
+  private void retryFailedFold() {
+    writing.lock();
+    try {
+      if (fold.isDone() && fold.join() != null) {
+        startFold(0, true);
+      }
+    } finally {
+      writing.unlock();
+    }
+  }
+
   private void freeze() {
-    Layers frozen = new Layers(new Overlay(slabs), layers.open(), layers.base(), layers.census());
-    List<Entry> progressRows = progress.rows();
+    Check.that(layers.frozen().equals(empty), "an overlay would be dropped before it is folded");
+    layers = new Layers(new Overlay(slabs), layers.open(), layers.base(), layers.census());
+    frozenProgress = progress.rows();
     long filledInNanos = System.nanoTime() - openedNanos;
-    long spanNanos = Math.min(filledInNanos / 2, frozen.frozen().bytes() * FOLD_NANOS_A_BYTE);
     openedNanos += filledInNanos;
     foldUrgent = false;
-    layers = frozen;
+    startFold(Math.min(filledInNanos / 2, layers.frozen().bytes() * FOLD_NANOS_A_BYTE), false);
+  }
+
+  private void startFold(long spanNanos, boolean again) {
+    Layers from = layers;
+    List<Entry> progressRows = frozenProgress;
     fold =
         CompletableFuture.supplyAsync(
-            () -> fold(frozen, progressRows, new Trickle(spanNanos, () -> foldUrgent)),
+            () -> fold(from, progressRows, new Trickle(spanNanos, () -> foldUrgent), again),
             task -> Thread.ofPlatform().daemon().name("tern-store-fold").start(task));
   }
 
-  private @Nullable IOException fold(Layers from, List<Entry> progressRows, Trickle trickle) {
-    Census census = from.census().copy();
+  private @Nullable IOException fold(
+      Layers from, List<Entry> progressRows, Trickle trickle, boolean again) {
+    // What a failed attempt did to the database is not known, so the census starts afresh.
+    Census census = (again ? Census.NONE : from.census()).copy();
     try {
-      database.ingest(rows -> writeRun(from.frozen(), progressRows, census.noting(rows), trickle));
+      // It may have failed after its run was added, and a second would double every append.
+      if (!again || !Progress.isStored(progressRows, database)) {
+        database.ingest(
+            rows -> writeRun(from.frozen(), progressRows, census.noting(rows), trickle));
+      }
       census.widen(demand, database);
     } catch (IOException e) {
       return e;

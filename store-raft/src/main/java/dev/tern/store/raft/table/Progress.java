@@ -2,10 +2,12 @@ package dev.tern.store.raft.table;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Check;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
@@ -35,7 +37,11 @@ final class Progress {
   }
 
   void publish(int shard, ShardState state) {
-    states.set(shard, state);
+    ShardState before = states.getAndSet(shard, state);
+    Check.that(state.epoch() >= before.epoch(), "a shard's epoch fell");
+    Check.that(
+        state.epoch() > before.epoch() || state.sequence() >= before.sequence(),
+        "a shard's sequence fell within an epoch");
   }
 
   long appliedIndex() {
@@ -43,6 +49,7 @@ final class Progress {
   }
 
   void publishIndex(long index) {
+    Check.that(index > appliedIndex, "an entry was applied twice, or out of order");
     appliedIndex = index;
   }
 
@@ -56,6 +63,11 @@ final class Progress {
     }
     rows.add(indexRow(appliedIndex));
     return rows;
+  }
+
+  /** Whether the database is at the index of these {@link #rows}. */
+  static boolean isStored(List<Entry> rows, Database database) throws IOException {
+    return Arrays.equals(database.get(database.latest(), INDEX_KEY), rows.getLast().value());
   }
 
   static Entry stateRow(int shard, ShardState state) {

@@ -4,6 +4,7 @@ import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store.Page;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,9 @@ public interface Tables extends AutoCloseable {
 
   /** Saves all that has been applied to a new folder, while writes go on. */
   void checkpoint(Path folder) throws IOException;
+
+  /** The sorted files in use just now. They never change, but may be deleted at any time. */
+  List<Path> files();
 
   @Override
   void close();

@@ -156,6 +156,44 @@ class TablesTest {
     }
   }
 
+  @Test
+  void aFoldThatFailedIsDoneAgainOnceTheDiskAllowsIt() throws IOException {
+    try (Tables tables = open(WritePath.FOLDED, "live")) {
+      apply(tables, 1, new Write(Operation.APPEND, "log", "a"));
+      Path obstacle = Files.createDirectories(folder.resolve("fold-3.sst").resolve("in the way"));
+      for (String attempt : List.of("first", "second")) {
+        assertThatThrownBy(() -> tables.checkpoint(folder.resolve(attempt)))
+            .isInstanceOf(IOException.class);
+      }
+      apply(tables, 2, new Write(Operation.APPEND, "log", "b"));
+      assertThat(get(tables, "log")).isEqualTo("ab");
+      Files.delete(obstacle);
+      tables.checkpoint(folder.resolve("saved"));
+      assertThat(get(tables, "log")).isEqualTo("ab");
+    }
+    try (Tables saved = open(WritePath.FOLDED, "saved")) {
+      assertThat(saved.appliedIndex()).isEqualTo(2);
+      assertThat(get(saved, "log")).isEqualTo("ab");
+    }
+  }
+
+  @Test
+  void halfAnEntryIsNeverSaved() throws IOException {
+    try (Tables tables = open(WritePath.FOLDED, "live")) {
+      Tables.Changes<Void> half =
+          writer -> {
+            writer.batch(SHARD, new ShardState(1, 1, 1));
+            writer.write(Operation.PUT, bytes("kv"), 0, 1, 1, 1);
+            throw new IOException("the second half failed");
+          };
+      assertThatThrownBy(() -> tables.apply(1, half)).hasMessageContaining("second half");
+      for (String attempt : List.of("first", "second")) {
+        assertThatThrownBy(() -> tables.checkpoint(folder.resolve(attempt)))
+            .hasMessageContaining("half applied");
+      }
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void reportsAFlippedBitInsteadOfServingIt(WritePath path) throws IOException {
@@ -180,6 +218,23 @@ class TablesTest {
     try (Tables tables = open(path, "live")) {
       assertThatThrownBy(() -> get(tables, "k")).isInstanceOf(Corrupt.class);
       assertThatThrownBy(() -> scanAll(tables, "", "z", 1)).isInstanceOf(Corrupt.class);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFlippedBitIsFoundInAFileThatNothingReads(WritePath path) throws IOException {
+    try (Tables tables = open(path, "live")) {
+      apply(tables, 1, new Write(Operation.APPEND, "k", "v".repeat(50_000)));
+      tables.checkpoint(folder.resolve("saved"));
+      assertThat(tables.files()).isNotEmpty();
+      for (Path sorted : tables.files()) {
+        SortedFiles.verify(sorted);
+        byte[] content = Files.readAllBytes(sorted);
+        content[20] ^= 1;
+        Files.write(sorted, content);
+        assertThatThrownBy(() -> SortedFiles.verify(sorted)).isInstanceOf(Corrupt.class);
+      }
     }
   }
 
