@@ -66,6 +66,8 @@ public final class Backup {
               }
               folder.create();
               return Sweep.run(envoy.loop(), "back up", backup::copy, progress)
+                  .thenCompose(
+                      _ -> Persistence.retry(envoy.loop(), "reach the cluster", backup::lookAgain))
                   .thenApply(_ -> backup.finish(cluster, startedAt));
             });
   }
@@ -98,16 +100,17 @@ public final class Backup {
 
   /** The regions in which to look for an actor that has moved. */
   private CompletableFuture<List<Topology.Region>> refuges() {
-    if (!whole) {
-      return completedFuture(regions);
-    }
+    return whole ? lookAgain().thenApply(_ -> members()) : completedFuture(regions);
+  }
+
+  /**
+   * The manifest must list a region that joined meanwhile, or a new cluster would give its id,
+   * which keys and sequencers in the backup may bear, to another.
+   */
+  private CompletableFuture<Void> lookAgain() {
     return envoy
         .look()
-        .thenApply(
-            latest -> {
-              topology = latest.version() > topology.version() ? latest : topology;
-              return members();
-            });
+        .thenAccept(latest -> topology = latest.version() > topology.version() ? latest : topology);
   }
 
   private List<Topology.Region> members() {

@@ -15,6 +15,12 @@ sealed interface Fate {
   /** Nothing says that it was ever in a region that is now being recovered. */
   record Untouched() implements Fate {}
 
+  /**
+   * An earlier restore found it nowhere, and it has not been called since. That restore's heir may
+   * create it, so this one's must not.
+   */
+  record Orphaned(Location at) implements Fate {}
+
   /** It was in a lost region, or on its way to or from one. */
   record Stranded(Location lastKnown) implements Fate {}
 
@@ -41,11 +47,13 @@ sealed interface Fate {
         return new Alive(at);
       }
     }
-    // A survivor's first generations go unreported, and an earlier loss may have left an orphan.
-    boolean survivorsAffair =
-        survives(topology, latest)
-            && (latest.generation() <= 1 || topology.passesLoss(latest.region()));
-    return survivorsAffair ? new Untouched() : new Stranded(latest);
+    // A survivor's first generations go unreported.
+    if (survives(topology, latest) && latest.generation() <= 1) {
+      return new Untouched();
+    }
+    return survives(topology, latest) && topology.passesLoss(latest.region())
+        ? new Orphaned(latest)
+        : new Stranded(latest);
   }
 
   private static boolean survives(Topology topology, Location location) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tern.core.directory.Topology;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** The changes of topology by which regions are lost, and then recovered. */
 public final class Losses {
@@ -59,11 +60,11 @@ public final class Losses {
         .toList();
   }
 
-  /** The topology's regions, with every open loss at a standing and under an heir. */
-  static List<Topology.Region> advance(Topology topology, Topology.Standing standing, int heir) {
+  /** The topology's regions, with the same change made to every open loss. */
+  static List<Topology.Region> advance(Topology topology, UnaryOperator<Topology.Region> change) {
     List<Topology.Region> open = open(topology);
     return topology.regions().stream()
-        .map(it -> open.contains(it) ? it.with(standing, heir) : it)
+        .map(it -> open.contains(it) ? change.apply(it) : it)
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.recovery;
 
+import dev.tern.core.directory.RestoreAttempt;
 import dev.tern.core.directory.Topology;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -76,7 +77,9 @@ public final class Restore {
     if (taker.standing() != Topology.Standing.ACTIVE) {
       throw new RecoveryFailed(heir + " is leaving. Name another heir.");
     }
-    return Losses.advance(topology, Topology.Standing.RECOVERING, taker.id());
+    RestoreAttempt attempt =
+        new RestoreAttempt(topology.nextEra(), envoy.loop().random().nextLong());
+    return Losses.advance(topology, it -> it.restoredBy(attempt, taker.id()));
   }
 
   private void requireFit(Source source, Topology topology) {
@@ -109,18 +112,12 @@ public final class Restore {
     return settlement.carryOut().thenAccept(found -> tally = tally.plus(found));
   }
 
-  /** What was settled holds only if no region has been lost since, and no other heir named. */
+  /** What was settled holds only if no region has been lost since, and no other attempt begun. */
   private List<Topology.Region> end(Topology frozen, Topology latest) {
-    int heirId = Losses.open(frozen).getFirst().heir();
-    boolean sameHeir =
-        Losses.open(frozen).stream()
-            .allMatch(
-                it ->
-                    latest.region(it.id()) instanceof Topology.Region now && now.heir() == heirId);
-    if (latest.era() != frozen.era() || !sameHeir) {
+    if (latest.losses() != frozen.losses() || latest.era() != frozen.era()) {
       throw new RecoveryFailed(
           "Another region was lost meanwhile, or another restore began. Repeat the command.");
     }
-    return Losses.advance(latest, Topology.Standing.RECOVERED, heirId);
+    return Losses.advance(latest, it -> it.with(Topology.Standing.RECOVERED, it.heir()));
   }
 }

@@ -104,7 +104,7 @@ final class Settlement {
         .read(
             witness.region,
             shard,
-            new Errand.Survey(topology.version()),
+            new Errand.Survey(topology.version(), topology.era()),
             Finding.Sightings.class,
             page -> seen.addAll(page.seen()))
         .thenCompose(
@@ -145,6 +145,7 @@ final class Settlement {
   private void decide(ActorId actor, Dossier dossier) {
     switch (Fate.of(topology, dossier.living, dossier.past)) {
       case Fate.Untouched _ -> {}
+      case Fate.Orphaned(Location at) -> publish(actor, dossier, at);
       case Fate.Alive(Location at) -> {
         boolean escaped =
             dossier.past.stream()
@@ -155,7 +156,7 @@ final class Settlement {
       case Fate.Stranded(Location lastKnown) when dossier.relic instanceof Relic relic -> {
         Witness home = homeFor(relic);
         Location at = lastKnown.restoredIn(home.region.id(), topology.era());
-        relic.snapshot().memories(actor).forEach(home.memories::add);
+        relic.snapshot().outcomes(relic.sighting(), at.era()).forEach(home.memories::add);
         home.actors.add(relic.snapshot().handover(actor, at));
         tally = tally.plus(new Restore.Tally(1, 0, 0));
         publish(actor, dossier, at);

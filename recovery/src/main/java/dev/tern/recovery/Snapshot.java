@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
@@ -87,8 +88,16 @@ final class Snapshot {
         List.of());
   }
 
-  Stream<Store.Entry> memories(ActorId actor) {
-    return under(Keys.memories(actor));
+  /** The outcomes that belong to an actor's state here, as it is to have them in a later era. */
+  Stream<Store.Entry> outcomes(Sighting held, int era) {
+    byte[] prefix = Keys.outcomes(held.actor(), held.location().era());
+    return under(prefix)
+        .map(
+            it -> {
+              CallId id =
+                  CallId.read(new Input(it.key(), prefix.length, it.key().length - prefix.length));
+              return new Store.Entry(Keys.outcome(held.actor(), era, id), it.value());
+            });
   }
 
   private Stream<Store.Entry> under(byte[] prefix) {

@@ -31,6 +31,10 @@ final class Registrar {
   /** A restart is no reason to change the topology. */
   private static final long RESEED_AFTER_MS = 10_000;
 
+  /** A restore needs every region that was a member when it began. */
+  private static final String AWAITS_RESTORE =
+      "The region cannot finish leaving until a restore has ended. If that was interrupted, repeat it.";
+
   private final WakingClock clock;
   private final Directory directory;
   private final MembershipSettings settings;
@@ -93,7 +97,7 @@ final class Registrar {
       return;
     }
     Region own = entryOf(topology, token);
-    Region wanted = own == null ? application(topology, token) : amendment(own);
+    Region wanted = own == null ? application(topology, token) : amendment(topology, own);
     if (wanted == null) {
       directory.topology(result -> answered(result, POLL_MS));
     } else {
@@ -142,12 +146,16 @@ final class Registrar {
     }
   }
 
-  private @Nullable Region amendment(Region own) {
+  private @Nullable Region amendment(Topology topology, Region own) {
     if (own.standing().lost()) {
       report(
           "This region has been declared lost, and will never serve again. Stop its nodes, and start new ones on empty disks.");
     }
-    if (own.standing() == Standing.LEAVING && emptiedShards() == Limits.SHARDS) {
+    if (own.standing() == Standing.LEAVING && topology.recovering()) {
+      report(AWAITS_RESTORE);
+    } else if (problem.equals(AWAITS_RESTORE)) {
+      problem = "";
+    } else if (own.standing() == Standing.LEAVING && emptiedShards() == Limits.SHARDS) {
       return new Region(own.id(), own.name(), Standing.LEFT, own.heir(), own.seeds(), own.token());
     }
     if (!own.standing().gone() && roll.steadyMs() >= RESEED_AFTER_MS) {

@@ -14,6 +14,8 @@ public record Topology(long version, List<Region> regions) {
 
   public static final int FIRST_REGION = 1;
 
+  private static final int ERAS_A_LOSS = 1 << 10;
+
   /** A region's standing. It only moves forward. */
   public enum Standing {
     ACTIVE,
@@ -50,15 +52,31 @@ public record Topology(long version, List<Region> regions) {
    * @param seeds hosts to ask for the region's assignment
    * @param token drawn at random and saved in the region's own store before it asks to join, so
    *     that it can tell its own entry from that of another incarnation of its name
+   * @param restore once it is lost, the latest attempt to restore it
    */
   public record Region(
-      int id, String name, Standing standing, int heir, List<Address> seeds, long token) {
+      int id,
+      String name,
+      Standing standing,
+      int heir,
+      List<Address> seeds,
+      long token,
+      RestoreAttempt restore) {
+    public Region(
+        int id, String name, Standing standing, int heir, List<Address> seeds, long token) {
+      this(id, name, standing, heir, seeds, token, RestoreAttempt.NONE);
+    }
+
     public Region(int id, String name, Standing standing, int heir, List<Address> seeds) {
       this(id, name, standing, heir, seeds, 0);
     }
 
     public Region with(Standing next, int nextHeir) {
-      return new Region(id, name, next, nextHeir, seeds, token);
+      return new Region(id, name, next, nextHeir, seeds, token, restore);
+    }
+
+    public Region restoredBy(RestoreAttempt attempt, int nextHeir) {
+      return new Region(id, name, Standing.RECOVERING, nextHeir, seeds, token, attempt);
     }
 
     /**
@@ -98,11 +116,31 @@ public record Topology(long version, List<Region> regions) {
         && (it.standing().lost() || (it.standing() == Standing.LEFT && passesLoss(it.heir())));
   }
 
-  /**
-   * How many regions have been lost. An actor that is restored begins this {@link Location#era}.
-   */
-  public int era() {
+  /** How many regions have been lost. */
+  public int losses() {
     return (int) regions.stream().filter(it -> it.standing().lost()).count();
+  }
+
+  /** The last attempt at a restore that has begun, whether or not it has ended. */
+  public RestoreAttempt latestRestore() {
+    RestoreAttempt latest = RestoreAttempt.NONE;
+    for (Region region : regions) {
+      latest = region.restore().era() > latest.era() ? region.restore() : latest;
+    }
+    return latest;
+  }
+
+  /** The latest {@link Location#era} that any actor can be in. */
+  public int era() {
+    return latestRestore().era();
+  }
+
+  /**
+   * The era for another attempt at a restore. A cluster that succeeds another counts all of that
+   * one's regions as lost, and so begins above every era in its backups.
+   */
+  public int nextEra() {
+    return Math.max(era() + 1, ERAS_A_LOSS * losses());
   }
 
   /** How many of the lost regions have been recovered. */
@@ -154,7 +192,8 @@ public record Topology(long version, List<Region> regions) {
         in.readEnum(Standing.values()),
         in.readVarInt(),
         in.readList(Address::read),
-        in.readLong());
+        in.readLong(),
+        RestoreAttempt.read(in));
   }
 
   public void write(Output out) {
@@ -166,5 +205,6 @@ public record Topology(long version, List<Region> regions) {
     out.writeVarLong(region.heir())
         .writeList(region.seeds(), Address::write)
         .writeLong(region.token());
+    region.restore().write(out);
   }
 }

@@ -29,7 +29,7 @@ final class Mailbag {
   /**
    * Each era has numbers of its own, so an actor that was restored from a backup uses none again.
    */
-  private static final int ERA_SHIFT = 48;
+  private static final int ERA_SHIFT = 40;
 
   private record Reply(Channel channel, Delivery sent, Acknowledgement acknowledgement) {}
 

@@ -176,10 +176,16 @@ final class Tenancy {
     }
   }
 
-  /** Starts emptying the shard, if the region is leaving. */
+  /**
+   * Starts emptying the shard, if the region is leaving. That waits for a restore, whose heir this
+   * region may be: a pointer that came after the shard had passed its own on would be lost with it.
+   */
   void departIfLeaving(Exodus exodus) {
     Cluster cluster = shard.site().cluster();
     Topology.Region own = cluster.topology().region(cluster.region());
+    if (cluster.topology().recovering()) {
+      return;
+    }
     if (departure == null && own != null && own.standing() == Topology.Standing.LEAVING) {
       departure =
           new Departure(

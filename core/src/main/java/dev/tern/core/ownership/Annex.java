@@ -167,6 +167,6 @@ final class Annex {
   }
 
   private byte[] key(long client, long generation) {
-    return Keys.memory(id, 0, CallId.numbered(client, generation));
+    return Keys.outcome(id, home.location().era(), CallId.numbered(client, generation));
   }
 }

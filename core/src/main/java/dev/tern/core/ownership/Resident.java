@@ -150,7 +150,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     shard
         .memories()
         .recall(
-            Keys.memory(id, 0, call),
+            outcomeKey(call),
             home.<@Nullable Memory>pinned(
                 memory -> {
                   if (!home.houses(this)) {
@@ -241,6 +241,10 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     if (sequencer != null) {
       sequencer.savedAside(versionBefore, change);
     }
+  }
+
+  private byte[] outcomeKey(CallId call) {
+    return Keys.outcome(id, home.location().era(), call);
   }
 
   private Affairs openAffairs() {
@@ -368,7 +372,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         }
         any = true;
         if (call.id().named()) {
-          shard.memories().keep(Keys.memory(id, 0, call.id()), call.method(), answers[index]);
+          shard.memories().keep(outcomeKey(call.id()), call.method(), answers[index]);
           memoriesUntilS = nowS + Outcomes.KEPT_S;
         } else {
           clientele.add(call, answers[index], nowS);

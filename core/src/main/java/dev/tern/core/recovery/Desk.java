@@ -55,8 +55,7 @@ public final class Desk {
       case Errand.Capture _ ->
           enter(request.shard(), answer, contents -> capture(contents.shard(), answer));
       case Errand.Survey it ->
-          enter(
-              request.shard(), answer, contents -> survey(contents, it.topologyVersion(), answer));
+          enter(request.shard(), answer, contents -> survey(contents, it, answer));
       case Errand.Turn it ->
           enter(request.shard(), answer, contents -> turn(contents.shard(), it, answer));
       case Errand.Install it ->
@@ -118,12 +117,16 @@ public final class Desk {
     }
   }
 
-  private void survey(Contents contents, long topologyVersion, Consumer<Finding> answer) {
-    if (site.cluster().topology().version() < topologyVersion) {
+  private void survey(Contents contents, Errand.Survey errand, Consumer<Finding> answer) {
+    if (site.cluster().topology().version() < errand.topologyVersion()) {
       answer.accept(new Finding.Trouble("the host has not yet heard of the restore", false));
       return;
     }
-    Survey survey = new Survey(contents, catalog);
+    Survey survey = new Survey(contents, catalog, errand.era());
+    if (survey.overtaken()) {
+      answer.accept(Survey.OVERTAKEN);
+      return;
+    }
     surveys.put(contents.shard().number(), survey);
     survey.start(answer);
   }

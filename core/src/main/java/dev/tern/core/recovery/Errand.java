@@ -16,9 +16,12 @@ public sealed interface Errand {
 
   /**
    * Binds a shard to a topology in which a restore is under way, and begins to read its sightings.
-   * It ends the session of any earlier survey, so of two rival restores only one can install.
+   * It ends the session of any earlier survey, and is refused once a later attempt has begun, so of
+   * two rival restores only the later can install.
+   *
+   * @param era that of the attempt
    */
-  record Survey(long topologyVersion) implements Errand {}
+  record Survey(long topologyVersion, int era) implements Errand {}
 
   /** Asks for a session's next page. The first, which came with the session, is page 0. */
   record Turn(long session, int page) implements Errand {}

@@ -26,7 +26,8 @@ public sealed interface RecoveryMessage extends Message {
         case Errand.Look _ -> out.writeByte(0);
         case Errand.Propose it -> it.next().write(out.writeByte(1));
         case Errand.Capture _ -> out.writeByte(2);
-        case Errand.Survey it -> out.writeByte(3).writeVarLong(it.topologyVersion());
+        case Errand.Survey it ->
+            out.writeByte(3).writeVarLong(it.topologyVersion()).writeVarLong(it.era());
         case Errand.Turn it -> out.writeByte(4).writeVarLong(it.session()).writeVarLong(it.page());
         case Errand.Install it ->
             new Envelope(0, region, shard, it.parcel())
@@ -46,7 +47,7 @@ public sealed interface RecoveryMessage extends Message {
             case 0 -> new Errand.Look();
             case 1 -> new Errand.Propose(Topology.read(in));
             case 2 -> new Errand.Capture();
-            case 3 -> new Errand.Survey(in.readVarLong());
+            case 3 -> new Errand.Survey(in.readVarLong(), in.readVarInt());
             case 4 -> new Errand.Turn(in.readVarLong(), in.readVarInt());
             case 5 -> new Errand.Install(in.readVarLong(), parcelFor(shard, Envelope.read(in)));
 

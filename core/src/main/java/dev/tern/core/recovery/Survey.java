@@ -7,6 +7,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
+import dev.tern.core.Check;
 import dev.tern.core.copy.Copy;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
@@ -20,15 +21,24 @@ import java.util.stream.Stream;
 
 /** A shard's part in one attempt at a restore: it says what it knows, and takes what is found. */
 final class Survey extends Session {
+  static final Finding OVERTAKEN =
+      new Finding.Trouble(
+          "another restore has overtaken this one; if that fails, repeat the command", true);
+
   private final Contents contents;
   private final Catalog catalog;
   private final int era;
 
-  Survey(Contents contents, Catalog catalog) {
+  Survey(Contents contents, Catalog catalog, int era) {
     super(contents.shard(), List.of(Keys.images(Keys.Role.HOME), Keys.images(Keys.Role.COPY)));
     this.contents = contents;
     this.catalog = catalog;
-    this.era = topology().era();
+    this.era = era;
+  }
+
+  /** Whether the attempt that this is part of has ended, or a later one has begun. */
+  boolean overtaken() {
+    return !topology().recovering() || topology().era() != era;
   }
 
   void start(Consumer<Finding> answer) {
@@ -71,9 +81,8 @@ final class Survey extends Session {
   }
 
   void install(ShardMessage parcel, Consumer<Finding> answer) {
-    if (!topology().recovering() || topology().era() != era) {
-      answer.accept(
-          new Finding.Trouble("another restore has overtaken this one; repeat the command", true));
+    if (overtaken()) {
+      answer.accept(OVERTAKEN);
     } else if (shard.storeTrouble() instanceof Answer.Refused trouble) {
       answer.accept(new Finding.Trouble(trouble.reason(), false));
     } else if (parcel instanceof ShardMessage.Handover actor) {
@@ -89,34 +98,32 @@ final class Survey extends Session {
     if (!hosts(actor.actor(), answer)) {
       return;
     }
-    if (shard.sealed()) {
-      answer.accept(new Finding.Trouble("this region is leaving; restore into another", true));
-      return;
-    }
-    Runnable settle =
-        () ->
-            contents
-                .ownership()
-                .visit(
-                    actor.actor(),
-                    home -> {
-                      home.install(actor);
-                      shard.afterCommit(() -> answer.accept(new Finding.Done()));
-                    });
-    if (topology().awaitsDirectory() && actor.actor().birthRegion() == 0) {
-      claimForFormerRegion(actor.actor(), settle, answer);
-    } else {
-      settle.run();
-    }
+    Check.that(!shard.sealed(), "a shard was sealed during a restore that gives it actors");
+    contents
+        .ownership()
+        .visit(
+            actor.actor(),
+            home -> {
+              home.install(actor);
+              shard.afterCommit(() -> answer.accept(new Finding.Done()));
+            });
   }
 
-  /** Makes sure that a new directory never gives the name away. The trail leads to the heir. */
-  private void claimForFormerRegion(ActorId actor, Runnable then, Consumer<Finding> answer) {
+  /**
+   * Makes sure that a new directory never gives away a name that the former cluster used, whether
+   * or not its actor was found. The heir is left a pointer to each, and the claim leads to the
+   * heir.
+   */
+  private void reserveName(ShardMessage.Moved pointer, Runnable then, Consumer<Finding> answer) {
+    if (!topology().awaitsDirectory() || pointer.actor().birthRegion() != 0) {
+      then.run();
+      return;
+    }
     shard
         .site()
         .directory()
         .claim(
-            actor,
+            pointer.actor(),
             Topology.FIRST_REGION,
             result -> {
               switch (result) {
@@ -147,7 +154,7 @@ final class Survey extends Session {
               pointer.actor(),
               home -> {
                 home.inherit(pointer.location());
-                tellCopy(pointer, saved);
+                tellCopy(pointer, () -> reserveName(pointer, saved, answer));
               });
     }
     saved.run();

@@ -67,7 +67,22 @@ public final class Keys {
     return start(MEMORY, actor).toBytes();
   }
 
-  /** The key of a call's outcome. The region is 0 for ids that hold in every region. */
+  /**
+   * The key of an outcome that belongs to the actor's state, and so holds in every region. It names
+   * the era, because every region that the actor has left keeps such outcomes for a while, and a
+   * restore may have taken the actor back to before them.
+   */
+  public static byte[] outcome(ActorId actor, int era, CallId id) {
+    Output key = startOutcome(actor, era);
+    id.write(key);
+    return key.toBytes();
+  }
+
+  public static byte[] outcomes(ActorId actor, int era) {
+    return startOutcome(actor, era).toBytes();
+  }
+
+  /** The key of the outcome of a call whose id holds in one region alone. */
   public static byte[] memory(ActorId actor, int region, CallId id) {
     Output key = start(MEMORY, actor).writeVarLong(region);
     id.write(key);
@@ -155,6 +170,11 @@ public final class Keys {
     byte[] end = Arrays.copyOf(prefix, last + 1);
     end[last]++;
     return end;
+  }
+
+  /** No region has the id 0. */
+  private static Output startOutcome(ActorId actor, int era) {
+    return start(MEMORY, actor).writeVarLong(0).writeVarLong(era);
   }
 
   private static Output start(char letter, ActorId actor) {
