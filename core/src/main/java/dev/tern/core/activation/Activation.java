@@ -3,6 +3,7 @@ package dev.tern.core.activation;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.Check;
 import dev.tern.core.shard.Chores;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Outbox;
@@ -97,6 +98,7 @@ public abstract class Activation implements Chores.Chore {
       unpin();
       return;
     }
+    Check.that(phase != Phase.RESTING, "a turn was given to an activation that has gone to rest");
     if (deferred == null) {
       deferred = new ArrayList<>();
     }
@@ -134,6 +136,8 @@ public abstract class Activation implements Chores.Chore {
    * it.
    */
   protected final void save(byte[] header, byte[] state, byte @Nullable [] change) {
+    Check.that(
+        phase == Phase.READY, "an actor was saved before it was loaded, or after it went to rest");
     Output value = site.scratch().truncate(0);
     image = (shard.tapped() ? Image.ABSENT : image).next(header, state, change, value);
     imageChanged = true;
@@ -257,6 +261,7 @@ public abstract class Activation implements Chores.Chore {
   }
 
   private void unpin() {
+    Check.that(pins > 0, "an activation was unpinned more often than it was pinned");
     pins--;
     if (unfinished()) {
       enlist();
@@ -280,6 +285,8 @@ public abstract class Activation implements Chores.Chore {
   }
 
   private void rest() {
+    Check.that(
+        pins == 0 && unconfirmedSaves == 0, "an actor went to rest while in use or unconfirmed");
     phase = Phase.RESTING;
     enlisted = false;
     site.lingering().take(-lingeringBytes);

@@ -2,6 +2,7 @@ package dev.tern.core.activation;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
+import dev.tern.core.Check;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
@@ -111,7 +112,9 @@ public final class Activations<A extends Activation> {
    * again.
    */
   void rest(Activation activation, @Nullable Image changed) {
-    active.remove(activation.id);
+    Activation removed = active.remove(activation.id);
+    Check.that(
+        removed == activation || shard.closed(), "an actor had two activations in one shard");
     if (changed != null) {
       resting.put(activation.id, changed, shard.clockS());
     }

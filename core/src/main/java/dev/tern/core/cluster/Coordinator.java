@@ -1,5 +1,6 @@
 package dev.tern.core.cluster;
 
+import dev.tern.core.Check;
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.ClusterMessage.Heartbeat;
 import dev.tern.core.cluster.ClusterMessage.Load;
@@ -248,6 +249,9 @@ final class Coordinator {
    */
   private void save(Charter last, Charter draft, boolean byChoice) {
     Charter next = draft.withTopology(chart.topology());
+    Check.that(
+        next.assignment().number() >= last.assignment().number(),
+        "the number of an assignment fell");
     long startMs = clock.nowMs();
     saving = true;
     lastNumber = Math.max(lastNumber, next.assignment().number());

@@ -2,6 +2,7 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
+import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.call.CallMessage;
@@ -231,9 +232,11 @@ public final class Copy extends Activation {
       subscription.end();
       saves.soon();
     }
+    // A push from beyond the journal answers a successor. The acknowledgement then meets the fence.
     if (subscription.number() != 0
         && push.version() >= prefix.version()
-        && push.position() >= journal.resolved()) {
+        && push.position() >= journal.resolved()
+        && push.position() <= journal.accepted()) {
       if (!advance(push)) {
         site.stats().add(Stats.Event.PUSH_GAP);
         return;
@@ -279,6 +282,9 @@ public final class Copy extends Activation {
 
   /** Caches the prefix and trims the journal in one batch, and returns the header's size. */
   private int persist() {
+    Check.that(
+        journal.resolved() <= journal.accepted(),
+        "a copy has verdicts on updates that it never accepted");
     savedUsedAtS = usedAtS;
     tidyAtS = shard.clockS() + TIDY_EVERY_S;
     CopyHeader header =

@@ -2,6 +2,7 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.call.Answers;
 import dev.tern.core.link.Retry;
@@ -163,6 +164,7 @@ final class Journal {
 
   /** Takes up a batch that an earlier epoch journaled. */
   void restore(Batch batch) {
+    Check.that(batch.first() == accepted + 1, "a stored journal has a gap, or a batch twice");
     batch.forEach((update, _) -> note(update));
     journaled(link(batch));
   }
@@ -193,6 +195,7 @@ final class Journal {
     if (position == resolved) {
       return;
     }
+    Check.that(position > resolved, "an update lost its verdict");
     shard.site().stats().addBacklog(resolved - position);
     resolved = position;
     for (; oldest != null && oldest.last <= position; oldest = oldest.next) {

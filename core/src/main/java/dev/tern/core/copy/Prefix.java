@@ -4,6 +4,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.Check;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.state.Delta;
@@ -76,6 +77,7 @@ final class Prefix {
 
   /** Takes a push's steps. If its checksum then differs, stays as it was and returns false. */
   boolean advance(Push push) {
+    Check.that(push.version() >= version, "the confirmed prefix of a copy grew shorter");
     List<Step> steps = stepsOf(push);
     byte[] next = state;
     for (Step step : steps) {

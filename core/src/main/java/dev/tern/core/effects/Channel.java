@@ -3,6 +3,7 @@ package dev.tern.core.effects;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.Check;
 import dev.tern.core.effects.Delivery.Acknowledgement;
 import dev.tern.core.state.Effect.Send;
 import java.util.ArrayDeque;
@@ -47,6 +48,9 @@ final class Channel {
   }
 
   void add(long number, Send letter, long wallMs) {
+    Check.that(
+        letters.isEmpty() || number > letters.getLast().number,
+        "letters were numbered out of order");
     dueMs = waitMs == 0 ? Long.MIN_VALUE : dueMs;
     letters.add(new Numbered(number, letter));
     weightBytes += letter.weightBytes();

@@ -3,6 +3,7 @@ package dev.tern.core.effects;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.Check;
 import dev.tern.core.effects.Delivery.Acknowledgement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -58,6 +59,7 @@ final class Senders {
   /** Takes note of the next letter of an admitted delivery. */
   void hadTurn(ActorId from, long number, boolean applied) {
     Sender sender = Objects.requireNonNull(senders.get(from));
+    Check.that(number > sender.through, "a letter had two turns, or came out of order");
     sender.through = number;
     if (!applied) {
       sender.rejected.add(number);

@@ -83,7 +83,8 @@ public final class Host implements Tenant {
             new Budget(memory / 16),
             new Budget(working),
             new Output(4096),
-            settings.leaseMs());
+            settings.leaseMs(),
+            settings.thresholds());
     meters = new Meters(loop);
     Slumber slumber = new Slumber(loop);
     caller = new Caller(loop, network, cluster, CallerSettings.withinHost(), slumber);

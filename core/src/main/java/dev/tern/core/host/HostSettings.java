@@ -1,5 +1,7 @@
 package dev.tern.core.host;
 
+import dev.tern.core.shard.Thresholds;
+
 /**
  * How one host spends memory and time.
  *
@@ -12,24 +14,33 @@ package dev.tern.core.host;
  * @param leaveS the time over which to hand the actors to the heir, if the region leaves
  */
 public record HostSettings(
-    long memoryBytes, long commitIntervalNanos, long idleS, long leaseMs, long leaveS) {
+    long memoryBytes,
+    long commitIntervalNanos,
+    long idleS,
+    long leaseMs,
+    long leaveS,
+    Thresholds thresholds) {
   public static HostSettings defaults(long memoryBytes) {
-    return new HostSettings(memoryBytes, 6_000_000, 30 * 60, 0, 30);
+    return new HostSettings(memoryBytes, 6_000_000, 30 * 60, 0, 30, Thresholds.DEFAULTS);
   }
 
   public HostSettings withCommitIntervalNanos(long nanos) {
-    return new HostSettings(memoryBytes, nanos, idleS, leaseMs, leaveS);
+    return new HostSettings(memoryBytes, nanos, idleS, leaseMs, leaveS, thresholds);
   }
 
   public HostSettings withIdleS(long seconds) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, seconds, leaseMs, leaveS);
+    return new HostSettings(memoryBytes, commitIntervalNanos, seconds, leaseMs, leaveS, thresholds);
   }
 
   public HostSettings withLeaseMs(long ms) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, idleS, ms, leaveS);
+    return new HostSettings(memoryBytes, commitIntervalNanos, idleS, ms, leaveS, thresholds);
   }
 
   public HostSettings withLeaveS(long seconds) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, idleS, leaseMs, seconds);
+    return new HostSettings(memoryBytes, commitIntervalNanos, idleS, leaseMs, seconds, thresholds);
+  }
+
+  public HostSettings withThresholds(Thresholds sizes) {
+    return new HostSettings(memoryBytes, commitIntervalNanos, idleS, leaseMs, leaveS, sizes);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.core.host;
 
+import dev.tern.core.Check;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.Lane;
@@ -177,14 +178,19 @@ final class Slot {
     if (shard != ended) {
       return;
     }
-    if (tenancy != null) {
-      tenancy.discard();
-    }
+    Tenancy contents = tenancy;
     shard = null;
     tenancy = null;
     landlord.closed();
     site.loop().scheduleMs(releases.isEmpty() ? RETAKE_MS : 0, this::fence);
     releases.forEach(site.loop()::execute);
     releases.clear();
+    if (contents != null) {
+      try {
+        contents.discard();
+      } catch (Check.Failed e) {
+        ended.fail(e);
+      }
+    }
   }
 }

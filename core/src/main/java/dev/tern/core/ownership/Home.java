@@ -5,6 +5,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.directory.Location;
@@ -249,6 +250,9 @@ public final class Home extends Activation {
   }
 
   void write(byte[] state, byte @Nullable [] change) {
+    Check.that(
+        (resident == null) == (standing == Standing.POINTER),
+        "a pointer holds an actor, or an owner holds none");
     save(header(), state, change);
   }
 
@@ -317,6 +321,7 @@ public final class Home extends Activation {
   }
 
   private void leavePointer() {
+    Check.that(standing == Standing.MOVING, "an actor was dropped that had not been given up");
     clearOutbox();
     standing = Standing.POINTER;
     resident = null;
@@ -332,6 +337,7 @@ public final class Home extends Activation {
   }
 
   private void settle(Location here) {
+    Check.that(here.generation() >= location.generation(), "the generation of an actor fell");
     standing = Standing.RESIDENT;
     location = here;
     resident = new Resident(this, shard, type, id);

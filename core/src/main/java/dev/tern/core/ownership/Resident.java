@@ -7,6 +7,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Check;
 import dev.tern.core.Limits;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
@@ -177,6 +178,9 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
 
   @Override
   public LiveState live() {
+    Check.that(
+        sequencer == null || !sequencer.stateIsLent(),
+        "the loop touched a state that another thread is ordering");
     if (live == null) {
       live = new LiveState(type, id, savedState(), version, shard.site().scratch());
     }
@@ -206,7 +210,9 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
 
   @Override
   public void saveLive(byte[] state, byte @Nullable [] change) {
+    Check.that(home.houses(this), "an actor was saved after it had been given up");
     if (live != null && live.version() != version) {
+      Check.that(live.version() > version, "the version of an actor fell");
       version = live.version();
       if (live.hasEffects() || type.expiryMs() > 0) {
         openAffairs().updated(live);

@@ -1,5 +1,6 @@
 package dev.tern.core.port;
 
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** One thread's worth of turns, with its clocks and its chance. */
@@ -31,6 +32,22 @@ public interface Loop {
   /** Starts work that may block on another thread, and returns false if there is no room for it. */
   default boolean offload(Runnable work) {
     return false;
+  }
+
+  /**
+   * As {@link #offload}, for work that is done when {@code step} returns false. The loop's own
+   * turns may run between any two steps, and in the simulator they do.
+   */
+  default boolean offloadSteps(BooleanSupplier step) {
+    return offload(() -> runSteps(step));
+  }
+
+  /** Does such work on the calling thread. */
+  static void runSteps(BooleanSupplier step) {
+    boolean more = true;
+    while (more) {
+      more = step.getAsBoolean();
+    }
   }
 
   default long millis() {

@@ -3,6 +3,7 @@ package dev.tern.core.sequencer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.Check;
 import dev.tern.core.activation.Pace;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.Conveyor;
@@ -36,9 +37,6 @@ public final class Feed {
   private static final int LIGHT_VERDICTS = 64;
 
   private static final int LIGHT_BYTES = 64 << 10;
-
-  /** Verdicts beyond this go ahead of their push, in messages of about this size. */
-  private static final int MESSAGE_BYTES = 60 << 10;
 
   private static final int SENT_BYTES_A_MS = 64 << 10;
 
@@ -252,9 +250,8 @@ public final class Feed {
     for (Follower follower : followers) {
       closePage(follower);
       if (!follower.unsaved.isEmpty()) {
-        follower.position = follower.unsaved.getLast().last();
         follower.unpushed = List.copyOf(follower.unsaved);
-        follower.unsaved.forEach(follower::keep);
+        follower.unsaved.forEach(follower::saved);
         follower.clearUnsaved();
       }
     }
@@ -278,6 +275,9 @@ public final class Feed {
   }
 
   private void push(Follower follower, int checksum) {
+    Check.that(
+        follower.unsaved.isEmpty() && follower.filling == null,
+        "a push left out verdicts that were given");
     long version = seat.savedVersion();
     List<Verdicts> fresh = follower.unpushed;
     follower.unpushed = List.of();
@@ -296,7 +296,7 @@ public final class Feed {
     List<byte[]> lastPages = new ArrayList<>(1);
     int lastBytes = 0;
     for (Verdicts page : pages) {
-      if (lastBytes >= MESSAGE_BYTES) {
+      if (lastBytes >= shard.site().thresholds().pushBytes()) {
         send(follower, new Ahead(id, lastPages), lastBytes);
         lastPages = new ArrayList<>(2);
         lastBytes = 0;

@@ -2,6 +2,7 @@ package dev.tern.core.sequencer;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Check;
 import dev.tern.core.link.Retry;
 import dev.tern.core.link.ShardMessage.Push;
 import java.util.ArrayDeque;
@@ -122,6 +123,13 @@ final class Follower {
     unsaved.clear();
     unsavedBytes = 0;
     unsavedRuns = 0;
+  }
+
+  /** Counts a page as saved. A region's updates are ordered one after another, each once. */
+  void saved(Verdicts page) {
+    Check.that(page.first() == position + 1, "verdicts were saved with a gap, or twice");
+    position = page.last();
+    keep(page);
   }
 
   void keep(Verdicts page) {

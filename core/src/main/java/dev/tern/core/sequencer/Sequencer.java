@@ -1,6 +1,7 @@
 package dev.tern.core.sequencer;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Pace;
 import dev.tern.core.directory.Location;
@@ -54,8 +55,6 @@ public final class Sequencer {
   private static final int MAX_UNSAVED_BYTES = 4 << 20;
 
   private static final int MAX_UNSAVED_RUNS = 8192;
-
-  private static final int PAGE_BYTES = 32 << 10;
 
   /** Every region stores each saved state, so a save is followed by a pause that fits its size. */
   private static final int SAVED_BYTES_A_MS = 4 << 10;
@@ -122,6 +121,11 @@ public final class Sequencer {
         }
       }
     }
+  }
+
+  /** Whether another thread has the running state, so that the loop must leave it alone. */
+  public boolean stateIsLent() {
+    return stint != null;
   }
 
   /** Asks for a turn in which the running state is the saved one; see {@link Seat#published}. */
@@ -198,7 +202,7 @@ public final class Sequencer {
         shard.afterCommit(activation.pinned(this::scheduleSlice));
         return;
       }
-      if (follower.waitingUpdates() >= worthAStint()) {
+      if (follower.waitingUpdates() >= shard.site().thresholds().offloadedUpdates()) {
         startStint(follower);
         return;
       }
@@ -222,20 +226,16 @@ public final class Sequencer {
             <= (shard.sealed() ? MAX_UNTAKEN_BYTES_WHEN_LEAVING : MAX_UNTAKEN_BYTES);
   }
 
-  /** Fewer on a host of under a megabyte, so that the simulator's small actors get here too. */
-  private long worthAStint() {
-    return Math.clamp(shard.site().resting().limitBytes() >> 10, 2, Stint.LEAST_UPDATES);
-  }
-
   private void startStint(Follower first) {
     List<Follower> inTurn = new ArrayList<>(feed.followers());
     Collections.rotate(inTurn, -inTurn.indexOf(first));
     inTurn.removeIf(follower -> !ready(follower));
     Stint started = new Stint(inTurn, stintUpdates);
+    LiveState lent = seat.live();
     stint = started;
     shard.site().stats().add(Stats.Event.ORDERED_ASIDE);
     Runnable ended = activation.pinned(() -> stintEnded(started));
-    started.start(shard.site().loop(), id, seat.live(), () -> shard.run(ended));
+    started.start(shard.site().loop(), id, lent, () -> shard.run(ended));
   }
 
   private void stintEnded(Stint ended) {
@@ -251,7 +251,8 @@ public final class Sequencer {
     stintUpdates = ended.nextUpdates(shard.site().loop().nanos());
     for (Stint.Ruled ruled : ended.done()) {
       Follower from = ruled.ruling().from;
-      from.inbox.remove();
+      Batch ordered = from.inbox.remove();
+      Check.that(ordered == ruled.ruling().batch, "an inbox changed while it was being ordered");
       feed.closePage(from);
       from.filling = ruled.page();
       feed.closePage(from);
@@ -320,7 +321,7 @@ public final class Sequencer {
       from.filling = new Verdicts.Builder(id, from.region, ruling.batch);
     }
     ruling.run(seat.live(), from.filling, checkingSize);
-    if (from.filling.weightBytes() >= PAGE_BYTES) {
+    if (from.filling.weightBytes() >= shard.site().thresholds().verdictPageBytes()) {
       feed.closePage(from);
     }
   }

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * ended. The batches stay in their inboxes meanwhile, so a stint can be abandoned, with its state.
  */
 final class Stint {
-  /** Fewer updates take less time than handing them over and back. */
   static final int LEAST_UPDATES = 512;
 
   private static final int MOST_UPDATES = 32_768;
@@ -33,6 +33,7 @@ final class Stint {
   private final List<Ruling> planned = new ArrayList<>();
   private final List<Ruled> done = new ArrayList<>();
   private int plannedUpdates;
+  private int verdictBytes;
   private long beganNanos;
   private @Nullable Throwable failure;
 
@@ -54,17 +55,20 @@ final class Stint {
   void start(Loop loop, ActorId id, LiveState live, Runnable ended) {
     beganNanos = loop.nanos();
     live.useOwnScratch();
-    Runnable work =
+    BooleanSupplier step =
         () -> {
           try {
-            run(id, live);
+            if (runNext(id, live)) {
+              return true;
+            }
           } catch (RuntimeException | Error e) {
             failure = e;
           }
           loop.execute(ended);
+          return false;
         };
-    if (!loop.offload(work)) {
-      work.run();
+    if (!loop.offloadSteps(step)) {
+      Loop.runSteps(step);
     }
   }
 
@@ -82,16 +86,15 @@ final class Stint {
     return Math.clamp(fitting, LEAST_UPDATES, MOST_UPDATES);
   }
 
-  private void run(ActorId id, LiveState live) {
-    int verdictBytes = 0;
-    for (Ruling ruling : planned) {
-      Verdicts.Builder page = new Verdicts.Builder(id, ruling.from.region, ruling.batch);
-      ruling.run(live, page, false);
-      done.add(new Ruled(ruling, page));
-      verdictBytes += page.weightBytes();
-      if (ruling.metUnknownMethod() || verdictBytes >= MOST_VERDICT_BYTES) {
-        return;
-      }
-    }
+  /** Runs one batch, and returns whether another should follow. */
+  private boolean runNext(ActorId id, LiveState live) {
+    Ruling ruling = planned.get(done.size());
+    Verdicts.Builder page = new Verdicts.Builder(id, ruling.from.region, ruling.batch);
+    ruling.run(live, page, false);
+    done.add(new Ruled(ruling, page));
+    verdictBytes += page.weightBytes();
+    return done.size() < planned.size()
+        && !ruling.metUnknownMethod()
+        && verdictBytes < MOST_VERDICT_BYTES;
   }
 }

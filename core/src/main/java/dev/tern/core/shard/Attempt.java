@@ -180,11 +180,12 @@ public final class Attempt implements Runnable {
   }
 
   private boolean close(@Nullable Answer answer) {
-    if (list == null) {
+    Attempts open = list;
+    if (open == null) {
       return false;
     }
-    list.close(this, answer);
     list = null;
+    open.close(this, answer);
     if (probe != null) {
       probe.end(answer);
     }

@@ -1,5 +1,7 @@
 package dev.tern.core.shard;
 
+import dev.tern.core.Check;
+
 /** A bound on the bytes of one kind that a host holds. */
 public final class Budget {
   private final long limitBytes;
@@ -11,7 +13,10 @@ public final class Budget {
 
   /** Takes bytes, or with a negative count gives them back. */
   public void take(long bytes) {
-    usedBytes += bytes;
+    long left = usedBytes + bytes;
+    // The count is mended first, so that one mistake does not fail every later turn of the host.
+    usedBytes = Math.max(0, left);
+    Check.that(left >= 0, "more bytes were given back to a budget than were taken");
   }
 
   public boolean exceeded() {

@@ -1,6 +1,7 @@
 package dev.tern.core.shard;
 
 import dev.tern.api.spi.Output;
+import dev.tern.core.Check;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import java.util.ArrayDeque;
@@ -21,11 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lane {
   private static final int MAX_IN_FLIGHT = 8;
-
-  /**
-   * A commit this large leaves even if the pipeline is full, so that it stays fit for one message.
-   */
-  private static final int LARGE_COMMIT_BYTES = 4 << 20;
 
   private static final long STALLED_AFTER_NANOS = 2_500_000_000L;
   private static final long LONGEST_INTERVAL_NANOS = 50_000_000;
@@ -100,7 +96,9 @@ public final class Lane {
 
   private void scheduleSeal() {
     boolean blocked = flights.size() >= MAX_IN_FLIGHT || draining;
-    if (sealScheduled || touched.isEmpty() || (blocked && openBytes < LARGE_COMMIT_BYTES)) {
+    if (sealScheduled
+        || touched.isEmpty()
+        || (blocked && openBytes < site.thresholds().commitBytes())) {
       return;
     }
     sealScheduled = true;
@@ -131,7 +129,7 @@ public final class Lane {
     OutputGate outputs = gate;
     touched = new ArrayList<>();
     gate = new OutputGate();
-    site.unconfirmed().take(-openBytes);
+    giveBack(openBytes, shards);
     openBytes = 0;
     sealed++;
     lastSealNanos = site.loop().nanos();
@@ -144,7 +142,7 @@ public final class Lane {
     for (int i = 0; i < shards.size(); i++) {
       writes |= shards.get(i).sealBatch(packed);
       boolean last = i == shards.size() - 1;
-      if (last || packed.size() > LARGE_COMMIT_BYTES) {
+      if (last || packed.size() > site.thresholds().commitBytes()) {
         Flight flight =
             new Flight(
                 new Commit(packed.toBytes()),
@@ -220,7 +218,7 @@ public final class Lane {
   }
 
   private void confirm(Flight flight) {
-    site.unconfirmed().take(-flight.commit.bytes().length);
+    giveBack(flight.commit.bytes().length, flight.shards);
     long tookNanos = site.loop().nanos() - flight.sealedNanos;
     if (flight.writes) {
       site.stats().commits().record(tookNanos / 1000, 1);
@@ -239,10 +237,20 @@ public final class Lane {
       if (stale.get(shard.number())) {
         shard.fencedOut();
       } else {
-        shard.confirmed(flight.sequences[i], flight.sealedNanos);
+        long sequence = flight.sequences[i];
+        shard.run(() -> shard.confirmed(sequence, flight.sealedNanos));
       }
     }
     flight.gate.open();
+  }
+
+  /** A miscount ends the epochs of the shards that were counted, and the lane goes on. */
+  private void giveBack(long bytes, List<Shard> counted) {
+    try {
+      site.unconfirmed().take(-bytes);
+    } catch (Check.Failed e) {
+      counted.forEach(shard -> shard.fail(e));
+    }
   }
 
   /** A commit or fence check on its way. */

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.Check;
 import dev.tern.core.Limits;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
@@ -270,11 +271,16 @@ public final class Shard {
     try {
       turn.run();
     } catch (RuntimeException | Error e) {
-      LOG.error(
-          "shard {} failed in epoch {}, and will be reloaded from the store", number, epoch, e);
-      site.stats().add(Stats.Event.SHARD_CRASHED);
-      lose();
+      fail(e);
     }
+  }
+
+  /** Gives up the epoch, because what is in memory can no longer be trusted. */
+  public void fail(Throwable cause) {
+    LOG.error(
+        "shard {} failed in epoch {}, and will be reloaded from the store", number, epoch, cause);
+    site.stats().add(Stats.Event.SHARD_CRASHED);
+    lose();
   }
 
   /** Ends the epoch here. What is not yet sealed is never written. */
@@ -323,6 +329,9 @@ public final class Shard {
   }
 
   void confirmed(long sequence, long sealedNanos) {
+    Check.that(
+        confirmedSequence <= sequence && sequence <= sealedSequence,
+        "a batch was confirmed out of order, or before it was sealed");
     tenure.confirmed(sealedNanos);
     confirmedSequence = sequence;
   }

@@ -34,4 +34,5 @@ public record Site(
     Budget queued,
     Budget unconfirmed,
     Output scratch,
-    long leaseMs) {}
+    long leaseMs,
+    Thresholds thresholds) {}

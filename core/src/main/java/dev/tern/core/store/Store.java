@@ -74,8 +74,8 @@ public interface Store {
   void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done);
 
   /**
-   * Reads the keys in {@code [from, to)}, as {@link #read} does, stopping after the entry that
-   * takes the page to {@code maxBytes}.
+   * Reads the keys in {@code [from, to)}, as {@link #read} does, stopping at the latest after the
+   * entry that takes the page to {@code maxBytes}. A page that says there is more is never empty.
    */
   void scan(Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done);
 }

@@ -1,6 +1,7 @@
 package dev.tern.core.watch;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.Check;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.CallMessage.Await;
@@ -193,6 +194,7 @@ final class Topic {
   }
 
   private void publish(Value fresh) {
+    Check.that(!ofHome || fresh.version() >= mark.version(), "a watched value went back in time");
     value = fresh;
     mark = topics.mark(fresh.version(), fresh.digest());
     charge();

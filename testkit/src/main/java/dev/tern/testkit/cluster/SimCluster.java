@@ -4,6 +4,7 @@ import dev.tern.core.Catalog;
 import dev.tern.core.access.Pass;
 import dev.tern.core.access.Rule;
 import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.Thresholds;
 import dev.tern.testkit.world.Internet;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimDirectory;
@@ -30,6 +31,7 @@ public final class SimCluster {
   List<Rule> rules = List.of();
   Pass pass = Pass.OPEN;
   int formerRegions;
+  Thresholds thresholds = Thresholds.DEFAULTS;
 
   public SimCluster(World world, Catalog catalog, Wiring wiring) {
     this.world = world;
@@ -74,6 +76,11 @@ public final class SimCluster {
   /** Founds the cluster as one into which another, with so many regions, will be restored. */
   public void succeed(int regions) {
     formerRegions = regions;
+  }
+
+  /** Gives these thresholds to every node that starts from now on. */
+  public void useThresholds(Thresholds sizes) {
+    thresholds = sizes;
   }
 
   /** Starts a region's nodes, which then ask to join. */

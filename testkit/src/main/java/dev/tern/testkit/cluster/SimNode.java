@@ -89,7 +89,9 @@ public final class SimNode {
               directory,
               membership,
               cluster.catalog,
-              cluster.wiring.settings(HostSettings.defaults(region.shape.memoryBytes())));
+              cluster.wiring.settings(
+                  HostSettings.defaults(region.shape.memoryBytes())
+                      .withThresholds(cluster.thresholds)));
       cluster.stats.add(host.stats());
       loops.add(new Run(loop, network, membership));
       loop.execute(() -> membership.start(host));

@@ -11,7 +11,9 @@ public sealed interface Intent {
     /** Only on a log of even length, so that its fate depends on the order. */
     IF_EVEN,
     /** It changes the state and then throws. */
-    NEVER
+    NEVER,
+    /** It leaves a state that is too large to be saved. */
+    TOO_LARGE
   }
 
   record Read(View view) implements Intent {}

@@ -2,6 +2,7 @@ package dev.tern.testkit.probe;
 
 import dev.tern.api.Context;
 import dev.tern.api.Rejected;
+import dev.tern.core.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +12,10 @@ final class Ledger {
   private final List<Long> log = new ArrayList<>();
   private byte[] padding = new byte[0];
   private long draws;
+
+  /** It is never read; it only has to be saved. */
+  @SuppressWarnings("unused")
+  private byte[] ballast = new byte[0];
 
   Sight append(Context context, long tag, int paddingBytes) {
     log.add(tag);
@@ -22,6 +27,11 @@ final class Ledger {
       padding[context.random().nextInt(padding.length)] += (byte) tag;
     }
     return sight();
+  }
+
+  Sight appendTooMuch(Context context, long tag) {
+    ballast = new byte[Limits.STATE_BYTES];
+    return append(context, tag, 0);
   }
 
   void requireEven() {

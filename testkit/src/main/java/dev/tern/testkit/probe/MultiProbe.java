@@ -27,6 +27,11 @@ public class MultiProbe {
     return ledger.appendAndThrow(context, tag);
   }
 
+  @Update
+  public Sight appendTooMuch(Context context, long tag) {
+    return ledger.appendTooMuch(context, tag);
+  }
+
   @Query
   public Sight look() {
     return ledger.sight();

@@ -31,6 +31,11 @@ public class SingleProbe {
     return ledger.appendAndThrow(context, tag);
   }
 
+  @Update
+  public Sight appendTooMuch(Context context, long tag) {
+    return ledger.appendTooMuch(context, tag);
+  }
+
   @Query
   public Sight look() {
     return ledger.sight();

@@ -6,9 +6,13 @@ enum Fault {
   /** A crash that no peer hears of. */
   POWER_LOSS,
   REGION_POWER_LOSS,
+  /** A crash in the very turn in which a node has sent a message; see {@link CrashTrigger}. */
+  CRASH_AFTER_SEND,
   /** Draining, exit and restart. */
   RESTART,
   PAUSE,
+  /** A node is short of CPU, so that its turns take time and calls queue up. */
+  STARVE,
   CLOCK_STEP,
   /** A node loses every other server, and keeps its clients. */
   ISOLATE,
@@ -40,6 +44,7 @@ enum Fault {
           POWER_LOSS,
           RESTART,
           PAUSE,
+          STARVE,
           CLOCK_STEP,
           ISOLATE,
           LOSE_PEERS,

@@ -32,6 +32,8 @@ final class Nemesis {
   private final List<Disturbance> disturbances = new ArrayList<>();
   private final Map<String, String> heirs = new HashMap<>();
   private final Set<SimNode> down = new HashSet<>();
+  private final CrashTrigger trigger;
+  private Consumer<SimNode> onStarve = _ -> {};
   private long stormEndsMs;
   private boolean joined;
   private boolean leaving;
@@ -42,6 +44,13 @@ final class Nemesis {
     this.cluster = cluster;
     this.shape = shape;
     this.onJoin = onJoin;
+    this.trigger = new CrashTrigger(world);
+    cluster.internet().onSend(trigger::sent);
+  }
+
+  /** Sets who is told of a node that has just been left short of CPU. */
+  void onStarve(Consumer<SimNode> listener) {
+    onStarve = listener;
   }
 
   List<Disturbance> disturbances() {
@@ -71,7 +80,6 @@ final class Nemesis {
 
   /** Cuts the power to every node at once, and restores it. */
   void blackout() {
-    stormEndsMs = Long.MAX_VALUE;
     cluster.nodes().forEach(node -> takeDown(node, 500, SimNode::losePower));
   }
 
@@ -115,9 +123,15 @@ final class Nemesis {
       case CRASH -> takeDown(node, ms, SimNode::crash);
       case POWER_LOSS -> takeDown(node, ms, SimNode::losePower);
       case REGION_POWER_LOSS -> region.nodes().forEach(it -> takeDown(it, ms, SimNode::losePower));
+      case CRASH_AFTER_SEND -> trigger.arm(sender -> crashSender(sender, ms));
       case RESTART -> takeDown(node, ms, SimNode::stop);
       case PAUSE -> {
         node.process().pause(ms);
+        during(Kind.NODE, node.name(), ms, () -> {});
+      }
+      case STARVE -> {
+        node.process().starve(ms, (long) Math.pow(10, world.random().nextDouble(4.5, 7.3)));
+        onStarve.accept(node);
         during(Kind.NODE, node.name(), ms, () -> {});
       }
       case CLOCK_STEP ->
@@ -174,6 +188,15 @@ final class Nemesis {
             down.remove(node);
           };
       during(Kind.NODE, node.name(), ms, restart);
+    }
+  }
+
+  private void crashSender(SimProcess sender, long ms) {
+    long leftMs = stormEndsMs - world.millis();
+    for (SimNode node : cluster.nodes()) {
+      if (node.process() == sender && leftMs > 0) {
+        takeDown(node, Math.min(ms, leftMs), SimNode::crash);
+      }
     }
   }
 

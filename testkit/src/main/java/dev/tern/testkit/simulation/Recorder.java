@@ -190,6 +190,10 @@ final class Recorder {
           subject.multi()
               ? MultiProbeRef.Requests.appendIfEven(key, tag, padding)
               : SingleProbeRef.Requests.appendIfEven(key, tag, padding);
+      case TOO_LARGE ->
+          subject.multi()
+              ? MultiProbeRef.Requests.appendTooMuch(key, tag)
+              : SingleProbeRef.Requests.appendTooMuch(key, tag);
       case NEVER ->
           subject.multi()
               ? MultiProbeRef.Requests.appendAndThrow(key, tag)

@@ -83,6 +83,7 @@ public final class Simulation {
     this.world = new World(seed);
     this.shape = resize.apply(Shape.draw(world.random()));
     this.cluster = new SimCluster(world, hasMarket(seed) ? PROBES_AND_TRADERS : PROBES, wiring);
+    SizeDraw.applyTo(cluster);
     if (seed % 2 != 0) {
       // One subject for all, because the clients repeat each other's keys and ask after receipts.
       cluster.secure(List.of(), Pass.until(Long.MAX_VALUE, Identity.of("game", "service")));
@@ -145,6 +146,7 @@ public final class Simulation {
       market.runUntilMs(world.millis() + 1000 + shape.stormMs());
     }
     world.runForMs(1000);
+    nemesis.onStarve(node -> workload.rush(node.region()));
     nemesis.unleash();
     world.runForMs(shape.stormMs() + 1);
   }

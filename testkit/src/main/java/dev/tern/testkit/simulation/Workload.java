@@ -52,6 +52,7 @@ final class Workload {
   private final double paddedShare;
   private final boolean crowded;
   private int floodsLeft;
+  private int oversizedLeft;
   private long lastTag;
   private int lastName;
 
@@ -65,6 +66,7 @@ final class Workload {
     this.paddedShare = share();
     this.crowded = world.random().nextBoolean();
     this.floodsLeft = world.chance(0.1) ? 2 : 0;
+    this.oversizedLeft = world.chance(0.05) ? 2 : 0;
     addSteps(6, this::append);
     addSteps(4, this::read);
     for (Consumer<SimClient> step :
@@ -114,6 +116,23 @@ final class Workload {
     }
   }
 
+  /**
+   * Now and then, makes so many calls at once in a region that a slow host there must shed some.
+   */
+  void rush(SimRegion region) {
+    List<SimClient> local = clients().stream().filter(it -> it.region() == region).toList();
+    if (!local.isEmpty() && world.chance(0.15)) {
+      SimClient client = pick(local);
+      for (int i = 0; i < FLOOD_CALLS; i++) {
+        if (i % 4 == 0 && !spectators.contains(client)) {
+          append(client);
+        } else {
+          read(client);
+        }
+      }
+    }
+  }
+
   long nextTag() {
     return ++lastTag;
   }
@@ -130,6 +149,10 @@ final class Workload {
   private void append(SimClient client, Subject subject) {
     int draw = world.random().nextInt(10);
     Rule rule = draw == 0 ? Rule.NEVER : draw == 1 ? Rule.IF_EVEN : Rule.ALWAYS;
+    if (oversizedLeft > 0 && world.chance(0.02)) {
+      oversizedLeft--;
+      rule = Rule.TOO_LARGE;
+    }
     long ifVersion = draw == 2 ? latestHeard(subject) : Request.ANY_VERSION;
     int padding =
         world.chance(paddedShare) ? PADDING_BYTES[world.random().nextInt(PADDING_BYTES.length)] : 0;

@@ -31,15 +31,15 @@ final class Errands {
    */
   <T> void run(
       Supplier<String> what, long workNanos, Supplier<Result<T>> effect, Consumer<Result<T>> done) {
-    long timeoutAtNanos = world.nanos() + TIMEOUT_NANOS;
+    long timeoutAtNanos = caller.nowNanos() + TIMEOUT_NANOS;
     Mishaps mishaps = links.mishaps();
     if (!store.reachableFrom(caller) || world.chance(mishaps.storeFails())) {
       fail("store: request failed", what, done);
       return;
     }
-    if (world.nanos() != lastSentNanos) {
-      lastSentNanos = world.nanos();
-      lastArrivalNanos = Math.max(lastArrivalNanos, world.nanos() + hopNanos() + workNanos);
+    if (caller.nowNanos() != lastSentNanos) {
+      lastSentNanos = caller.nowNanos();
+      lastArrivalNanos = Math.max(lastArrivalNanos, lastSentNanos + hopNanos() + workNanos);
     }
     long arrivalNanos = lastArrivalNanos;
     if (arrivalNanos >= timeoutAtNanos || world.chance(mishaps.storeLandsLate())) {

@@ -26,6 +26,7 @@ import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public final class Internet {
   private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
   private final Revivals revivals = new Revivals();
   private final Output scratch = new Output(4096);
+  private BiConsumer<SimProcess, Message> sendListener = (_, _) -> {};
 
   public Internet(World world, Links links) {
     this.world = world;
@@ -60,6 +62,11 @@ public final class Internet {
   /** The calls that were delivered twice, and accepted in two epochs. */
   public List<CallMessage.Call> revivedCalls() {
     return revivals.calls();
+  }
+
+  /** Sets the one listener that is shown each message, and its sender, as it leaves. */
+  public void onSend(BiConsumer<SimProcess, Message> listener) {
+    sendListener = listener;
   }
 
   /** Gives a loop of the process its network, and the address to it. */
@@ -244,6 +251,7 @@ public final class Internet {
         return false;
       }
       revivals.sent(to.address, message);
+      sendListener.accept(from.process, message);
       message.write(scratch.truncate(0));
       if (scratch.size() > Limits.MESSAGE_BYTES) {
         throw new IllegalArgumentException("a message has " + scratch.size() + " bytes");
@@ -283,10 +291,10 @@ public final class Internet {
 
     private void transmit(Packet packet) {
       // The messages of one turn travel together, as they do in a real write.
-      if (world.nanos() != lastSentNanos) {
-        lastSentNanos = world.nanos();
+      if (from.process.nowNanos() != lastSentNanos) {
+        lastSentNanos = from.process.nowNanos();
         lastArrivalNanos =
-            Math.max(lastArrivalNanos, world.nanos() + links.delayNanos(connection.distanceNanos));
+            Math.max(lastArrivalNanos, lastSentNanos + links.delayNanos(connection.distanceNanos));
       }
       Mishaps mishaps = from.process == to.process ? Mishaps.NONE : links.mishaps();
       if (befalls(mishaps.stall(), "network: stalled")) {

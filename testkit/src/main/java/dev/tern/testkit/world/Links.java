@@ -19,6 +19,7 @@ public final class Links {
   private final List<Cut> cuts = new ArrayList<>();
   private final List<Runnable> changeListeners = new ArrayList<>();
   private Mishaps mishaps = Mishaps.NONE;
+  private ReadBehavior readBehavior = ReadBehavior.LATEST;
 
   public Links(World world) {
     this.world = world;
@@ -30,6 +31,14 @@ public final class Links {
 
   public void setMishaps(Mishaps rates) {
     mishaps = rates;
+  }
+
+  ReadBehavior readBehavior() {
+    return readBehavior;
+  }
+
+  public void setReadBehavior(ReadBehavior behavior) {
+    readBehavior = behavior;
   }
 
   public void add(Cut cut) {

@@ -11,11 +11,13 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What a region's store holds, and the rules by which it changes. Every request is instant. */
 final class ShardTables {
   private static final class Table {
     final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+    final UndoLog undo = new UndoLog();
     long assignment = Long.MIN_VALUE;
     long epoch;
     long sequence;
@@ -47,25 +49,22 @@ final class ShardTables {
         : new Result.Ok<>(applier.stale.build().toArray());
   }
 
-  Result<Optional<byte[]>> read(Store.Mark mark, byte[] key) {
-    if (!covers(mark)) {
-      return new Result.Failed<>("the shard is not at the mark");
-    }
-    return new Result.Ok<>(
-        Optional.ofNullable(tables[mark.shard()].entries.get(key)).map(byte[]::clone));
+  /** {@code stale} asks for the oldest view that the mark allows. */
+  Result<Optional<byte[]>> read(Store.Mark mark, byte[] key, boolean stale) {
+    NavigableMap<byte[], byte[]> view = view(mark, key, Arrays.copyOf(key, key.length + 1), stale);
+    return view == null
+        ? new Result.Failed<>("the shard is not at the mark")
+        : new Result.Ok<>(Optional.ofNullable(view.get(key)).map(byte[]::clone));
   }
 
-  Result<Store.Page> scan(Store.Mark mark, byte[] from, byte[] to, int maxBytes) {
-    if (!covers(mark)) {
+  Result<Store.Page> scan(Store.Mark mark, byte[] from, byte[] to, int maxBytes, boolean stale) {
+    NavigableMap<byte[], byte[]> view = view(mark, from, to, stale);
+    if (view == null) {
       return new Result.Failed<>("the shard is not at the mark");
     }
     List<Store.Entry> page = new ArrayList<>();
     long bytes = 0;
-    for (Map.Entry<byte[], byte[]> entry :
-        tables[mark.shard()].entries.tailMap(from, true).entrySet()) {
-      if (Arrays.compareUnsigned(entry.getKey(), to) >= 0) {
-        break;
-      }
+    for (Map.Entry<byte[], byte[]> entry : view.entrySet()) {
       page.add(new Store.Entry(entry.getKey().clone(), entry.getValue().clone()));
       bytes += entry.getKey().length + entry.getValue().length;
       if (bytes >= maxBytes) {
@@ -75,9 +74,17 @@ final class ShardTables {
     return new Result.Ok<>(new Store.Page(page, false));
   }
 
-  private boolean covers(Store.Mark mark) {
+  /** The keys in {@code [from, to)}, or null if no view of the mark's epoch includes the mark. */
+  private @Nullable NavigableMap<byte[], byte[]> view(
+      Store.Mark mark, byte[] from, byte[] to, boolean stale) {
     Table table = tables[mark.shard()];
-    return table.epoch == mark.epoch() && table.sequence >= mark.sequence();
+    boolean current = table.epoch == mark.epoch() && table.sequence >= mark.sequence();
+    byte[] end = Arrays.compareUnsigned(from, to) < 0 ? to : from;
+    NavigableMap<byte[], byte[]> latest = table.entries.subMap(from, true, end, false);
+    if (stale && (current || table.epoch > mark.epoch()) && table.undo.reaches(mark)) {
+      return table.undo.viewAt(mark, latest, from, end);
+    }
+    return current ? latest : null;
   }
 
   private final class Applier implements Commit.Visitor {
@@ -118,6 +125,7 @@ final class ShardTables {
         int valueLength) {
       byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
       byte[] value = Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength);
+      table.undo.add(table.epoch, table.sequence, key, table.entries.get(key));
       switch (operation) {
         case PUT -> table.entries.put(key, value);
         case APPEND -> table.entries.merge(key, value, Applier::concatenate);

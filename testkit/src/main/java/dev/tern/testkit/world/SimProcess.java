@@ -1,8 +1,9 @@
 package dev.tern.testkit.world;
 
 import dev.tern.core.port.Loop;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** One run of one process. A restart is a new process of the same name. */
@@ -16,6 +17,7 @@ public final class SimProcess {
 
   private static final long WALL_ORIGIN_MS = 1_800_000_000_000L;
   private static final long MAX_BLOCKING_NANOS = 100 * World.MS;
+  private static final long MAX_STEP_NANOS = 20 * World.MS;
   private static final long MAX_TIMER_LAG_NANOS = 200_000;
 
   private final World world;
@@ -23,10 +25,16 @@ public final class SimProcess {
   private final String name;
   private final Role role;
   private final long originNanos;
-  private List<World.Event> overdue = new ArrayList<>();
+  private final Queue<World.Event> overdue = new ArrayDeque<>(0);
   private long wallStepMs;
   private boolean dead;
   private int pauses;
+  private boolean inTurn;
+  private long starvedUntilNanos;
+  private long readingNanos;
+
+  /** When the work that the process has begun will be over. Until then it begins no other. */
+  private long busyUntilNanos;
 
   public SimProcess(World world, String region, String name, Role role) {
     this.world = world;
@@ -65,6 +73,15 @@ public final class SimProcess {
     world.after(ms * World.MS, this::resume);
   }
 
+  /**
+   * Leaves the process short of CPU for a while. Its turns, which otherwise take no time, then take
+   * so long for each reading of a clock.
+   */
+  public void starve(long ms, long nanosAReading) {
+    starvedUntilNanos = world.nanos() + ms * World.MS;
+    readingNanos = nanosAReading;
+  }
+
   public void stepWallClock(long ms) {
     wallStepMs += ms;
   }
@@ -89,11 +106,25 @@ public final class SimProcess {
     return pauses == 0 && !dead;
   }
 
+  /** The world's time as the process has it: later, while a turn is taking time. */
+  long nowNanos() {
+    return Math.max(world.nanos(), busyUntilNanos);
+  }
+
+  void runTurn(Runnable task) {
+    inTurn = true;
+    task.run();
+    inTurn = false;
+    if (busyUntilNanos > world.nanos()) {
+      pauses++;
+      world.after(busyUntilNanos - world.nanos(), this::resume);
+    }
+  }
+
   private void resume() {
-    if (--pauses == 0) {
-      List<World.Event> missed = overdue;
-      overdue = new ArrayList<>();
-      missed.forEach(world::run);
+    pauses--;
+    while (pauses == 0 && !overdue.isEmpty()) {
+      world.run(overdue.remove());
     }
   }
 
@@ -106,12 +137,15 @@ public final class SimProcess {
 
     @Override
     public long nanos() {
-      return originNanos + world.nanos();
+      if (inTurn && nowNanos() < starvedUntilNanos) {
+        busyUntilNanos = Math.min(nowNanos() + readingNanos, starvedUntilNanos);
+      }
+      return originNanos + nowNanos();
     }
 
     @Override
     public long wallMs() {
-      return WALL_ORIGIN_MS + world.millis() + wallStepMs;
+      return WALL_ORIGIN_MS + nowNanos() / World.MS + wallStepMs;
     }
 
     @Override
@@ -131,10 +165,22 @@ public final class SimProcess {
     }
 
     @Override
+    public boolean offloadSteps(BooleanSupplier step) {
+      at(
+          world.nanos() + world.random().nextLong(MAX_STEP_NANOS),
+          () -> {
+            if (step.getAsBoolean()) {
+              world.count("loop: offloaded work went on in a later step");
+              offloadSteps(step);
+            }
+          });
+      return true;
+    }
+
+    @Override
     public Timer schedule(long delayNanos, Runnable task) {
       long lagNanos = 1 + world.random().nextLong(MAX_TIMER_LAG_NANOS);
-      return world.schedule(
-          SimProcess.this, world.nanos() + Math.max(0, delayNanos) + lagNanos, task);
+      return world.schedule(SimProcess.this, nowNanos() + Math.max(0, delayNanos) + lagNanos, task);
     }
   }
 }

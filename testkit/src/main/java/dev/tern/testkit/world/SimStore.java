@@ -47,6 +47,14 @@ public final class SimStore {
     return process.alive() && links.passes(caller, process);
   }
 
+  private boolean readsStale() {
+    boolean stale = world.chance(links.readBehavior().staleShare());
+    if (stale) {
+      world.count("store: read at its mark");
+    }
+    return stale;
+  }
+
   /** Reads travel apart from writes, so that they do not queue behind a slow disk. */
   private final class Adapter implements Store {
     private final Errands writes;
@@ -95,7 +103,10 @@ public final class SimStore {
     public void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
       byte[] sent = key.clone();
       reads.run(
-          () -> "read " + mark + " " + Describe.key(sent), 0, () -> tables.read(mark, sent), done);
+          () -> "read " + mark + " " + Describe.key(sent),
+          0,
+          () -> tables.read(mark, sent, readsStale()),
+          done);
     }
 
     @Override
@@ -105,7 +116,13 @@ public final class SimStore {
       reads.run(
           () -> "scan " + mark + " " + Describe.key(sentFrom),
           0,
-          () -> tables.scan(mark, sentFrom, sentTo, maxBytes),
+          () ->
+              tables.scan(
+                  mark,
+                  sentFrom,
+                  sentTo,
+                  Math.min(maxBytes, links.readBehavior().pageBytes()),
+                  readsStale()),
           done);
     }
   }

@@ -152,6 +152,10 @@ public final class World {
       throw new IllegalStateException("time stands still; the last turn was " + task);
     }
     digest(nanos);
-    task.run();
+    if (event.process == null) {
+      task.run();
+    } else {
+      event.process.runTurn(task);
+    }
   }
 }

@@ -16,13 +16,7 @@ final class SimulationTest {
    * reach.
    */
   private static final List<String> UNREACHED =
-      List.of(
-          "host: SHARD_CRASHED",
-          "host: CHECKSUM_MISMATCH",
-          "host: STATE_TOO_LARGE",
-          "host: CALL_DEFERRED",
-          "host: CALL_SHED",
-          "host: UNSUBSCRIBED");
+      List.of("host: SHARD_CRASHED", "host: CHECKSUM_MISMATCH", "host: UNSUBSCRIBED");
 
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {

@@ -1,0 +1,31 @@
+package dev.tern.testkit.simulation;
+
+import dev.tern.core.shard.Thresholds;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.world.ReadBehavior;
+import java.util.random.RandomGenerator;
+
+/** Draws, for a whole run, sizes and habits that are legal and seldom met. */
+public final class SizeDraw {
+  private SizeDraw() {}
+
+  /** Call this before any node starts. */
+  public static void applyTo(SimCluster cluster) {
+    RandomGenerator random = cluster.world().random();
+    Thresholds usual = Thresholds.DEFAULTS;
+    cluster.useThresholds(
+        new Thresholds(
+            tinyOr(usual.commitBytes(), 4096, random),
+            tinyOr(usual.verdictPageBytes(), 512, random),
+            tinyOr(usual.pushBytes(), 512, random),
+            tinyOr(usual.offloadedUpdates(), 4, random)));
+    cluster
+        .links()
+        .setReadBehavior(
+            new ReadBehavior(random.nextInt(3) / 2.0, tinyOr(Integer.MAX_VALUE, 1024, random)));
+  }
+
+  private static int tinyOr(int usual, int most, RandomGenerator random) {
+    return random.nextInt(3) == 0 ? random.nextInt(1, most + 1) : usual;
+  }
+}
