@@ -6,6 +6,9 @@
  *
  * <p>Invariant: no id that a client chose reaches an actor except through that client's {@link
  * dev.tern.core.access.Scope}.
+ *
+ * <p>It has no check, because a scoped id looks like any other. {@code AccessTest} tries every way
+ * in.
  */
 @NullMarked
 package dev.tern.core.access;

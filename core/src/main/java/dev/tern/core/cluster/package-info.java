@@ -8,6 +8,8 @@
  * host is also the {@code Coordinator}, with a {@code Roll} of live hosts, a {@code Balancer} and a
  * {@code Registrar} for the topology. The only thing written is its {@code Charter}, in the system
  * shard, and no assignment is announced before it is there.
+ *
+ * <p>{@code Coordinator} checks that the numbers of its assignments never fall.
  */
 @NullMarked
 package dev.tern.core.cluster;

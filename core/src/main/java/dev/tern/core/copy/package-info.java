@@ -3,6 +3,9 @@
  * of the region's own updates beyond it. An update is sent on only once it is journaled, and leaves
  * the journal only in the batch that caches a state containing it. So every receipt is decidable
  * here.
+ *
+ * <p>The code checks that a stored journal has no gap, that no verdict is taken back or saved for
+ * an update that was never accepted, and that the prefix never shrinks.
  */
 @NullMarked
 package dev.tern.core.copy;

@@ -5,6 +5,8 @@
  * <p>A topic never reads an actor's state. It makes ordinary queries, so each value has passed the
  * same fence and output gate as any read. Nothing here is durable: watchers keep their own marks,
  * and ask again. A shard that nobody watches holds nothing of this package.
+ *
+ * <p>{@code Topic} checks that a linearizable value never goes back in time.
  */
 @NullMarked
 package dev.tern.core.watch;

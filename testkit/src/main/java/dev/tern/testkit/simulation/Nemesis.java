@@ -130,7 +130,7 @@ final class Nemesis {
         during(Kind.NODE, node.name(), ms, () -> {});
       }
       case STARVE -> {
-        node.process().starve(ms, (long) Math.pow(10, world.random().nextDouble(4.5, 7.3)));
+        node.process().starve(ms, (long) Math.pow(10, world.random().nextDouble(5, 7.5)));
         onStarve.accept(node);
         during(Kind.NODE, node.name(), ms, () -> {});
       }

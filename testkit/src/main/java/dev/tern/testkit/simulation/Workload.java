@@ -121,7 +121,7 @@ final class Workload {
    */
   void rush(SimRegion region) {
     List<SimClient> local = clients().stream().filter(it -> it.region() == region).toList();
-    if (!local.isEmpty() && world.chance(0.15)) {
+    if (!local.isEmpty() && world.chance(0.3)) {
       SimClient client = pick(local);
       for (int i = 0; i < FLOOD_CALLS; i++) {
         if (i % 4 == 0 && !spectators.contains(client)) {
