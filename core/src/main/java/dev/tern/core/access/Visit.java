@@ -160,7 +160,13 @@ public final class Visit implements Peer {
     }
     long inward = inward(CallId.numbered(track.client(), 0)).client();
     return new CallMessage.Track(
-        track.actor(), inward, track.from(), track.to(), track.except(), track.issuedAtS());
+        track.region(),
+        track.actor(),
+        inward,
+        track.from(),
+        track.to(),
+        track.except(),
+        track.issuedAtS());
   }
 
   private boolean charge(long ticket, int argumentBytes) {

@@ -31,6 +31,9 @@ public sealed interface CallMessage extends Message {
    * @param floor for a numbered id: the lowest sequence number of this client's calls to this actor
    *     that it still cares about. Outcomes below it are forgotten, and calls below it never run.
    *     Numbers should be consecutive while calls overlap, because queued ids are kept as ranges.
+   * @param region the id of the only region that may run the call, or 0 for any. A later
+   *     incarnation may listen at the same addresses, and knows nothing of what an earlier attempt
+   *     did.
    */
   record Call(
       long ticket,
@@ -42,13 +45,14 @@ public sealed interface CallMessage extends Message {
       long ifVersion,
       boolean moveHere,
       byte[] arguments,
-      @Nullable Trace trace)
+      @Nullable Trace trace,
+      int region)
       implements CallMessage {
     private static final View[] VIEWS = View.values();
     private static final int MOVE_HERE = 1;
     private static final int TRACED = 2;
 
-    /** A call that is not traced. */
+    /** A call that is not traced, for any region. */
     public Call(
         long ticket,
         ActorId actor,
@@ -59,21 +63,22 @@ public sealed interface CallMessage extends Message {
         long ifVersion,
         boolean moveHere,
         byte[] arguments) {
-      this(ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, null);
+      this(ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, null, 0);
     }
 
     public Call withTrace(Trace other) {
       return new Call(
-          ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, other);
+          ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, other, region);
     }
 
     public Call withTicket(long other) {
-      return new Call(other, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace);
+      return new Call(
+          other, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region);
     }
 
     public Call withId(CallId other) {
       return new Call(
-          ticket, actor, method, other, floor, view, ifVersion, moveHere, arguments, trace);
+          ticket, actor, method, other, floor, view, ifVersion, moveHere, arguments, trace, region);
     }
 
     public static Call readFields(Input in) {
@@ -98,7 +103,8 @@ public sealed interface CallMessage extends Message {
           ifVersion,
           (flags & MOVE_HERE) != 0,
           in.readBytes(),
-          (flags & TRACED) == 0 ? null : Trace.read(in));
+          (flags & TRACED) == 0 ? null : Trace.read(in),
+          in.readVarInt());
     }
 
     public void writeFields(Output out) {
@@ -112,6 +118,7 @@ public sealed interface CallMessage extends Message {
       if (trace != null) {
         trace.write(out);
       }
+      out.writeVarLong(region);
     }
   }
 
@@ -136,16 +143,18 @@ public sealed interface CallMessage extends Message {
    * come. One that the copy has never heard of is rejected as lost. Not acknowledged, and one Track
    * yields a bounded number of verdicts at once: send it again while the oldest update stays open.
    *
+   * @param region the id of the region that accepted the updates; any other ignores the track
    * @param from no higher than the client's floor needs to be; it does not move the floor
    * @param issuedAtS no later than any of their receipts was issued; see {@link UpdateReceipt}
    * @param except sorted numbers in the range that have had no tentative answer and are being
    *     retried
    */
-  record Track(ActorId actor, long client, long from, long to, List<Long> except, long issuedAtS)
+  record Track(
+      int region, ActorId actor, long client, long from, long to, List<Long> except, long issuedAtS)
       implements CallMessage {
     /** Asks for nothing, and says what a call's floor would. */
-    public static Track ofFloor(ActorId actor, long client, long floor) {
-      return new Track(actor, client, floor, floor - 1, List.of(), 0);
+    public static Track ofFloor(int region, ActorId actor, long client, long floor) {
+      return new Track(region, actor, client, floor, floor - 1, List.of(), 0);
     }
 
     public boolean onlyFloor() {
@@ -195,7 +204,7 @@ public sealed interface CallMessage extends Message {
         Answers.write(it.answer(), out);
       }
       case Track it -> {
-        it.actor().write(out.writeByte(3));
+        it.actor().write(out.writeByte(3).writeVarLong(it.region()));
         out.writeLong(it.client()).writeVarLong(it.from()).writeVarLong(it.to());
         out.writeList(it.except(), (number, to) -> to.writeVarLong(number));
         out.writeVarLong(it.issuedAtS());
@@ -223,6 +232,7 @@ public sealed interface CallMessage extends Message {
       case 2 -> new Verdict(ActorId.read(in), CallId.read(in), Answers.read(in));
       case 3 ->
           new Track(
+              in.readVarInt(),
               ActorId.read(in),
               in.readLong(),
               in.readVarLong(),

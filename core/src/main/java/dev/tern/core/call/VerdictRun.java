@@ -38,7 +38,9 @@ public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, 
     /** No epoch journaled the updates. */
     LOST,
     /** Whatever became of them has been forgotten. */
-    UNKNOWN;
+    UNKNOWN,
+    /** Confirmed at or before the run's first version. It outlives the runs that hold results. */
+    CONFIRMED_RANGE;
 
     private static final Kind[] ALL = values();
   }
@@ -46,6 +48,11 @@ public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, 
   /** A run of a kind that needs no payloads. */
   public static VerdictRun bare(Kind kind, CallId first, int count) {
     return new VerdictRun(kind, first, count, 0, NO_PAYLOADS);
+  }
+
+  /** Says only that the updates were confirmed, and that this version contains them all. */
+  public static VerdictRun confirmedRange(CallId first, int count, long version) {
+    return new VerdictRun(Kind.CONFIRMED_RANGE, first, count, version, NO_PAYLOADS);
   }
 
   /** The first number of the span that holds this one. */
@@ -131,6 +138,7 @@ public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, 
       case REJECTED -> new Answer.Rejected(kept ? new String(payload, UTF_8) : "not kept", false);
       case LOST -> LOST;
       case UNKNOWN -> UNKNOWN;
+      case CONFIRMED_RANGE -> new Answer.Confirmed(firstVersion, null);
     };
   }
 

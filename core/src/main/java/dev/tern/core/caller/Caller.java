@@ -61,8 +61,8 @@ public final class Caller implements Tern {
     this.routes = routes;
     this.settings = settings;
     this.courier = new Courier(loop, network, routes, settings);
-    this.numbered = new NumberedUpdates(loop, routes, courier);
     this.watched = new WatchedUpdates(loop, routes, courier, settings.deadlineMs());
+    this.numbered = new NumberedUpdates(loop, routes, courier, watched, settings.maxTentative());
     this.watches = new Watches(loop, routes, courier);
     // In a turn of its own, because a doubt voiced in the middle of a call may change the routes.
     routes.onChange(() -> loop.execute(this::routesChanged));

@@ -215,6 +215,9 @@ final class Courier {
     Link link = route(shard);
     exchange.link = link;
     exchange.attempts++;
+    if (!exchange.doubtful || exchange.outlivesRegion()) {
+      exchange.region = routes.region();
+    }
     if (link == null || !link.peer.send(exchange.message(ticket(exchange)))) {
       exchange.refusal = NO_OWNER;
       exchange.reroutes = Math.max(exchange.reroutes, 1);

@@ -24,6 +24,9 @@ abstract class Exchange {
   /** Where the last attempt went, or was to go. */
   Courier.@Nullable Link link;
 
+  /** The id of the region that the last attempt was meant for. */
+  int region;
+
   boolean inFlight;
   long sentNanos;
 
@@ -42,6 +45,11 @@ abstract class Exchange {
 
   boolean writes() {
     return request != null && request.method().kind() != ActorMethod.Kind.QUERY;
+  }
+
+  /** Whether any incarnation of the region could tell a repeat from a new call. */
+  boolean outlivesRegion() {
+    return !writes();
   }
 
   abstract CallMessage message(long ticket);

@@ -5,9 +5,11 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,8 +35,11 @@ final class NumberedUpdates {
 
   /**
    * A copy keeps outcomes until the floor passes them, and while a backlog drains no call may come.
+   * So the floor is also sent by itself, this many times for the most updates that may be open.
    */
-  private static final int FLOOR_EVERY_VERDICTS = 32_768;
+  private static final int FLOORS_A_FULL_WINDOW = 512;
+
+  private static final int REMEMBERED_ACTORS = 1 << 16;
 
   private static final int FEW_VERDICTS = 4;
   private static final int VERDICTS_A_SLICE = 512;
@@ -42,8 +47,17 @@ final class NumberedUpdates {
   private final Loop loop;
   private final Routes routes;
   private final Courier courier;
+  private final WatchedUpdates watched;
+  private final int floorEveryVerdicts;
   private final long client;
   private final Map<ActorId, Lane> lanes = new HashMap<>();
+
+  /**
+   * The next number of each multi-instance actor whose lane closed lately, oldest first. Going on
+   * from there lets its copy keep all this client's confirmations as one range.
+   */
+  private final Object2LongLinkedOpenHashMap<ActorId> nextNumbers =
+      new Object2LongLinkedOpenHashMap<>();
 
   /** Lanes that had a tentative update at the last sweep, or since. */
   private final Set<Lane> tracked = new LinkedHashSet<>();
@@ -54,7 +68,14 @@ final class NumberedUpdates {
   private long highestIssued;
   private int tentative;
 
-  NumberedUpdates(Loop loop, Routes routes, Courier courier) {
+  /** Once set, updates end without their verdicts, which a floor must not claim to have taken. */
+  private boolean abandoned;
+
+  /** Updates that an earlier incarnation of the region accepted are passed to {@code watched}. */
+  NumberedUpdates(
+      Loop loop, Routes routes, Courier courier, WatchedUpdates watched, int maxTentative) {
+    this.watched = watched;
+    this.floorEveryVerdicts = Math.ceilDiv(maxTentative, FLOORS_A_FULL_WINDOW);
     this.loop = loop;
     this.routes = routes;
     this.courier = courier;
@@ -75,7 +96,8 @@ final class NumberedUpdates {
   boolean submit(ActorId actor, Request request, int maxSpan, Consumer<Answer> listener) {
     Lane lane = lanes.get(actor);
     if (lane == null) {
-      lane = new Lane(actor, highestIssued + 1);
+      long remembered = nextNumbers.removeLong(actor);
+      lane = new Lane(actor, remembered != 0 ? remembered : highestIssued + 1);
       lanes.put(actor, lane);
     } else if (lane.window.span() >= maxSpan) {
       return false;
@@ -112,6 +134,7 @@ final class NumberedUpdates {
     while (!unread.isEmpty()) {
       read(unread.remove());
     }
+    abandoned = true;
     for (Lane lane : new ArrayList<>(tracked)) {
       for (long number = lane.window.first(); number <= lane.highestTentative; number++) {
         lane.decide(number, answer);
@@ -121,6 +144,7 @@ final class NumberedUpdates {
 
   void routesChanged() {
     for (Lane lane : tracked) {
+      lane.followRegion();
       if (lane.tentative > 0 && !Objects.equals(routes.owner(lane.actor.shard()), lane.host)) {
         lane.track(QUIET_MS);
       }
@@ -178,6 +202,11 @@ final class NumberedUpdates {
     int tentative;
     long highestTentative;
 
+    /** The region that accepted the tentative updates, and the method of one of them. */
+    int region;
+
+    int method;
+
     /** No update below this number is still being retried. */
     long retriedFrom;
 
@@ -200,10 +229,37 @@ final class NumberedUpdates {
     Lane(ActorId actor, long first) {
       this.actor = actor;
       this.window = new Window<>(first);
+      this.region = routes.region();
     }
 
-    void await(Update update, long issuedAtS) {
+    /** No other region knows these numbers, so they are asked after by their receipts. */
+    void followRegion() {
+      if (region == routes.region()) {
+        return;
+      }
+      for (long number = window.first(); tentative > 0 && number <= highestTentative; number++) {
+        Consumer<Answer> slot = window.get(number);
+        if (slot != null && !(slot instanceof Update)) {
+          tentative--;
+          NumberedUpdates.this.tentative--;
+          close(number);
+          CallId id = CallId.numbered(client, number);
+          watched.takeOver(new UpdateReceipt(region, actor, method, id, issuedSinceS), slot);
+        }
+      }
+      region = routes.region();
+    }
+
+    void await(Update update, UpdateReceipt receipt) {
       long number = update.id.sequence();
+      long issuedAtS = receipt.issuedAtS();
+      followRegion();
+      if (receipt.region() != region) {
+        close(number);
+        watched.takeOver(receipt, update.listener);
+        return;
+      }
+      method = receipt.method();
       if (tentative == 0 || window.first() >= markNumber) {
         issuedSinceS = tentative == 0 ? issuedAtS : markS;
         markNumber = window.next();
@@ -232,9 +288,10 @@ final class NumberedUpdates {
           expectProgressWithin(number < trackedTo ? CATCH_UP_QUIET_MS : QUIET_MS);
         }
         close(number);
-        if (++verdictsSinceFloor == FLOOR_EVERY_VERDICTS) {
+        if (++verdictsSinceFloor == floorEveryVerdicts && !abandoned) {
           verdictsSinceFloor = 0;
-          courier.post(actor.shard(), CallMessage.Track.ofFloor(actor, client, window.first()));
+          courier.post(
+              actor.shard(), CallMessage.Track.ofFloor(region, actor, client, window.first()));
         }
         Submission.tell(slot, verdict);
       }
@@ -244,6 +301,12 @@ final class NumberedUpdates {
       window.remove(number);
       if (window.span() == 0) {
         lanes.remove(actor);
+        if (highestTentative > 0) {
+          nextNumbers.put(actor, window.next());
+          if (nextNumbers.size() > REMEMBERED_ACTORS) {
+            nextNumbers.removeFirstLong();
+          }
+        }
       }
     }
 
@@ -261,7 +324,7 @@ final class NumberedUpdates {
           courier.post(
               actor.shard(),
               new CallMessage.Track(
-                  actor, client, window.first(), trackedTo, retried, issuedSinceS));
+                  region, actor, client, window.first(), trackedTo, retried, issuedSinceS));
       expectProgressWithin(thenQuietMs);
     }
 
@@ -271,7 +334,7 @@ final class NumberedUpdates {
     }
   }
 
-  private final class Update extends Submission implements Consumer<Answer> {
+  private static final class Update extends Submission implements Consumer<Answer> {
     private final Lane lane;
 
     Update(Lane lane, Request request, CallId id, Consumer<Answer> listener) {
@@ -288,8 +351,9 @@ final class NumberedUpdates {
     @Override
     void answered(Answer answer, long issuedAtS) {
       if (answer instanceof Answer.Tentative it) {
-        lane.await(this, issuedAtS);
-        accept(it.withReceipt(receipt(routes.region(), issuedAtS)));
+        UpdateReceipt receipt = receipt(issuedAtS);
+        lane.await(this, receipt);
+        accept(it.withReceipt(receipt));
       } else {
         lane.close(id.sequence());
         accept(answer);

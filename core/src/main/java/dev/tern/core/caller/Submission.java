@@ -35,6 +35,11 @@ class Submission extends Exchange {
     }
   }
 
+  @Override
+  final boolean outlivesRegion() {
+    return id.named() || super.outlivesRegion();
+  }
+
   long floor() {
     return floor;
   }
@@ -52,7 +57,8 @@ class Submission extends Exchange {
         it.ifVersion(),
         it.moveHere(),
         it.arguments(),
-        it.trace());
+        it.trace(),
+        region);
   }
 
   @Override
@@ -60,7 +66,7 @@ class Submission extends Exchange {
     tell(listener, answer);
   }
 
-  final UpdateReceipt receipt(int region, long issuedAtS) {
+  final UpdateReceipt receipt(long issuedAtS) {
     return new UpdateReceipt(
         region, actor, Objects.requireNonNull(request).method().id(), id, issuedAtS);
   }

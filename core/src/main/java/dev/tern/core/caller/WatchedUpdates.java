@@ -75,7 +75,7 @@ final class WatchedUpdates {
             watch.submission = null;
             if (answer instanceof Answer.Tentative it) {
               watch.host = link == null ? null : link.address;
-              watch.accepted(it, receipt(routes.region(), issuedAtS), openedMs);
+              watch.accepted(it, receipt(issuedAtS), openedMs);
             } else {
               watch.end(answer);
             }
@@ -94,6 +94,16 @@ final class WatchedUpdates {
     count++;
     watch.host = routes.owner(receipt.actor().shard());
     watch.accepted(standing, receipt, loop.millis());
+  }
+
+  /** Takes over an update whose listener has had its tentative answer, and asks after it soon. */
+  void takeOver(UpdateReceipt receipt, Consumer<Answer> listener) {
+    Watch watch = new Watch(new Key(receipt.actor(), receipt.id()), Interest.BOTH, listener);
+    watches.computeIfAbsent(watch.key, key -> new ArrayList<>(1)).add(watch);
+    count++;
+    watch.receipt = receipt;
+    watch.inquireAtMs = Long.MIN_VALUE;
+    startSweeping();
   }
 
   void receive(CallMessage.Verdict verdict) {
@@ -134,6 +144,13 @@ final class WatchedUpdates {
     return all;
   }
 
+  private void startSweeping() {
+    if (!sweeping) {
+      sweeping = true;
+      loop.scheduleMs(SWEEP_MS, this::sweep);
+    }
+  }
+
   private void sweep() {
     long nowMs = loop.millis();
     for (Watch watch : all()) {
@@ -170,9 +187,8 @@ final class WatchedUpdates {
       tentative = withReceipt;
       receipt = issued;
       inquireAtMs = loop.millis() + quietMs;
-      if (interest != Interest.FIRST && !sweeping) {
-        sweeping = true;
-        loop.scheduleMs(SWEEP_MS, WatchedUpdates.this::sweep);
+      if (interest != Interest.FIRST) {
+        startSweeping();
       }
       switch (interest) {
         case BOTH -> Submission.tell(listener, withReceipt);
@@ -182,10 +198,10 @@ final class WatchedUpdates {
     }
 
     void look(long nowMs) {
-      if (ended || tentative == null || receipt == null) {
+      if (ended || receipt == null) {
         return;
       }
-      if (nowMs >= untilMs) {
+      if (tentative != null && nowMs >= untilMs) {
         end(tentative);
       } else if (nowMs >= inquireAtMs && !inquiring && !courier.full()) {
         inquiring = true;

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a copy knows of one client's numbered updates.
  *
- * <p>A confirmation is kept until the client's floor passes it. Any other verdict is kept for a
- * whole term more. So a number below the floor that has no record was confirmed, and that holds for
- * a term after its verdict, however long the verdict took to come.
+ * <p>A confirmation's result is kept until the client's floor passes it. That the update was
+ * confirmed, and any other verdict, is kept for a whole term more. So every verdict has a record
+ * for a term, however long it took to come, and the floor says nothing of how an update ended.
  */
 final class Account {
   /** An account with more verdicts than this moves them from the header to the archive. */
@@ -55,6 +55,7 @@ final class Account {
 
   final long client;
   final Runs runs = new Runs();
+  private final ConfirmedRanges confirmed = new ConfirmedRanges();
   final Extent archivedConfirmations = new Extent(true);
   final Extent archivedOthers = new Extent(false);
 
@@ -103,6 +104,9 @@ final class Account {
     if (run.confirmed() || run.kind() == VerdictRun.Kind.REJECTED) {
       decidedFrom = Math.min(decidedFrom, run.start());
     }
+    if (run.confirmed()) {
+      confirmed.add(run);
+    }
     runs.add(run);
   }
 
@@ -130,8 +134,13 @@ final class Account {
     return run != null || archived == null ? run : archived.holding(number);
   }
 
+  /** The verdict that is on record for a number, or null if there is none. */
   @Nullable Answer verdictOn(long number, @Nullable Runs archived) {
-    return holding(number, archived) instanceof VerdictRun run ? run.verdictOn(number) : null;
+    VerdictRun run = holding(number, archived);
+    if (run == null && archived != null) {
+      run = archived.rangeHolding(number);
+    }
+    return run == null ? confirmed.verdictOn(number) : run.verdictOn(number);
   }
 
   /** Below which number nothing of this kind need be kept. */
@@ -154,6 +163,7 @@ final class Account {
       termBeganS = nowS;
     }
     runs.list().removeIf(run -> run.end() <= obsoleteBelow(run.confirmed()));
+    confirmed.forgetBelow(forgottenBelow);
     return expiresAtS < nowS && lowestQueued == NONE && !hasArchived();
   }
 
@@ -163,14 +173,16 @@ final class Account {
     for (VerdictRun run : runs.list()) {
       verdicts += run.count();
     }
-    if (verdicts <= mostVerdicts) {
-      return List.of();
+    List<VerdictRun> taken = new ArrayList<>(0);
+    if (verdicts > mostVerdicts) {
+      Predicate<VerdictRun> fits =
+          run -> run.payloads().length <= run.count() * MOST_ARCHIVED_BYTES_EACH;
+      runs.list().stream().filter(fits).forEach(taken::add);
+      runs.list().removeIf(fits);
     }
-    Predicate<VerdictRun> fits =
-        run -> run.payloads().length <= run.count() * MOST_ARCHIVED_BYTES_EACH;
-    List<VerdictRun> taken = new ArrayList<>(runs.list());
-    taken.removeIf(fits.negate());
-    runs.list().removeIf(fits);
+    if (confirmed.count() > mostVerdicts + 1) {
+      confirmed.moveShortTo(taken, client);
+    }
     taken.forEach(run -> (run.confirmed() ? archivedConfirmations : archivedOthers).cover(run));
     return taken;
   }
@@ -208,6 +220,7 @@ final class Account {
         extent.end = in.readVarLong();
       }
     }
+    account.confirmed.readFrom(in);
     for (int left = in.readCount(); left > 0; left--) {
       account.runs.add(VerdictRun.read(in));
     }
@@ -225,6 +238,7 @@ final class Account {
     if (hasArchived()) {
       extents().forEach(extent -> out.writeVarLong(extent.start).writeVarLong(extent.end));
     }
+    confirmed.write(out);
     out.writeList(runs.list(), VerdictRun::write);
   }
 

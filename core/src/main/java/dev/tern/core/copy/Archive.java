@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 
 /**
  * The verdicts that are too many for a copy's header. Each is written once, to the page of its
- * client and its span of numbers, and takes no memory until somebody asks for it. Confirmations
- * have pages of their own, because they can be deleted sooner than the rest.
+ * client and its span of numbers, and takes no memory until somebody asks for it. Results have
+ * pages of their own, because they can be deleted sooner than the rest.
  */
 final class Archive {
   private static final int READ_BYTES = 1 << 20;

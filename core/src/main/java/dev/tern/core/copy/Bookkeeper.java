@@ -3,6 +3,7 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.call.CallMessage.Track;
 import dev.tern.core.call.UpdateReceipt;
@@ -122,10 +123,10 @@ final class Bookkeeper {
   }
 
   /** What became of an update that is not queued, or null if it was lost. */
-  @Nullable Answer outcomeOf(UpdateReceipt receipt, @Nullable Runs archived, long version) {
+  @Nullable Answer outcomeOf(UpdateReceipt receipt, @Nullable Runs archived) {
     long client = receipt.id().client();
     return Estate.outcomeOf(
-        receipt, accounts.find(client), archived, queued.lowest(client), version, shard.clockS());
+        receipt, accounts.find(client), archived, queued.lowest(client), shard.clockS());
   }
 
   /** Records a run and queues it for its client. The copy must be saved afterwards. */
@@ -235,6 +236,9 @@ final class Bookkeeper {
   /** The verdict on a number that left no trace, and on the like that follow it in its span. */
   private VerdictRun missing(
       Track track, Account account, @Nullable Runs archived, long start, long last) {
+    Check.that(
+        account.verdictOn(start, archived) == null,
+        "a confirmation's result was dropped before its client's floor had passed it");
     long end = start + 1;
     while (end <= last
         && end % VerdictRun.SPAN != 0
@@ -247,7 +251,8 @@ final class Bookkeeper {
         Estate.recent(track.issuedAtS(), shard.clockS())
             || account.vouchesFor(start, queued.lowest(account.client));
     shard.site().stats().add(Stats.Event.UPDATE_LOST, lost ? end - start : 0);
-    // Unknown is kept too, or once the floor had passed them they would read as confirmed.
+    shard.site().stats().add(Stats.Event.OUTCOME_FORGOTTEN, lost ? 0 : end - start);
+    // Unknown is kept too, or an account that has grown since would seem to vouch for them.
     return VerdictRun.bare(
         lost ? Kind.LOST : Kind.UNKNOWN,
         CallId.numbered(account.client, start),

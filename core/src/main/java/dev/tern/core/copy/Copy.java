@@ -90,8 +90,16 @@ public final class Copy extends Activation {
   }
 
   public void inquire(Attempt attempt, UpdateReceipt receipt) {
-    new Inquiries(shard, receipts, numbered, deliveries, saves, teller::stillQueued)
-        .answer(attempt, receipt);
+    inquiries().answer(attempt, receipt);
+  }
+
+  /** Answers for a named update of which the region that issued the receipt left no trace. */
+  public void inquireInherited(Attempt attempt, UpdateReceipt receipt, boolean wouldBeKept) {
+    inquiries().answerNamed(attempt, receipt, () -> wouldBeKept);
+  }
+
+  private Inquiries inquiries() {
+    return new Inquiries(shard, receipts, numbered, deliveries, saves, teller::stillQueued);
   }
 
   /** Takes a hint of where the sequencer is. */

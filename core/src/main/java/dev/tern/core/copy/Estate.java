@@ -7,6 +7,8 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.VerdictRun;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
@@ -20,10 +22,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The receipts of a region that has left, as it bequeaths them and as its heir answers for them.
+ *
+ * <p>The pieces of an estate expire one by one, so a missing piece proves nothing by itself. The
+ * leaver's clock is kept first, and while that is young, all the rest is still there. Only then is
+ * an update that left no trace called lost.
  */
 public final class Estate {
   static final Answer FORGOTTEN =
@@ -33,6 +40,14 @@ public final class Estate {
 
   /** Less than outcomes are kept, by more than a crash can set a shard's clock back. */
   private static final long RECENT_S = Outcomes.KEPT_S - ShardClock.SLACK_S - 5;
+
+  /** Well short of a term, so that no sweep can have begun on what came with the clock. */
+  private static final long WHOLE_S = Outcomes.KEPT_S - 180;
+
+  private static final Answer ASK_NAMESAKE =
+      new Answer.Invalid(
+          Answer.Flaw.NOT_FOUND,
+          "the region that issued this receipt has joined again, and now answers for it; ask a node there");
 
   private Estate() {}
 
@@ -47,7 +62,6 @@ public final class Estate {
       @Nullable Account account,
       @Nullable Runs archived,
       long lowestQueued,
-      long version,
       long nowS) {
     long number = receipt.id().sequence();
     boolean recent = recent(receipt.issuedAtS(), nowS);
@@ -57,10 +71,8 @@ public final class Estate {
     if (account.verdictOn(number, archived) instanceof Answer verdict) {
       return verdict;
     }
-    if (!recent && !account.vouchesFor(number, lowestQueued)) {
-      return FORGOTTEN;
-    }
-    return number < account.floor() ? new Answer.Confirmed(version, null) : null;
+    boolean wouldBeKept = recent && number >= account.forgottenBelow();
+    return wouldBeKept || account.vouchesFor(number, lowestQueued) ? null : FORGOTTEN;
   }
 
   /** The leaving shard's clock. It must be bequeathed first, so that it expires before the rest. */
@@ -91,26 +103,91 @@ public final class Estate {
     return Optional.of(entry(key, new Answer.Confirmed(0, page.value())));
   }
 
-  /** Answers for a receipt that a region now gone issued. Its journals were empty when it left. */
-  public static void inquire(Shard shard, Attempt attempt, UpdateReceipt receipt) {
+  /** What the next heir gets of a stored memory. An old clock would seem young there. */
+  public static Optional<Store.Entry> passedOn(Shard shard, Store.Entry memory) {
+    if (!Keys.isMemoryOfRegion(memory.key())) {
+      return Optional.of(memory);
+    }
+    Cluster cluster = shard.site().cluster();
+    int region = Keys.regionOfMemory(memory.key());
+    boolean inherited =
+        region != cluster.region() && cluster.topology().successor(region) == cluster.region();
+    return Optional.of(memory).filter(it -> inherited && whole(shard, Memory.read(it.value())));
+  }
+
+  /**
+   * Makes the idempotency keys among another region's memories this region's own, so that a repeat
+   * here gets the first outcome. A key that was also used here keeps its outcome here.
+   */
+  public static void adoptKeys(Shard shard, int region, List<Store.Entry> memories, Runnable then) {
+    int[] unread = {1};
+    Runnable read =
+        () -> {
+          if (--unread[0] == 0) {
+            then.run();
+          }
+        };
+    for (Store.Entry entry : memories) {
+      byte[] key = entry.key();
+      if (!Keys.isMemoryOfRegion(key)
+          && Keys.regionOfMemory(key) == region
+          && Keys.callOfMemory(key).named()) {
+        unread[0]++;
+        adopt(shard, Keys.actorOf(key), Keys.callOfMemory(key), Memory.read(entry.value()), read);
+      }
+    }
+    read.run();
+  }
+
+  /**
+   * Answers for a receipt that a region now gone issued. Its journals were empty when it left.
+   *
+   * @param untraced is given a named update that left no trace there, and whether it would have,
+   *     had it been journaled. Its key is this region's now, so the copy here has the last word.
+   */
+  public static void inquire(
+      Shard shard, Attempt attempt, UpdateReceipt receipt, Consumer<Boolean> untraced) {
     shard.site().stats().add(Stats.Event.RECEIPT_INHERITED);
+    Cluster cluster = shard.site().cluster();
     ActorId actor = receipt.actor();
     int region = receipt.region();
-    // The clock expires first, so if it is still there at the end, the rest was too.
+    // What was fetched from an heir has a clock of its own, under this region's id.
+    boolean heir = cluster.topology().successor(region) == cluster.region();
+    byte[] clockKey = Keys.memoryOfRegion(heir ? region : cluster.region());
     List<byte[]> keys =
         receipt.id().named()
-            ? List.of(Keys.memory(actor, region, receipt.id()), Keys.memoryOfRegion(region))
+            ? List.of(Keys.memory(actor, region, receipt.id()), clockKey)
             : List.of(
                 Keys.memory(actor, region, CallId.NONE),
                 pageKey(actor, region, receipt.id(), true),
                 pageKey(actor, region, receipt.id(), false),
-                Keys.memoryOfRegion(region));
-    List<@Nullable Answer> found = new ArrayList<>();
-    recallAll(shard, keys, found, () -> attempt.answerAfterCommit(decide(receipt, found)));
+                clockKey);
+    List<@Nullable Memory> found = new ArrayList<>();
+    recallAll(shard, keys, found, () -> answer(shard, attempt, receipt, found, untraced));
+  }
+
+  /** Whether all that came with a region's clock is still kept. */
+  static boolean whole(Shard shard, Memory clock) {
+    return shard.clockS() - clock.keptAtS() < WHOLE_S;
+  }
+
+  private static void adopt(Shard shard, ActorId actor, CallId call, Memory theirs, Runnable then) {
+    byte[] key = Keys.memory(actor, shard.site().cluster().region(), call);
+    shard
+        .memories()
+        .recall(
+            key,
+            own -> {
+              if (own == null && !(theirs.answer() instanceof Answer.Tentative)) {
+                shard.site().stats().add(Stats.Event.KEY_ADOPTED);
+                shard.memories().keep(key, theirs.method(), theirs.answer());
+              }
+              then.run();
+            });
   }
 
   private static void recallAll(
-      Shard shard, List<byte[]> keys, List<@Nullable Answer> found, Runnable then) {
+      Shard shard, List<byte[]> keys, List<@Nullable Memory> found, Runnable then) {
     if (found.size() == keys.size()) {
       then.run();
       return;
@@ -120,32 +197,63 @@ public final class Estate {
         .recall(
             keys.get(found.size()),
             memory -> {
-              found.add(memory == null ? null : memory.answer());
+              found.add(memory);
               recallAll(shard, keys, found, then);
             });
   }
 
-  private static Answer decide(UpdateReceipt receipt, List<@Nullable Answer> found) {
-    if (receipt.id().named() && found.getFirst() instanceof Answer own) {
-      return own;
+  private static void answer(
+      Shard shard,
+      Attempt attempt,
+      UpdateReceipt receipt,
+      List<@Nullable Memory> found,
+      Consumer<Boolean> untraced) {
+    Cluster cluster = shard.site().cluster();
+    Topology topology = cluster.topology();
+    // A backup may have caught an estate half bequeathed.
+    Long leftAtS =
+        found.getLast() instanceof Memory clock
+                && whole(shard, clock)
+                && !topology.passesLoss(receipt.region())
+                && clock.answer() instanceof Answer.Confirmed it
+            ? it.version()
+            : null;
+    if (!receipt.id().named()) {
+      attempt.answerAfterCommit(numberedOutcome(receipt, found, leftAtS));
+    } else if (found.getFirst() instanceof Memory own) {
+      attempt.answerAfterCommit(own.answer());
+    } else if (topology.successor(topology.latestIncarnation(receipt.region()))
+        != cluster.region()) {
+      attempt.answer(ASK_NAMESAKE);
+    } else {
+      untraced.accept(leftAtS != null && recent(receipt.issuedAtS(), leftAtS));
     }
-    if (!(found.getLast() instanceof Answer.Confirmed clock)) {
-      return FORGOTTEN;
-    }
-    if (!(found.getFirst() instanceof Answer.Confirmed copy)) {
-      return recent(receipt.issuedAtS(), clock.version()) ? VerdictRun.LOST : FORGOTTEN;
-    }
+  }
+
+  /** {@code leftAtS} is the leaver's clock, or null if part of its estate may be missing. */
+  private static Answer numberedOutcome(
+      UpdateReceipt receipt, List<@Nullable Memory> found, @Nullable Long leftAtS) {
     Runs archived = new Runs();
-    for (Answer page : found.subList(1, 3)) {
-      if (page instanceof Answer.Confirmed it) {
-        Archive.readPage(Objects.requireNonNull(it.result()), archived);
+    for (Memory page : found.subList(1, 3)) {
+      if (page != null) {
+        Archive.readPage(carriedBy(page), archived);
       }
     }
-    Accounts accounts = Accounts.read(new Input(Objects.requireNonNull(copy.result())));
-    Account account = accounts.find(receipt.id().client());
-    Answer outcome =
-        outcomeOf(receipt, account, archived, Long.MAX_VALUE, copy.version(), clock.version());
-    return outcome == null ? VerdictRun.LOST : outcome;
+    Account account =
+        found.getFirst() instanceof Memory accounts
+            ? Accounts.read(new Input(carriedBy(accounts))).find(receipt.id().client())
+            : null;
+    if (leftAtS == null) {
+      Answer recorded =
+          account == null ? null : account.verdictOn(receipt.id().sequence(), archived);
+      return Objects.requireNonNullElse(recorded, FORGOTTEN);
+    }
+    return Objects.requireNonNullElse(
+        outcomeOf(receipt, account, archived, Long.MAX_VALUE, leftAtS), VerdictRun.LOST);
+  }
+
+  private static byte[] carriedBy(Memory memory) {
+    return Objects.requireNonNull(((Answer.Confirmed) memory.answer()).result());
   }
 
   /** No numbered update has a memory of its own, so two ids of each span can name its pages. */

@@ -5,7 +5,9 @@ import dev.tern.core.CallId;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,25 +26,31 @@ record Inquiries(
     Supplier<Answer.Tentative> stillQueued) {
 
   void answer(Attempt attempt, UpdateReceipt receipt) {
-    CallId call = receipt.id();
-    if (call.named()) {
-      receipts.recall(
-          call,
-          memory -> tell(attempt, receipt, memory == null ? untraced(receipt) : memory.answer()));
+    if (receipt.id().named()) {
+      answerNamed(attempt, receipt, () -> Estate.recent(receipt.issuedAtS(), shard.clockS()));
     } else {
-      numbered.lookUp(call, archived -> tell(attempt, receipt, standing(receipt, archived)));
+      numbered.lookUp(
+          receipt.id(), archived -> tell(attempt, receipt, standing(receipt, archived)));
     }
   }
 
-  private @Nullable Answer untraced(UpdateReceipt named) {
-    return Estate.recent(named.issuedAtS(), shard.clockS()) ? null : Estate.FORGOTTEN;
+  /** {@code wouldBeKept} says whether the update, had it been journaled, would have a record. */
+  void answerNamed(Attempt attempt, UpdateReceipt receipt, BooleanSupplier wouldBeKept) {
+    receipts.recall(
+        receipt.id(),
+        memory -> {
+          if (memory != null) {
+            tell(attempt, receipt, memory.answer());
+          } else {
+            tell(attempt, receipt, wouldBeKept.getAsBoolean() ? null : Estate.FORGOTTEN);
+          }
+        });
   }
 
   private @Nullable Answer standing(UpdateReceipt receipt, @Nullable Runs archived) {
-    Answer.Tentative queued = stillQueued.get();
     return numbered.isQueued(receipt.id())
-        ? queued
-        : numbered.outcomeOf(receipt, archived, queued.version());
+        ? stillQueued.get()
+        : numbered.outcomeOf(receipt, archived);
   }
 
   /** {@code standing} is null if no epoch journaled the update. */
@@ -61,6 +69,11 @@ record Inquiries(
       attempt.answer(Bookkeeper.TOO_MANY_CLIENTS);
     } else {
       receipts.lose(call, receipt.method());
+      if (receipt.region() != shard.site().cluster().region()) {
+        // In the estate too, from which a later incarnation of that region will take its keys.
+        byte[] key = Keys.memory(receipt.actor(), receipt.region(), call);
+        shard.memories().keep(key, receipt.method(), VerdictRun.LOST);
+      }
       // Not paced, because a late repeat of the update must find the rejection from now on.
       saves.now();
       attempt.answerAfterCommit(VerdictRun.LOST);

@@ -102,6 +102,32 @@ public record Topology(long version, List<Region> regions) {
     return region != null && region.standing().succeeded() ? successor(region.heir()) : id;
   }
 
+  /** The region that bore this one's name just before it, or 0 if none did. */
+  public int previousIncarnation(int id) {
+    for (int earlier = id - 1; earlier >= FIRST_REGION; earlier--) {
+      if (sameName(earlier, id)) {
+        return earlier;
+      }
+    }
+    return 0;
+  }
+
+  /** The last region to have joined under this one's name, which may be itself. */
+  public int latestIncarnation(int id) {
+    for (int later = regions.size(); later > id; later--) {
+      if (sameName(later, id)) {
+        return later;
+      }
+    }
+    return id;
+  }
+
+  private boolean sameName(int one, int other) {
+    return region(one) instanceof Region a
+        && region(other) instanceof Region b
+        && a.name().equals(b.name());
+  }
+
   public boolean gone(int id) {
     return region(id) instanceof Region it && it.standing().gone();
   }

@@ -165,7 +165,7 @@ public final class Host implements Tenant {
 
   @Override
   public boolean serves(int shard) {
-    return slots.serving(shard) != null;
+    return slots.serving(shard) instanceof Tenancy tenancy && tenancy.ready();
   }
 
   @Override

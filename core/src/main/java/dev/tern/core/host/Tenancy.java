@@ -14,6 +14,7 @@ import dev.tern.core.caller.Caller;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.copy.Copy;
 import dev.tern.core.copy.Estate;
+import dev.tern.core.copy.EstateTransfer;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.Departure;
@@ -25,6 +26,7 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Outbox;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
 import dev.tern.core.sight.Dossier;
 import dev.tern.core.watch.Topics;
 import java.util.List;
@@ -39,6 +41,7 @@ final class Tenancy {
   private final SlowTasks slowTasks;
   private final Ownership ownership;
   private final Activations<Copy> copies;
+  private final EstateTransfer estate;
   private @Nullable Departure departure;
   private @Nullable Topics topics;
 
@@ -54,6 +57,7 @@ final class Tenancy {
     this.slowTasks = new SlowTasks(shard.site().loop());
     this.ownership = new Ownership(shard, catalog, caller);
     this.copies = new Activations<>(shard, Keys.Role.COPY, Copy::new);
+    this.estate = new EstateTransfer(shard);
     for (Outbox.Sender sender : senders) {
       ActorType<?> type = catalog.type(sender.actor().type());
       if (type != null) {
@@ -76,7 +80,11 @@ final class Tenancy {
     CallMessage.Call call = attempt.call();
     ActorType<?> type = attempt.method().type();
     attempt.enter(shard);
-    if (attempt.method().kind() == ActorMethod.Kind.TASK) {
+    if (!attempt.forwarded() && !isFor(call.region())) {
+      attempt.refuse(
+          Answer.Cause.NOT_OWNER,
+          "the call is for an earlier region at these addresses; try again");
+    } else if (attempt.method().kind() == ActorMethod.Kind.TASK) {
       new Task(shard, caller, catalog.services(), slowTasks, attempt).start();
     } else if (type.instances() == Instances.SINGLE
         || (attempt.isQuery() && call.view() == View.LATEST)) {
@@ -94,7 +102,9 @@ final class Tenancy {
         .cluster()
         .topology()
         .is(shard.site().cluster().region(), Topology.Standing.LEFT)) {
-      attempt.refuse(Answer.Cause.REGION_LEAVING, "this region has left; call another");
+      attempt.refuse(Answer.Cause.REGION_LEAVING, "this region has left; call its heir");
+    } else if (estate.pending() && call.id().named()) {
+      attempt.answer(EstateTransfer.PENDING);
     } else if (shard.loadTrouble() instanceof Answer.Refused trouble
         && !copies.inMemory(call.actor())) {
       attempt.answer(trouble);
@@ -110,8 +120,16 @@ final class Tenancy {
     attempt.enter(shard);
     if (receipt.region() == cluster.region()) {
       visitCopy(receipt.actor(), copy -> copy.inquire(attempt, receipt));
-    } else if (cluster.topology().successor(receipt.region()) == cluster.region()) {
-      Estate.inquire(shard, attempt, receipt);
+    } else if (estate.pending()) {
+      attempt.answer(EstateTransfer.PENDING);
+    } else if (estate.isFrom(receipt.region())
+        || cluster.topology().successor(receipt.region()) == cluster.region()) {
+      Estate.inquire(
+          shard,
+          attempt,
+          receipt,
+          kept ->
+              visitCopy(receipt.actor(), copy -> copy.inquireInherited(attempt, receipt, kept)));
     } else if (cluster.topology().is(receipt.region(), Topology.Standing.LEAVING)) {
       attempt.refuse(
           Answer.Cause.REGION_LEAVING,
@@ -146,10 +164,25 @@ final class Tenancy {
   }
 
   void track(CallMessage.Track track, Peer from) {
-    visitCopy(track.actor(), copy -> copy.track(track, from));
+    if (isFor(track.region())) {
+      visitCopy(track.actor(), copy -> copy.track(track, from));
+    }
+  }
+
+  /** Whether the shard takes every kind of call. A region that joins again first has to ask. */
+  boolean ready() {
+    return !estate.pending();
   }
 
   void receive(int from, ShardMessage message) {
+    if (message instanceof ShardMessage.FetchEstate request) {
+      estate.serve(from, request);
+      return;
+    }
+    if (message instanceof ShardMessage.EstatePage page) {
+      estate.take(page);
+      return;
+    }
     // While the store is away, loads would only pile up. The sender will repeat itself.
     if (message instanceof ShardMessage.AboutActor about
         && shard.storeTrouble() != null
@@ -191,7 +224,7 @@ final class Tenancy {
           new Departure(
               shard,
               ownership,
-              () -> !strangers && copies.active().stream().allMatch(Copy::drained),
+              () -> !strangers && ready() && copies.active().stream().allMatch(Copy::drained),
               exodus);
       departure.start(own.heir());
     }
@@ -233,6 +266,14 @@ final class Tenancy {
     if (departure != null) {
       departure.abandon();
     }
+  }
+
+  private boolean isFor(int region) {
+    boolean own = region == 0 || region == shard.site().cluster().region();
+    if (!own) {
+      shard.site().stats().add(Stats.Event.CALL_OF_OTHER_REGION);
+    }
+    return own;
   }
 
   private void visitCopy(ActorId actor, Consumer<Copy> turn) {

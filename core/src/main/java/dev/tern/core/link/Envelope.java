@@ -12,6 +12,8 @@ import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Bequeathed;
 import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.link.ShardMessage.Cached;
+import dev.tern.core.link.ShardMessage.EstatePage;
+import dev.tern.core.link.ShardMessage.FetchEstate;
 import dev.tern.core.link.ShardMessage.Forward;
 import dev.tern.core.link.ShardMessage.Handover;
 import dev.tern.core.link.ShardMessage.Moved;
@@ -73,6 +75,12 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
             .writeList(it.pointers(), Envelope::writeMoved);
       }
       case Bequeathed it -> out.writeByte(8).writeLong(it.ticket());
+      case FetchEstate it ->
+          out.writeByte(15).writeLong(it.ticket()).writeVarLong(it.region()).writeBytes(it.from());
+      case EstatePage it -> {
+        out.writeByte(16).writeLong(it.ticket()).writeList(it.memories(), Envelope::writeEntry);
+        out.writeBytes(it.next());
+      }
       case Subscribe it ->
           begin(9, it, out).writeVarLong(it.subscription()).writeVarLong(it.version());
       case Submit it -> begin(10, it, out).writeVarLong(it.subscription()).writeBytes(it.batch());
@@ -149,6 +157,8 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
               in.readBoolean());
       case 13 -> new Unborn(ActorId.read(in));
       case 14 -> new Ahead(ActorId.read(in), in.readList(Input::readBytes));
+      case 15 -> new FetchEstate(in.readLong(), in.readVarInt(), in.readBytes());
+      case 16 -> new EstatePage(in.readLong(), in.readList(Envelope::readEntry), in.readBytes());
       case 20 -> new Watching(ActorId.read(in), CallMessage.read(in));
       default -> throw new Malformed("unknown kind of shard message");
     };

@@ -74,6 +74,16 @@ public sealed interface ShardMessage {
   /** Says that a {@link Bequest} is durable. */
   record Bequeathed(long ticket) implements ShardMessage {}
 
+  /** Asks an heir for the memories that a region left to it, from a key on. */
+  record FetchEstate(long ticket, int region, byte[] from) implements ShardMessage {}
+
+  /**
+   * The answer to a {@link FetchEstate}.
+   *
+   * @param next the key to ask from next, or empty if this page is the last
+   */
+  record EstatePage(long ticket, List<Store.Entry> memories, byte[] next) implements ShardMessage {}
+
   /**
    * Asks for all that follows the version held, now and from now on.
    *

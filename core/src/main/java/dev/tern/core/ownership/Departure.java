@@ -161,7 +161,10 @@ public final class Departure {
   }
 
   private void bequeathReceipts() {
-    Runnable memories = () -> bequeathAll(Keys.memories(), Optional::of, () -> emptied = true);
+    Runnable memories =
+        () ->
+            bequeathAll(
+                Keys.memories(), memory -> Estate.passedOn(shard, memory), () -> emptied = true);
     Runnable archives =
         () -> bequeathAll(Keys.archives(), page -> Estate.archived(shard, page), memories);
     bequeathAll(Keys.images(Keys.Role.COPY), image -> Estate.accounts(shard, image), archives);

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.activation.Activations;
+import dev.tern.core.copy.Estate;
 import dev.tern.core.effects.Alarms;
 import dev.tern.core.effects.Post;
 import dev.tern.core.link.Retry;
@@ -93,7 +94,11 @@ public final class Ownership {
           then.run();
         }
       }
-      case ShardMessage.Watching _, ShardMessage.Forward _, ShardMessage.ToCopy _ ->
+      case ShardMessage.Watching _,
+          ShardMessage.Forward _,
+          ShardMessage.ToCopy _,
+          ShardMessage.FetchEstate _,
+          ShardMessage.EstatePage _ ->
           throw new IllegalArgumentException("not for a home: " + message);
     }
   }
@@ -146,7 +151,8 @@ public final class Ownership {
           }
           int successor = shard.site().cluster().topology().successor(region);
           if (shard.reaches(successor) && retry.fire(nowMs)) {
-            shard.send(successor, bequest);
+            // Through the gate, so that a deposed host cannot renew part of what was bequeathed.
+            shard.afterCommit(() -> shard.send(successor, bequest));
           }
           return true;
         };
@@ -156,17 +162,20 @@ public final class Ownership {
   }
 
   private void inherit(int from, Bequest bequest) {
-    if (shard.sealed() && from != shard.site().cluster().region()) {
+    // A region is gone only once all its bequests were taken, so what comes later is a repeat.
+    if (shard.site().cluster().topology().gone(from)
+        || (shard.sealed() && from != shard.site().cluster().region())) {
       return;
     }
     shard.memories().inherit(bequest.memories());
-    int[] unsaved = {bequest.pointers().size() + 1};
+    int[] unsaved = {bequest.pointers().size() + 2};
     Runnable saved =
         () -> {
           if (--unsaved[0] == 0) {
             shard.afterCommit(() -> shard.send(from, new Bequeathed(bequest.ticket())));
           }
         };
+    Estate.adoptKeys(shard, from, bequest.memories(), saved);
     for (Moved pointer : bequest.pointers()) {
       visit(
           pointer.actor(),

@@ -94,6 +94,23 @@ public final class Keys {
     return new Output().writeByte(MEMORY).writeByte(0).writeVarLong(region).toBytes();
   }
 
+  /** Whether a memory's key is one of {@link #memoryOfRegion}. */
+  public static boolean isMemoryOfRegion(byte[] key) {
+    return key[1] == 0;
+  }
+
+  /** The region that a memory's key names. */
+  public static int regionOfMemory(byte[] key) {
+    return afterActor(key).readVarInt();
+  }
+
+  /** The id in the key of a {@link #memory} whose region is not 0. */
+  public static CallId callOfMemory(byte[] key) {
+    Input in = afterActor(key);
+    in.readVarInt();
+    return CallId.read(in);
+  }
+
   public static byte[] archives() {
     return new byte[] {ARCHIVE};
   }
@@ -151,9 +168,13 @@ public final class Keys {
   }
 
   static Role roleOf(byte[] outboxKey) {
-    Input in = new Input(outboxKey, 1, outboxKey.length - 1);
+    return afterActor(outboxKey).readEnum(Role.ALL);
+  }
+
+  private static Input afterActor(byte[] key) {
+    Input in = new Input(key, 1, key.length - 1);
     in.skip(in.readCount());
-    return in.readEnum(Role.ALL);
+    return in;
   }
 
   /** The first key that follows this one. */

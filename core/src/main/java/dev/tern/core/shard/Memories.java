@@ -68,7 +68,11 @@ public final class Memories {
 
   /** Adds a memory to the open batch. */
   public void keep(byte[] key, int method, Answer answer) {
-    Memory memory = new Memory(shard.clockS(), method, answer);
+    keep(key, new Memory(shard.clockS(), method, answer));
+  }
+
+  /** The same, for a memory whose term may have begun earlier. */
+  public void keep(byte[] key, Memory memory) {
     Name name = new Name(key);
     shard.meta().markHasMemories();
     shard.put(key, memory.toBytes());

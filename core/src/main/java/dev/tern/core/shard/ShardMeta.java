@@ -14,12 +14,15 @@ public final class ShardMeta {
    *
    * @param heir once the shard is sealed, the region that gets all it holds; otherwise 0
    * @param topologyVersion the least that a host must know of to open the shard
+   * @param estateFetched whether it has the outcomes of its region's previous incarnation
    */
-  record Stored(long clockS, boolean hasMemories, int heir, long topologyVersion) {
-    static final Stored FRESH = new Stored(1, false, 0, 0);
+  record Stored(
+      long clockS, boolean hasMemories, int heir, long topologyVersion, boolean estateFetched) {
+    static final Stored FRESH = new Stored(1, false, 0, 0, false);
 
     static Stored read(Input in) {
-      return new Stored(in.readVarLong(), in.readBoolean(), in.readVarInt(), in.readVarLong());
+      return new Stored(
+          in.readVarLong(), in.readBoolean(), in.readVarInt(), in.readVarLong(), in.readBoolean());
     }
 
     byte[] toBytes() {
@@ -28,6 +31,7 @@ public final class ShardMeta {
           .writeBoolean(hasMemories)
           .writeVarLong(heir)
           .writeVarLong(topologyVersion)
+          .writeBoolean(estateFetched)
           .toBytes();
     }
   }
@@ -64,6 +68,14 @@ public final class ShardMeta {
     return stored.topologyVersion() > topology.version();
   }
 
+  public boolean estateFetched() {
+    return stored.estateFetched();
+  }
+
+  public void markEstateFetched() {
+    save(new Stored(clock.nowS(), stored.hasMemories(), heir(), stored.topologyVersion(), true));
+  }
+
   void restore(Stored found) {
     stored = found;
     clock.startAt(found.clockS());
@@ -85,7 +97,10 @@ public final class ShardMeta {
   }
 
   private void save(boolean hasMemories, int heir, long topologyVersion) {
-    Stored next = new Stored(clock.nowS(), hasMemories, heir, topologyVersion);
+    save(new Stored(clock.nowS(), hasMemories, heir, topologyVersion, stored.estateFetched()));
+  }
+
+  private void save(Stored next) {
     stored = next;
     shard.put(Keys.META, next.toBytes());
     shard.afterCommit(() -> clock.confirmed(next.clockS()));

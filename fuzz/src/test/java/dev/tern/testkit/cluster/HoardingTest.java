@@ -65,7 +65,7 @@ final class HoardingTest {
       siege
           .hosts
           .getFirst()
-          .send(new CallMessage.Track(actor, client, 0, Long.MAX_VALUE, List.of(), 0));
+          .send(new CallMessage.Track(0, actor, client, 0, Long.MAX_VALUE, List.of(), 0));
       siege.world.runForMs(300);
     }
     assertThat(siege.cluster.count(Stats.Event.UPDATE_LOST)).isPositive();

@@ -39,6 +39,7 @@ final class Hostile {
     return switch (data.consumeInt(0, 12)) {
       case 1, 2 ->
           new CallMessage.Track(
+              data.consumeInt(0, 3),
               actor,
               id.client(),
               id.sequence(),

@@ -183,7 +183,8 @@ final class CallerTest {
 
     assertThat(stage.second.calls()).extracting(call -> call.id().sequence()).containsExactly(2L);
     assertThat(stage.second.received(Track.class))
-        .containsExactly(new Track(oldest.actor(), oldest.id().client(), 1, 3, List.of(2L), 7));
+        .containsExactly(
+            new Track(stage.region(), oldest.actor(), oldest.id().client(), 1, 3, List.of(2L), 7));
 
     stage.world.runForMs(3_600_000);
     stage.second.verdict(oldest, CONFIRMED);

@@ -1,0 +1,167 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.Retry;
+import dev.tern.core.link.ShardMessage.EstatePage;
+import dev.tern.core.link.ShardMessage.FetchEstate;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Image;
+import dev.tern.core.state.Outcomes;
+import dev.tern.core.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Brings a shard the {@link Estate} of the region that last bore its region's name, from that
+ * region's heir. To its clients the name is one region, so its keys and receipts must hold on.
+ */
+public final class EstateTransfer {
+  public static final Answer PENDING =
+      new Answer.Refused(
+          Answer.Cause.REGION_UNREACHABLE,
+          "this region has joined again, and is fetching its idempotency keys and receipts from its heir; try again");
+
+  private static final int PAGE_BYTES = 512 << 10;
+
+  private final Shard shard;
+  private final Cluster cluster;
+  private final int previous;
+  private final Retry retry = new Retry();
+  private boolean pending;
+
+  /** The region that is being asked, and since when. */
+  private int heir;
+
+  private long beganS;
+  private byte[] from = Image.NO_BYTES;
+
+  /** Of the page that is asked for, or 0 while one is being stored. */
+  private long ticket;
+
+  /** Starts fetching, if there is anything to fetch. */
+  public EstateTransfer(Shard shard) {
+    this.shard = shard;
+    this.cluster = shard.site().cluster();
+    this.previous = cluster.topology().previousIncarnation(cluster.region());
+    this.pending = previous != 0 && !shard.meta().estateFetched();
+    if (pending) {
+      shard.site().chores().add(this::pursue);
+    }
+  }
+
+  /** Whether the shard cannot yet tell a repeated key from a new one. */
+  public boolean pending() {
+    return pending;
+  }
+
+  /** Whether this is the region whose receipts are fetched. */
+  public boolean isFrom(int region) {
+    return region == previous && previous != 0;
+  }
+
+  /** The heir's part. From here on it must know that the name has a new bearer. */
+  public void serve(int asker, FetchEstate request) {
+    Topology topology = cluster.topology();
+    if (topology.region(asker) == null
+        || topology.successor(request.region()) != cluster.region()
+        || shard.storeTrouble() != null) {
+      return;
+    }
+    byte[] start = request.from().length == 0 ? Keys.memories() : request.from();
+    shard.meta().bindTo(topology);
+    shard.afterCommit(
+        () ->
+            shard.scan(
+                start, Keys.beyond(Keys.memories()), PAGE_BYTES, it -> reply(asker, request, it)));
+  }
+
+  public void take(EstatePage page) {
+    if (!pending || page.ticket() != ticket || shard.batchFull()) {
+      return;
+    }
+    ticket = 0;
+    for (Store.Entry entry : page.memories()) {
+      if (Keys.isMemoryOfRegion(entry.key())) {
+        // As old as the first page, so that it stops vouching before that expires.
+        Memory clock = new Memory(beganS, 0, Memory.read(entry.value()).answer());
+        shard.memories().keep(Keys.memoryOfRegion(cluster.region()), clock);
+      } else {
+        shard.memories().inherit(List.of(entry));
+      }
+    }
+    Estate.adoptKeys(shard, previous, page.memories(), () -> stored(page.next()));
+  }
+
+  private void stored(byte[] next) {
+    if (next.length == 0) {
+      shard.site().stats().add(Stats.Event.ESTATE_FETCHED);
+      finish();
+    } else {
+      shard.afterCommit(() -> askFrom(next));
+    }
+  }
+
+  /** The clock goes last, and only if it still vouches for the pages that went before it. */
+  private void reply(int asker, FetchEstate request, Store.Page page) {
+    List<Store.Entry> estate = new ArrayList<>(page.entries());
+    estate.removeIf(
+        it -> Keys.isMemoryOfRegion(it.key()) || Keys.regionOfMemory(it.key()) != request.region());
+    if (page.more()) {
+      byte[] next = Keys.after(page.entries().getLast().key());
+      shard.send(asker, new EstatePage(request.ticket(), estate, next));
+      return;
+    }
+    byte[] clockKey = Keys.memoryOfRegion(request.region());
+    shard
+        .memories()
+        .recall(
+            clockKey,
+            clock -> {
+              if (clock != null && Estate.whole(shard, clock)) {
+                estate.add(new Store.Entry(clockKey, clock.toBytes()));
+              }
+              shard.send(asker, new EstatePage(request.ticket(), estate, Image.NO_BYTES));
+            });
+  }
+
+  private boolean pursue(long nowMs) {
+    shard.run(() -> askIfDue(nowMs));
+    return pending && !shard.closed();
+  }
+
+  private void askIfDue(long nowMs) {
+    if (!pending || (ticket == 0 && heir != 0)) {
+      return;
+    }
+    Topology topology = cluster.topology();
+    if (shard.clockS() > Outcomes.KEPT_S || topology.passesLoss(previous)) {
+      // The outcomes have outlived their promise, or were destroyed with a region.
+      finish();
+    } else if (heir != topology.successor(previous)) {
+      heir = topology.successor(previous);
+      beganS = shard.clockS();
+      askFrom(Image.NO_BYTES);
+    } else if (!shard.reaches(heir)) {
+      retry.expedite();
+    } else if (retry.fire(nowMs)) {
+      shard.send(heir, new FetchEstate(ticket, previous, from));
+    }
+  }
+
+  private void askFrom(byte[] key) {
+    from = key;
+    ticket = shard.nextTicket();
+    retry.expedite();
+    askIfDue(shard.site().loop().millis());
+  }
+
+  private void finish() {
+    pending = false;
+    shard.meta().markEstateFetched();
+  }
+}
