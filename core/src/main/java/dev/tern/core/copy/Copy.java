@@ -36,10 +36,12 @@ public final class Copy extends Activation {
   /** How often a copy that has an archive is saved, if nothing else saves it. */
   private static final long TIDY_EVERY_S = 30;
 
+  /** The newest confirmed state that the copy has. Its callers may be shown an earlier one. */
   private final Prefix prefix;
+
   private final Journal journal;
   private final TentativeView view;
-  private final EarlyVerdicts early;
+  private final PushedState pushed;
   private final Deliveries deliveries;
   private final Saves saves;
   private final Bookkeeper numbered;
@@ -58,6 +60,7 @@ public final class Copy extends Activation {
   public Copy(Activations<?> among, ActorType<?> type, ActorId id) {
     super(among, type, id);
     prefix = new Prefix(type, id, site.scratch());
+    Prefix shown = new Prefix(type, id, site.scratch());
     subscription = new Subscription(shard, id);
     journal =
         new Journal(
@@ -65,13 +68,13 @@ public final class Copy extends Activation {
             id,
             this,
             batch -> subscription.send(new Submit(id, subscription.number(), batch.bytes())));
-    view = new TentativeView(shard, this, journal, prefix::instantiate);
-    early = new EarlyVerdicts(journal);
+    view = new TentativeView(shard, this, journal, shown::instantiate);
     deliveries = new Deliveries(shard, id);
     saves = new Saves(shard, this, deliveries, this::persist);
     numbered = new Bookkeeper(shard, id, this, journal.ids(), deliveries, saves);
     receipts = new Receipts(shard, id, this, numbered, deliveries);
-    teller = new Teller(shard, this, prefix, journal, view, subscription, numbered, receipts);
+    teller = new Teller(shard, this, shown, journal, view, subscription, numbered, receipts);
+    pushed = new PushedState(shard, this, prefix, shown, journal, view, saves, receipts::decide);
     anteroom = new Anteroom(shard, this, subscription, teller::serve);
   }
 
@@ -82,6 +85,7 @@ public final class Copy extends Activation {
       saves.soon();
     }
     subscription.begin(prefix.version());
+    settle();
     anteroom.enter(attempt);
   }
 
@@ -140,11 +144,10 @@ public final class Copy extends Activation {
     if (location.era() <= sequencer().era()) {
       return;
     }
-    early.clear();
-    if (prefix.version() > 0 || subscription.current()) {
+    boolean used = prefix.version() > 0 || subscription.current();
+    pushed.forget();
+    if (used) {
       boolean following = subscription.number() != 0;
-      prefix.forget();
-      view.prefixChanged();
       subscription.end();
       subscription.learn(location);
       if (following) {
@@ -157,7 +160,7 @@ public final class Copy extends Activation {
 
   public void receive(ToCopy news) {
     switch (news) {
-      case Ahead it -> early.add(it.verdicts());
+      case Ahead it -> pushed.addVerdicts(it.verdicts());
       case Push it -> take(it);
     }
   }
@@ -178,10 +181,9 @@ public final class Copy extends Activation {
   @Override
   protected void restore(Image image) {
     CopyHeader header = CopyHeader.read(image.header());
-    prefix.restore(header.version(), image.state());
+    pushed.restore(header, image.state());
     usedAtS = header.usedAtS();
     savedUsedAtS = usedAtS;
-    journal.startAt(header.position());
     numbered.restore(header.accounts());
     subscription.restore(header);
   }
@@ -189,7 +191,9 @@ public final class Copy extends Activation {
   @Override
   protected void restoreEntry(byte[] entry) {
     Batch batch = Batch.of(entry);
-    view.apply(batch);
+    if (!journal.contains(batch.last())) {
+      view.apply(batch);
+    }
     journal.restore(batch);
   }
 
@@ -203,6 +207,7 @@ public final class Copy extends Activation {
   @Override
   protected boolean unfinished() {
     return !journal.isEmpty()
+        || !pushed.allShown()
         || subscription.awaited()
         || !anteroom.isEmpty()
         || numbered.hasArchive();
@@ -210,7 +215,8 @@ public final class Copy extends Activation {
 
   @Override
   protected void pursue(long nowMs) {
-    anteroom.thaw();
+    pushed.pursue(nowMs);
+    thaw();
     if (subscription.awaited() && journal.isEmpty() && shard.clockS() - usedAtS > ASKS_FOR_S) {
       subscription.end();
     }
@@ -243,7 +249,7 @@ public final class Copy extends Activation {
     // A push from beyond the journal answers a successor. The acknowledgement then meets the fence.
     if (subscription.number() != 0
         && push.version() >= prefix.version()
-        && push.position() >= journal.resolved()
+        && push.position() >= pushed.position()
         && push.position() <= journal.accepted()) {
       if (!advance(push)) {
         site.stats().add(Stats.Event.PUSH_GAP);
@@ -260,30 +266,33 @@ public final class Copy extends Activation {
     if (saves.clean()) {
       acknowledge();
     }
+    thaw();
+  }
+
+  private void thaw() {
+    settle();
     anteroom.thaw();
+  }
+
+  /** Ends a cold copy's wait once its first push is shown, and shows it once the wait is over. */
+  private void settle() {
+    if (subscription.settling() && (pushed.allShown() || !subscription.worthWaiting())) {
+      pushed.showUnsaved();
+      subscription.settled();
+    }
   }
 
   /** Takes a push's state and verdicts, both or neither. */
   private boolean advance(Push push) {
-    early.add(push.verdicts());
-    boolean news = push.version() > prefix.version() || push.position() > journal.resolved();
-    if (early.reach() < push.position() || !prefix.leadsTo(push)) {
+    pushed.addVerdicts(push.verdicts());
+    if (!pushed.leadsTo(push)) {
       subscription.reportGap(prefix.version());
       return false;
     }
-    if (!prefix.advance(push)) {
+    if (!pushed.take(push)) {
       site.stats().add(Stats.Event.CHECKSUM_MISMATCH);
       subscription.reportGap(Step.NO_BASE);
       return false;
-    }
-    if (news) {
-      if (push.position() > journal.resolved()) {
-        site.stats().confirmed(push.sequencer().region(), journal.waitedMs());
-      }
-      early.takeThrough(push.position()).forEach(receipts::decide);
-      journal.resolve(push.position(), push.creditBytes());
-      view.prefixChanged();
-      saves.afterPush(push.heavy());
     }
     return true;
   }
@@ -291,14 +300,16 @@ public final class Copy extends Activation {
   /** Caches the prefix and trims the journal in one batch, and returns the header's size. */
   private int persist() {
     Check.that(
-        journal.resolved() <= journal.accepted(),
+        pushed.position() <= journal.accepted(),
         "a copy has verdicts on updates that it never accepted");
+    pushed.prepareSave();
     savedUsedAtS = usedAtS;
     tidyAtS = shard.clockS() + TIDY_EVERY_S;
     CopyHeader header =
         new CopyHeader(
             prefix.version(),
-            journal.resolved(),
+            pushed.decided(),
+            pushed.position(),
             subscription.current() ? subscription.number() : 0,
             subscription.currentAtWallS(),
             usedAtS,
@@ -306,7 +317,11 @@ public final class Copy extends Activation {
             numbered.prepareSave());
     byte[] change = prefix.takeChange(image().state());
     save(header.toBytes(site.scratch()), prefix.state(), change);
-    journal.trim();
+    journal.trim(pushed.decided());
+    pushed.showOnceSaved();
+    if (subscription.settling()) {
+      shard.afterCommit(pinned(this::thaw));
+    }
     acknowledge();
     return image().header().length;
   }
@@ -315,7 +330,7 @@ public final class Copy extends Activation {
   private void acknowledge() {
     if (owedAck != 0) {
       Cached ack =
-          new Cached(id, owedAck, prefix.version(), journal.resolved(), subscription.number() != 0);
+          new Cached(id, owedAck, prefix.version(), pushed.decided(), subscription.number() != 0);
       owedAck = 0;
       shard.afterCommit(() -> subscription.send(ack));
     }

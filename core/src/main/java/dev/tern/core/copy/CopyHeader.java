@@ -7,7 +7,9 @@ import dev.tern.core.directory.Location;
 /**
  * What a copy stores beside its cached state.
  *
- * @param position of the region's last update that the state reflects
+ * @param position of the region's last update that has its verdict
+ * @param statePosition of the region's last update that the state contains, which may be a later
+ *     one
  * @param subscription under which the sequencer keeps the cache current, or 0 if it does not
  * @param currentAtWallS when the state was last known to be current, or 0 if it never was
  * @param usedAtS roughly when a caller last used the copy, on the shard's clock
@@ -15,6 +17,7 @@ import dev.tern.core.directory.Location;
 record CopyHeader(
     long version,
     long position,
+    long statePosition,
     long subscription,
     long currentAtWallS,
     long usedAtS,
@@ -22,10 +25,11 @@ record CopyHeader(
     Accounts accounts) {
   static CopyHeader read(byte[] bytes) {
     if (bytes.length == 0) {
-      return new CopyHeader(0, 0, 0, 0, 0, Location.UNKNOWN, new Accounts(1));
+      return new CopyHeader(0, 0, 0, 0, 0, 0, Location.UNKNOWN, new Accounts(1));
     }
     Input in = new Input(bytes);
     return new CopyHeader(
+        in.readVarLong(),
         in.readVarLong(),
         in.readVarLong(),
         in.readVarLong(),
@@ -40,6 +44,7 @@ record CopyHeader(
         .truncate(0)
         .writeVarLong(version)
         .writeVarLong(position)
+        .writeVarLong(statePosition)
         .writeVarLong(subscription)
         .writeVarLong(currentAtWallS)
         .writeVarLong(usedAtS);

@@ -5,15 +5,22 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The pages of verdicts that follow on from what a journal has resolved, with no gap. They wait
- * here for the state that contains their updates. The sequencer bounds how many there can be.
+ * The pages of verdicts that follow on from those that a copy has recorded, with no gap. They wait
+ * here until the state that contains their updates is saved. The sequencer bounds how many there
+ * can be.
  */
 final class EarlyVerdicts {
-  private final Journal journal;
   private final List<Verdicts> pages = new ArrayList<>(1);
 
-  EarlyVerdicts(Journal journal) {
-    this.journal = journal;
+  private long taken;
+
+  void startAt(long position) {
+    taken = position;
+  }
+
+  /** The position of the last update whose verdict has been taken out. */
+  long taken() {
+    return taken;
   }
 
   /** A page that does not follow on is a repeat, or will be sent again. */
@@ -32,17 +39,18 @@ final class EarlyVerdicts {
 
   /** The position of the last update whose verdict is at hand. */
   long reach() {
-    return pages.isEmpty() ? journal.resolved() : pages.getLast().last();
+    return pages.isEmpty() ? taken : pages.getLast().last();
   }
 
-  /** Takes out the pages up to a position, which the journal must then resolve. */
+  /** Takes out the pages up to a position. */
   List<Verdicts> takeThrough(long position) {
     int count = 0;
     while (count < pages.size() && pages.get(count).last() <= position) {
       count++;
     }
-    List<Verdicts> taken = List.copyOf(pages.subList(0, count));
+    taken = position;
+    List<Verdicts> through = List.copyOf(pages.subList(0, count));
     pages.subList(0, count).clear();
-    return taken;
+    return through;
   }
 }

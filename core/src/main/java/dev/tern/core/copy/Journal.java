@@ -84,6 +84,11 @@ final class Journal {
 
   private long accepted;
 
+  /** Of the last update that the shown prefix contains, and of the last deleted from the store. */
+  private long contained;
+
+  private long trimmed;
+
   /** The first positions of resolved batches that are still in the store. */
   private final LongArrayList obsolete = new LongArrayList();
 
@@ -153,8 +158,22 @@ final class Journal {
     return ids;
   }
 
+  /** The first batch that the shown prefix does not contain. */
   @Nullable Entry oldest() {
-    return oldest;
+    Entry entry = oldest;
+    while (entry != null && contains(entry.last)) {
+      entry = entry.next;
+    }
+    return entry;
+  }
+
+  void containedThrough(long position) {
+    contained = position;
+  }
+
+  /** Whether the shown prefix contains an update, which may yet await its verdict. */
+  boolean contains(long position) {
+    return position <= contained;
   }
 
   /** The updates accepted since the newest entry. */
@@ -189,9 +208,16 @@ final class Journal {
     }
   }
 
-  /** Forgets the batches up to a position, whose ids the caller has taken out. */
-  void resolve(long position, int grantedBytes) {
+  /** Takes a push's credit. If it brought verdicts, nothing need be sent again for a while. */
+  void grant(int grantedBytes, boolean progress) {
     creditBytes = grantedBytes;
+    if (progress) {
+      retry.restart(shard.site().loop().millis());
+    }
+  }
+
+  /** Forgets the batches up to a position, whose ids the caller has taken out. */
+  void resolve(long position) {
     if (position == resolved) {
       return;
     }
@@ -199,7 +225,9 @@ final class Journal {
     shard.site().stats().addBacklog(resolved - position);
     resolved = position;
     for (; oldest != null && oldest.last <= position; oldest = oldest.next) {
-      obsolete.add(oldest.first);
+      if (oldest.last > trimmed) {
+        obsolete.add(oldest.first);
+      }
       totalBytes -= oldest.sizeBytes;
       reside(oldest.batch == null ? 0 : -oldest.sizeBytes);
       if (oldest == unsent) {
@@ -213,8 +241,12 @@ final class Journal {
     send();
   }
 
-  /** Deletes resolved batches. Call it only in the batch that caches a state containing them. */
-  void trim() {
+  /** Deletes batches up to a position, in the batch that saves their verdicts and their state. */
+  void trim(long position) {
+    for (Entry entry = oldest; entry != null && entry.last <= position; entry = entry.next) {
+      obsolete.add(entry.first);
+    }
+    trimmed = position;
     obsolete.forEach(first -> shard.delete(key(first)));
     obsolete.clear();
   }

@@ -41,11 +41,11 @@ final class Prefix {
   void restore(long savedVersion, byte[] savedState) {
     version = savedVersion;
     state = savedState;
+    live = null;
   }
 
   void forget() {
     restore(0, Image.NO_BYTES);
-    live = null;
     onlyDelta = null;
   }
 

@@ -11,9 +11,8 @@ import java.util.function.IntSupplier;
 /**
  * When a copy is saved, and what waits for that.
  *
- * <p>Light news is saved at once, and its verdicts leave with the save. Heavy news is confirmed all
- * the same, and its sequencer keeps it until it is saved here. So its verdicts leave first, and by
- * the time of the save their clients' floors have passed them, and they need never be written.
+ * <p>Light news is saved at once, and its verdicts leave with the save. The verdicts of heavy news
+ * leave once its state is saved, and the next save gives their clients' floors time to pass them.
  */
 final class Saves {
   /** After a save of heavy news, or of a header that has very many clients to encode. */
@@ -32,6 +31,7 @@ final class Saves {
   private final Pace pace;
   private final List<Runnable> waiting = new ArrayList<>(1);
   private boolean dirty;
+  private boolean heavy;
   private int headerBytes;
   private long deadlineMs = NO_DEADLINE;
 
@@ -55,6 +55,7 @@ final class Saves {
 
   void now() {
     dirty = false;
+    heavy = false;
     deadlineMs = NO_DEADLINE;
     headerBytes = write.getAsInt();
     deliveries.release();
@@ -63,14 +64,16 @@ final class Saves {
   }
 
   /** As {@link #soon}, for what a push has changed. */
-  void afterPush(boolean heavy) {
-    if (heavy) {
-      long nowMs = shard.site().loop().millis();
-      deadlineMs = Math.min(deadlineMs, nowMs + Push.HEAVY_SAVED_WITHIN_MS);
-      pace.putOff(Math.min(deadlineMs, nowMs + deliveries.release() + FLOORS_WAIT_MS));
-    } else if (pace.paused()) {
-      deliveries.release();
-    }
+  void afterPush(boolean heavyPush) {
+    heavy |= heavyPush;
+    soon();
+  }
+
+  /** Sends verdicts whose state is saved already, and saves them once they may have been taken. */
+  void afterVerdicts() {
+    long nowMs = shard.site().loop().millis();
+    deadlineMs = Math.min(deadlineMs, nowMs + Push.HEAVY_SAVED_WITHIN_MS);
+    pace.putOff(Math.min(deadlineMs, nowMs + deliveries.release() + FLOORS_WAIT_MS));
     soon();
   }
 
@@ -84,10 +87,12 @@ final class Saves {
   }
 
   private int paced() {
-    boolean heavy = deadlineMs != NO_DEADLINE;
+    boolean wasHeavy = heavy;
     if (dirty) {
       now();
     }
-    return heavy ? LONGEST_PAUSE_MS : Math.min(headerBytes / HEADER_BYTES_A_MS, LONGEST_PAUSE_MS);
+    return wasHeavy
+        ? LONGEST_PAUSE_MS
+        : Math.min(headerBytes / HEADER_BYTES_A_MS, LONGEST_PAUSE_MS);
   }
 }

@@ -37,6 +37,9 @@ final class Subscription {
   /** When the cache was last seen to be current, or 0. It outlives restarts, so it is wall time. */
   private long currentAtWallS;
 
+  /** Whether the first push has come, and callers cannot be shown it yet. */
+  private boolean settling;
+
   private long askedAtMs;
   private @Nullable Peer askedHost;
   private long nextGapReportMs = Long.MIN_VALUE;
@@ -96,6 +99,7 @@ final class Subscription {
   boolean confirm(long pushedUnder) {
     boolean changed = pushedUnder > number || (pushedUnder == number && !current);
     if (changed) {
+      settling |= !current;
       number = pushedUnder;
       current = true;
     }
@@ -103,9 +107,18 @@ final class Subscription {
     return changed;
   }
 
-  /** Whether callers should still wait for the sequencer's first word. */
+  boolean settling() {
+    return settling;
+  }
+
+  void settled() {
+    settling = false;
+  }
+
+  /** Whether callers should still wait for the sequencer's first word, or for that to be saved. */
   boolean worthWaiting() {
-    return !current && shard.site().loop().millis() - askedAtMs < COLD_WAIT_MS && reachable();
+    return (settling || (!current && reachable()))
+        && shard.site().loop().millis() - askedAtMs < COLD_WAIT_MS;
   }
 
   /**

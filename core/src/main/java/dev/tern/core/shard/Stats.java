@@ -70,6 +70,7 @@ public final class Stats {
     PUSH_FROM_SNAPSHOT,
     PUSH_HEAVY,
     PUSH_GAP,
+    SHOWN_UNSAVED,
     CHECKSUM_MISMATCH,
     SHADOW_REBASE,
     COLD_COPY_SERVED,

@@ -1,0 +1,225 @@
+package dev.tern.core.copy;
+
+import dev.tern.core.activation.Activation;
+import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.sequencer.Verdicts;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What a sequencer has pushed to a copy, on its way to the copy's callers. A state is shown, and
+ * the verdicts that it contains are given, only once that state is saved. So whoever owns the shard
+ * next has all that anybody was told, even if it cannot reach the sequencer.
+ *
+ * <p>The verdicts of a light push are saved with its state. Those of a heavy push follow in the
+ * next save, by when their clients have taken the results, which then need never be written. Until
+ * that save their updates stay in the journal, and the sequencer keeps the verdicts.
+ */
+final class PushedState {
+  /** A state whose save takes longer is shown all the same: promise 4 does not wait for disks. */
+  private static final int SHOWN_WITHIN_MS = 1200;
+
+  private static final long NOTHING_WAITS = Long.MAX_VALUE;
+
+  /** {@code position} is that of the region's last update that the state contains. */
+  private record Snapshot(long serial, long version, byte[] state, long position) {}
+
+  private final Shard shard;
+  private final Activation copy;
+  private final Prefix received;
+  private final Prefix shown;
+  private final Journal journal;
+  private final TentativeView view;
+  private final Saves saves;
+  private final Consumer<Verdicts> decide;
+  private final EarlyVerdicts early = new EarlyVerdicts();
+
+  /** Where each push ended whose verdicts are at hand and not yet recorded. */
+  private final LongArrayFIFOQueue undecidedEnds = new LongArrayFIFOQueue(1);
+
+  private long position;
+
+  /** Counts the changes of what was received, and says which of them is shown. */
+  private long serial;
+
+  private long shownSerial;
+
+  /** Snapshots up to this serial were of a sequencer that has since been restored. */
+  private long undoneSerial = -1;
+
+  private long unsavedSinceMs = NOTHING_WAITS;
+  private long savingSinceMs = NOTHING_WAITS;
+  private boolean heavy;
+
+  PushedState(
+      Shard shard,
+      Activation copy,
+      Prefix received,
+      Prefix shown,
+      Journal journal,
+      TentativeView view,
+      Saves saves,
+      Consumer<Verdicts> decide) {
+    this.shard = shard;
+    this.copy = copy;
+    this.received = received;
+    this.shown = shown;
+    this.journal = journal;
+    this.view = view;
+    this.saves = saves;
+    this.decide = decide;
+  }
+
+  void restore(CopyHeader header, byte[] state) {
+    received.restore(header.version(), state);
+    shown.restore(header.version(), state);
+    position = header.statePosition();
+    early.startAt(header.position());
+    journal.startAt(header.position());
+    journal.containedThrough(position);
+  }
+
+  /** The position of the region's last update that the received state contains. */
+  long position() {
+    return position;
+  }
+
+  /** The position of the last update whose verdict has been recorded. */
+  long decided() {
+    return early.taken();
+  }
+
+  boolean allShown() {
+    return shownSerial == serial;
+  }
+
+  void addVerdicts(List<byte[]> pages) {
+    early.add(pages);
+  }
+
+  /** Whether the verdicts at hand, and a push's steps, carry on from here without a gap. */
+  boolean leadsTo(Push push) {
+    return early.reach() >= push.position() && received.leadsTo(push);
+  }
+
+  /** Takes a push that follows on, unless its checksum differs. */
+  boolean take(Push push) {
+    boolean longer = push.version() > received.version() || push.position() > position;
+    if (!received.advance(push)) {
+      return false;
+    }
+    boolean verdicts =
+        push.position() > (undecidedEnds.isEmpty() ? decided() : undecidedEnds.lastLong());
+    if (verdicts) {
+      shard.site().stats().confirmed(push.sequencer().region(), journal.waitedMs());
+      undecidedEnds.enqueue(push.position());
+    }
+    if (longer) {
+      serial++;
+      position = push.position();
+      unsavedSinceMs = Math.min(unsavedSinceMs, shard.site().loop().millis());
+    }
+    if (longer || verdicts) {
+      journal.grant(push.creditBytes(), verdicts);
+      heavy |= push.heavy();
+      saves.afterPush(push.heavy());
+    }
+    return true;
+  }
+
+  /** Drops the state, and the verdicts that were not recorded. Their updates are sent again. */
+  void forget() {
+    early.clear();
+    undecidedEnds.clear();
+    received.forget();
+    position = decided();
+    undoneSerial = serial++;
+    unsavedSinceMs = NOTHING_WAITS;
+    savingSinceMs = NOTHING_WAITS;
+    journal.resolve(position);
+    showReceived();
+  }
+
+  /** Call this just before the copy is saved. */
+  void prepareSave() {
+    // A spilled batch must stay in the store for as long as the view may need it.
+    if (!heavy && !journal.spilled()) {
+      decideThrough(position);
+    }
+    heavy = false;
+  }
+
+  /** Call this once the copy is in the open batch. */
+  void showOnceSaved() {
+    if (!allShown() || journal.resolved() < position || unsavedSinceMs != NOTHING_WAITS) {
+      Snapshot saving = snapshot();
+      savingSinceMs = Math.min(savingSinceMs, unsavedSinceMs);
+      unsavedSinceMs = NOTHING_WAITS;
+      shard.afterCommit(copy.pinned(() -> saved(saving)));
+    }
+  }
+
+  /** Shows what the store has been too slow to save. */
+  void pursue(long nowMs) {
+    if (!allShown() && nowMs - SHOWN_WITHIN_MS > Math.min(unsavedSinceMs, savingSinceMs)) {
+      showUnsaved();
+    }
+  }
+
+  void showUnsaved() {
+    if (!allShown()) {
+      shard.site().stats().add(Stats.Event.SHOWN_UNSAVED);
+      showReceived();
+    }
+  }
+
+  private void showReceived() {
+    show(snapshot());
+  }
+
+  private Snapshot snapshot() {
+    return new Snapshot(serial, received.version(), received.state(), position);
+  }
+
+  private void show(Snapshot next) {
+    shownSerial = next.serial();
+    if (next.version() != shown.version()) {
+      shown.restore(next.version(), next.state());
+    }
+    journal.containedThrough(next.position());
+    view.prefixChanged();
+    copy.changed();
+  }
+
+  private void saved(Snapshot saved) {
+    if (saved.serial() <= undoneSerial) {
+      return;
+    }
+    savingSinceMs = saved.serial() == serial ? NOTHING_WAITS : shard.site().loop().millis();
+    long decidedBefore = decided();
+    boolean all = decideThrough(saved.position());
+    journal.resolve(Math.max(journal.resolved(), Math.min(decided(), saved.position())));
+    if (saved.serial() > shownSerial) {
+      show(saved);
+    } else {
+      view.prefixChanged();
+    }
+    if (decided() > decidedBefore || !all) {
+      saves.afterVerdicts();
+    }
+  }
+
+  /** Records verdicts push by push while the batch has room, and returns whether it got so far. */
+  private boolean decideThrough(long last) {
+    while (!undecidedEnds.isEmpty() && undecidedEnds.firstLong() <= last) {
+      if (shard.batchFull()) {
+        return false;
+      }
+      early.takeThrough(undecidedEnds.dequeueLong()).forEach(decide);
+    }
+    return true;
+  }
+}
