@@ -36,6 +36,8 @@ import picocli.CommandLine.ScopeType;
       RestoreCommand.class,
       BenchCommand.class,
       NodeCommand.class,
+      InitCommand.class,
+      AcceptLossCommand.class,
       CertsCommand.class,
       TokenCommand.class,
       SimCommand.class,

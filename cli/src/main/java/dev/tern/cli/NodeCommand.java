@@ -25,6 +25,12 @@ final class NodeCommand implements Callable<Integer> {
           "Only check the file, and the jars and certificates that it names. Exits with 2 if they are wrong.")
   boolean check;
 
+  @Option(
+      names = "--init",
+      description =
+          "Also found the region's store, as 'tern init' does. For a first start by hand: never put it in a service's definition.")
+  boolean init;
+
   @Spec CommandSpec command;
 
   /** A release's launcher starts here, since the other commands need the sample's actors. */
@@ -34,7 +40,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return check ? check() : NodeMain.run(config);
+    return check ? check() : NodeMain.run(config, init);
   }
 
   private int check() {

@@ -1,7 +1,6 @@
 package dev.tern.cli;
 
 import dev.tern.core.access.Role;
-import dev.tern.local.Credentials;
 import dev.tern.local.Cut;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
@@ -11,18 +10,14 @@ import dev.tern.server.sight.Json;
 import dev.tern.server.sight.Overview;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -36,7 +31,6 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 final class StatusCommand implements Callable<Integer> {
   private static final int UNWELL = 3;
-  private static final Duration PATIENCE = Duration.ofSeconds(8);
 
   @ArgGroup(multiplicity = "1")
   CallCommand.Where where;
@@ -56,11 +50,7 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     Optional<byte[]> report =
         where.dir == null
-            ? Optional.of(
-                fetch(
-                    Objects.requireNonNull(where.url),
-                    authority == null ? null : Credentials.trusting(authority),
-                    System.getenv("TERN_TOKEN")))
+            ? Optional.of(fetch(NodeHttp.at(Objects.requireNonNull(where.url), authority)))
             : askLocal(LocalCluster.open(where.dir));
     if (report.isEmpty()) {
       command.commandLine().getErr().println("No node runs. Start the cluster with 'tern up'.");
@@ -88,37 +78,18 @@ final class StatusCommand implements Callable<Integer> {
             .findFirst()
             .orElse(running.getFirst())
             .http();
-    return Optional.of(
-        cluster.credentials() instanceof Credentials local
-            ? fetch(node, local.trust(), local.token("tern", Role.OBSERVER))
-            : fetch(node, null, null));
+    return Optional.of(fetch(NodeHttp.in(cluster, node, Role.OBSERVER)));
   }
 
-  private static byte[] fetch(URI node, @Nullable SSLContext trust, @Nullable String token)
-      throws InterruptedException {
-    HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    if (trust != null) {
-      client.sslContext(trust);
-    }
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(node.resolve("/v1/cluster")).timeout(PATIENCE);
-    if (token != null) {
-      request.header("Authorization", "Bearer " + token);
-    }
-    try (HttpClient http = client.build()) {
-      HttpResponse<byte[]> response =
-          http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+  private static byte[] fetch(NodeHttp http) throws InterruptedException {
+    try {
+      HttpResponse<byte[]> response = http.send("GET", "/v1/cluster");
       if (response.statusCode() != 200) {
-        throw new LocalClusterException(
-            node
-                + " answered "
-                + response.statusCode()
-                + ": "
-                + new String(response.body(), StandardCharsets.UTF_8).strip());
+        throw http.refusal(response);
       }
       return response.body();
     } catch (IOException e) {
-      throw new LocalClusterException(node + " gave no answer (" + e + "). Is it up?", e);
+      throw new LocalClusterException(http.node() + " gave no answer (" + e + "). Is it up?", e);
     }
   }
 

@@ -47,6 +47,7 @@ public final class Growth {
     List<LocalNode> nodes = cluster.nodes(region);
     progress.accept(
         "waiting for " + String.join(", ", nodes.stream().map(LocalNode::name).toList()));
+    cluster.foundNewRegions(List.of(region));
     for (LocalNode node : nodes) {
       cluster.awaitReady(node.name());
       progress.accept(node.name() + " serves");
@@ -101,6 +102,7 @@ public final class Growth {
           if (!ledger.departed.contains(region) || ledger.regions().contains(region)) {
             List<Seat> seats = ledger.seatsOf(region);
             ledger.leaving.remove(region);
+            ledger.unfounded.remove(region);
             ledger.departed.add(region);
             remove(ledger, seats);
           }

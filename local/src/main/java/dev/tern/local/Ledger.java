@@ -68,6 +68,10 @@ final class Ledger {
   int nextOrdinal;
   final List<Seat> seats = new ArrayList<>();
   final Map<String, Founding> foundings = new TreeMap<>();
+
+  /** The regions whose stores are yet to be founded. No other is, whatever its disks hold. */
+  final Set<String> unfounded = new TreeSet<>();
+
   final Set<String> leaving = new TreeSet<>();
   final Set<String> departed = new TreeSet<>();
   final List<Severed> cuts = new ArrayList<>();
@@ -138,6 +142,7 @@ final class Ledger {
   }
 
   private void addRegion(RegionSpec region) {
+    unfounded.add(region.name());
     for (int number = 1; number <= region.nodes(); number++) {
       add(region.name(), number);
     }

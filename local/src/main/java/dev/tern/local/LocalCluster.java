@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +93,26 @@ public final class LocalCluster {
           links.publish(ledger);
           idle.forEach(seat -> launcher.start(ledger, seat));
         });
+    foundNewRegions(regions());
     awaitServing();
+  }
+
+  /**
+   * Founds the stores of those of these regions that never had one. The first founds the cluster.
+   */
+  void foundNewRegions(List<String> regions) {
+    Ledger before = folder.read();
+    for (String region : regions.stream().filter(before.unfounded::contains).sorted().toList()) {
+      String founder = before.founding(region).founders().getFirst().name;
+      new Readiness(this)
+          .await(
+              Stream.concat(Stream.of(founder), nodes(region).stream().map(LocalNode::name))
+                  .toList(),
+              node ->
+                  !node.node().name().equals(founder)
+                      || node.init().filter(NodeAdmin.Progress::done).isPresent());
+      folder.change(ledger -> ledger.unfounded.remove(region));
+    }
   }
 
   /** Stops every process and keeps the data. Does nothing to a cluster that is down. */
@@ -203,12 +223,19 @@ public final class LocalCluster {
 
   /** Waits until every node that should be running is ready. */
   public void awaitServing() {
-    List<String> expected =
-        nodes().stream()
-            .filter(node -> node.state() == NodeState.RUNNING || node.state() == NodeState.CRASHED)
-            .map(LocalNode::name)
-            .toList();
-    new Readiness(this).await(expected, NodeAdmin::ready);
+    new Readiness(this).await(expectedToRun(), NodeAdmin::ready);
+  }
+
+  /** Waits until, besides, every replica votes, so that any one node may be restarted. */
+  void awaitRestartable() {
+    new Readiness(this).await(expectedToRun(), NodeAdmin::strictlyReady);
+  }
+
+  private List<String> expectedToRun() {
+    return nodes().stream()
+        .filter(node -> node.state() == NodeState.RUNNING || node.state() == NodeState.CRASHED)
+        .map(LocalNode::name)
+        .toList();
   }
 
   public boolean isReady(String node) {

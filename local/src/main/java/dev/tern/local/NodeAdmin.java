@@ -31,6 +31,15 @@ record NodeAdmin(LocalNode node) {
     return advance("/v1/admin/region/leave" + (heir == null ? "" : "?heir=" + heir));
   }
 
+  /** Whether it is ready, and each of its replicas votes, so that another node may be restarted. */
+  boolean strictlyReady() {
+    return status("/readyz?strict=true") == HttpURLConnection.HTTP_OK;
+  }
+
+  Optional<Progress> init() {
+    return advance("/v1/admin/init");
+  }
+
   Optional<Progress> drain() {
     return advance("/v1/admin/node/drain");
   }

@@ -30,7 +30,7 @@ public final class Rollout {
    * Stops a node in good order, but only while all others can stand in, and waits for its return.
    */
   public void restart(String node) {
-    cluster.awaitServing();
+    cluster.awaitRestartable();
     cluster.stop(node);
     cluster.start(node);
     cluster.awaitReady(node);

@@ -2,69 +2,102 @@ package dev.tern.server;
 
 import dev.tern.core.port.Loop;
 import dev.tern.core.store.Store;
-import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.store.postgres.Database;
 import dev.tern.store.postgres.PostgresStore;
 import dev.tern.store.raft.StoreAdapters;
+import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.identity.IdentityAgent;
+import dev.tern.store.raft.identity.ShardDatabase;
+import dev.tern.store.raft.identity.StoreIdentity;
+import dev.tern.transport.NodeIds;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * What a region keeps its shards in: its own replicas, or one PostgreSQL schema. A node remembers
- * which from its first start, because any other store would show it every actor as new.
+ * What a region keeps its shards in: its own replicas, or one PostgreSQL schema. The store's
+ * identity says which, because any other store would show every actor as new.
  */
 final class Backing implements AutoCloseable {
-  private static final String REPLICAS = "replicas";
+  private static final Logger LOG = LoggerFactory.getLogger(Backing.class);
 
-  private final @Nullable Database database;
+  private final @Nullable String url;
+  private final String schema;
   private final List<PostgresStore> opened = new CopyOnWriteArrayList<>();
+  private volatile @Nullable IdentityAgent agent;
 
-  private Backing(@Nullable Database database) {
-    this.database = database;
+  Backing(NodeConfig config) {
+    url = config.store().postgresUrl();
+    schema = config.cluster() + "_" + config.region();
   }
 
-  static Backing of(NodeConfig config, DataFolder folder) {
-    String url = config.store().postgresUrl();
-    String schema = config.cluster() + "_" + config.region();
-    try {
-      Optional<String> known = folder.backing();
-      if (known.isEmpty()) {
-        Backing first = new Backing(url == null ? null : Database.provision(url, schema));
-        folder.markBacking(first.name());
-        return first;
-      }
-      if (known.get().equals(REPLICAS) != (url == null)) {
-        throw new BadConfig(
-            "this region keeps its shards in %s, and cannot change; %s store.postgres_url"
-                .formatted(
-                    url == null ? "PostgreSQL" : "its own replicas",
-                    url == null ? "set" : "remove"));
-      }
-      return new Backing(url == null ? null : new Database(url, schema, known.get()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    } catch (SQLException e) {
-      throw new BadConfig(
-          "cannot set up PostgreSQL (" + e.getMessage() + "); check store.postgres_url", e);
+  /** Uses the store that the agent finds, and has the node stop if the database is not that one. */
+  void follow(IdentityAgent identity) {
+    agent = identity;
+    if (url != null) {
+      var _ =
+          identity
+              .known()
+              .thenRunAsync(() -> checkDatabase(identity), Thread.ofPlatform().daemon()::start);
     }
   }
 
-  /** The same on all nodes that share a store, and on no others of their region. */
-  String name() {
-    return database == null ? REPLICAS : database.identity();
+  /** A database that is away is no reason to stop: every connection is checked again. */
+  private void checkDatabase(IdentityAgent identity) {
+    try {
+      if (database() instanceof Database database && !database.holdsStore()) {
+        identity
+            .mismatch()
+            .complete(
+                "the database has no schema %s, or not the one that the region was founded with. Correct store.postgres_url; if the data is lost, declare the region lost and restore a backup"
+                    .formatted(schema));
+      }
+    } catch (SQLException e) {
+      LOG.warn("Cannot check the database yet: {}", e.getMessage());
+    }
+  }
+
+  /** The store of this node, once it knows it. */
+  @Nullable StoreIdentity identity() {
+    return agent instanceof IdentityAgent known ? known.store() : null;
+  }
+
+  NodeIds ids() {
+    return identity() instanceof StoreIdentity store
+        ? new NodeIds(store.cluster().id(), store.id(), StoreSettings.ENDPOINT)
+        : NodeIds.UNKNOWN;
+  }
+
+  ShardDatabase forFounding() {
+    if (!(url instanceof String at)) {
+      return ShardDatabase.NONE;
+    }
+    return cluster -> {
+      try {
+        return Database.provision(at, schema, cluster).identity();
+      } catch (SQLException e) {
+        throw new IOException(
+            "cannot set up PostgreSQL (" + e.getMessage() + "); check store.postgres_url", e);
+      }
+    };
+  }
+
+  private @Nullable Database database() {
+    return url != null && identity() instanceof StoreIdentity store
+        ? new Database(url, schema, store.database())
+        : null;
   }
 
   Store storeFor(Loop loop, StoreAdapters replicas) {
-    if (database == null) {
+    if (url == null) {
       return replicas.store();
     }
-    PostgresStore store = new PostgresStore(loop, database);
+    PostgresStore store = new PostgresStore(loop, this::database);
     opened.add(store);
     return store;
   }

@@ -12,11 +12,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.StreamSupport;
 
 /** A node's folder, locked against other processes and marked against other nodes. */
 final class DataFolder implements AutoCloseable {
@@ -24,7 +22,6 @@ final class DataFolder implements AutoCloseable {
   private static final String MARK = "belongs-to@";
 
   private static final String FORMAT = "format@";
-  private static final String BACKING = "shards-in@";
 
   /** A process that was just killed holds its lock for a moment longer. */
   private static final int LOCK_TRIES = 40;
@@ -128,19 +125,6 @@ final class DataFolder implements AutoCloseable {
     if (found != Formats.DISK.newest()) {
       markDurably(FORMAT + Formats.DISK.newest());
     }
-  }
-
-  /** What this node's region keeps its shards in, if the node has run before. */
-  Optional<String> backing() throws IOException {
-    try (DirectoryStream<Path> marks = Files.newDirectoryStream(path, BACKING + "*")) {
-      return StreamSupport.stream(marks.spliterator(), false)
-          .map(mark -> mark.getFileName().toString().substring(BACKING.length()))
-          .findAny();
-    }
-  }
-
-  void markBacking(String name) throws IOException {
-    markDurably(BACKING + name);
   }
 
   private void markDurably(String mark) throws IOException {

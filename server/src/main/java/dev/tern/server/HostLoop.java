@@ -11,6 +11,7 @@ import dev.tern.server.http.Gateway;
 import dev.tern.server.sight.Recorder;
 import dev.tern.server.sight.Spans;
 import dev.tern.store.raft.StoreAdapters;
+import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.transport.Endpoint;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,11 +19,16 @@ import java.util.concurrent.CompletableFuture;
 record HostLoop(
     Endpoint endpoint, StoreAdapters stores, Membership membership, Host host, Recorder recorder) {
   static CompletableFuture<HostLoop> start(
-      Endpoint endpoint, NodeConfig config, Catalog catalog, Backing backing) {
-    return endpoint.submit(() -> wire(endpoint, config, catalog, backing));
+      Endpoint endpoint,
+      NodeConfig config,
+      Catalog catalog,
+      Backing backing,
+      IdentityAgent identity) {
+    return endpoint.submit(() -> wire(endpoint, config, catalog, backing, identity));
   }
 
-  private static HostLoop wire(Endpoint loop, NodeConfig config, Catalog catalog, Backing backing) {
+  private static HostLoop wire(
+      Endpoint loop, NodeConfig config, Catalog catalog, Backing backing, IdentityAgent identity) {
     StoreAdapters stores =
         StoreAdapters.connect(
             loop,
@@ -30,7 +36,8 @@ record HostLoop(
             loop.address(),
             config.store().nodes(),
             config.store().groups(),
-            config.store().directory());
+            config.store().directory(),
+            backing::identity);
     Store store = backing.storeFor(loop, stores);
     MembershipSettings place =
         new MembershipSettings(
@@ -42,7 +49,8 @@ record HostLoop(
             .withLeaseMs(config.host().leaseMs())
             .withLeaveS(config.host().leaveS());
     Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);
-    membership.start(host);
+    // A host that cannot reach the store must not be given shards.
+    var _ = identity.known().thenRunAsync(() -> membership.start(host), loop::execute);
     return new HostLoop(
         loop, stores, membership, host, new Recorder(loop, membership, stores, host));
   }

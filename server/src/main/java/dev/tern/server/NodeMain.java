@@ -13,6 +13,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.LoggerFactory;
@@ -22,21 +23,27 @@ public final class NodeMain {
   /** The exit code when the node cannot run as configured, so that a restart would not help. */
   public static final int BAD_CONFIG = 2;
 
+  private static final Duration INIT_LIMIT = Duration.ofMinutes(10);
+
   private NodeMain() {}
 
   public static void main(String[] arguments) {
-    if (arguments.length != 1) {
-      System.err.println("Give one argument: the node's configuration file.");
+    boolean init = arguments.length == 2 && arguments[1].equals("--init");
+    if (arguments.length != 1 && !init) {
+      System.err.println(
+          "Give the node's configuration file, and then --init to found its region.");
       System.exit(BAD_CONFIG);
     }
-    System.exit(run(Path.of(arguments[0])));
+    System.exit(run(Path.of(arguments[0]), init));
   }
 
   /**
-   * Returns an exit code if the node cannot start. Otherwise it never returns: SIGTERM or Ctrl-C
+   * Returns an exit code if the node cannot run. Otherwise it never returns: SIGTERM or Ctrl-C
    * stops the node in good order and ends the process with code 0.
+   *
+   * @param init whether to {@linkplain TernNode#init found} the region's store
    */
-  public static int run(Path configFile) {
+  public static int run(Path configFile, boolean init) {
     System.getProperties().putIfAbsent("logback.configurationFile", "dev/tern/server/logback.xml");
     // These three take about as long as each other, and a restart is an outage until they are done.
     var rocks = CompletableFuture.runAsync(NodeMain::loadRocksDb, Thread.ofPlatform()::start);
@@ -49,14 +56,30 @@ public final class NodeMain {
         JsonLogs.start(config);
       }
       TernNode node = TernNode.start(config);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "tern-stop"));
+      Thread hook = new Thread(() -> stop(node), "tern-stop");
+      Runtime.getRuntime().addShutdownHook(hook);
       OptimizingCompiler.yieldToCalls();
+      String reason = awaitRefusal(node, init);
+      Runtime.getRuntime().removeShutdownHook(hook);
+      node.close();
+      System.err.println("The node cannot run: " + reason);
+      return BAD_CONFIG;
     } catch (BadConfig e) {
       System.err.println("The node cannot start: " + e.getMessage());
       rocks.join();
       return BAD_CONFIG;
     }
-    return new CompletableFuture<Integer>().join();
+  }
+
+  private static String awaitRefusal(TernNode node, boolean init) {
+    try {
+      if (init) {
+        node.init(INIT_LIMIT);
+      }
+    } catch (BadConfig | IllegalStateException | InterruptedException e) {
+      return String.valueOf(e.getMessage());
+    }
+    return node.refusal().join();
   }
 
   /**

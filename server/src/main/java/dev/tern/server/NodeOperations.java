@@ -12,6 +12,8 @@ import dev.tern.server.sight.Lookout;
 import dev.tern.server.sight.Recorder;
 import dev.tern.server.sight.Subject;
 import dev.tern.store.raft.StoreNode;
+import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.identity.FoundingProgress;
 import dev.tern.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +59,9 @@ final class NodeOperations implements Operations {
 
   @Override
   public CompletableFuture<List<String>> waitingFor() {
+    if (parts.identity().waitingFor() instanceof String reason) {
+      return CompletableFuture.completedFuture(List.of(reason));
+    }
     Gateway first = parts.gateways().getFirst();
     return first
         .endpoint()
@@ -86,11 +91,21 @@ final class NodeOperations implements Operations {
     }
     if (parts.store() != null && !parts.store().ready()) {
       waits.add("this node's replicas have not caught up");
-      parts
-          .replicas()
-          .forEach((group, it) -> waits.add(group + " is " + it.phase() + ": " + it.detail()));
+      parts.replicas().forEach((group, it) -> waits.add(describe(group, it)));
     }
     return waits.stream().distinct().toList();
+  }
+
+  @Override
+  public List<String> warnings() {
+    return parts.replicas().entrySet().stream()
+        .filter(it -> !it.getValue().votes())
+        .map(it -> describe(it.getKey(), it.getValue()))
+        .toList();
+  }
+
+  private static String describe(String group, Health replica) {
+    return group + " is " + replica.phase() + ": " + replica.detail();
   }
 
   @Override
@@ -107,7 +122,9 @@ final class NodeOperations implements Operations {
     return region
         .thenCombine(
             waitingFor(),
-            (view, waits) -> NodeStatus.of(config, catalog, view, waits, parts.replicas()))
+            (view, waits) ->
+                NodeStatus.of(
+                    config, catalog, parts.identity(), view, waits, warnings(), parts.replicas()))
         .thenCompose(status -> reporter.render(status::toJson));
   }
 
@@ -185,6 +202,38 @@ final class NodeOperations implements Operations {
     parts.store().declareGone(node);
     return CompletableFuture.completedFuture(
         new Progress(true, "this node no longer waits for it; tell each other store node too"));
+  }
+
+  @Override
+  public CompletableFuture<Progress> init() {
+    return parts
+        .identity()
+        .found()
+        .thenCompose(
+            progress ->
+                switch (progress) {
+                  case FoundingProgress.Founded done ->
+                      CompletableFuture.completedFuture(
+                          new Progress(true, "this node belongs to " + done.store()));
+                  case FoundingProgress.Waiting waiting ->
+                      CompletableFuture.completedFuture(new Progress(false, waiting.reason()));
+                  case FoundingProgress.Refused refused -> wrong(refused.reason());
+                });
+  }
+
+  @Override
+  public CompletableFuture<Progress> acceptLoss() {
+    if (parts.store() == null) {
+      return wrong("this node keeps no replicas; tell a store node that asks for this");
+    }
+    return parts
+        .store()
+        .acceptLoss()
+        .thenApply(
+            stuck ->
+                stuck.isEmpty()
+                    ? new Progress(true, "every replica of this node serves")
+                    : new Progress(false, "waiting for " + stuck + " " + warnings()));
   }
 
   private static CompletableFuture<Progress> wrong(String reason) {

@@ -13,6 +13,9 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.identity.DiskIdentity;
+import dev.tern.store.raft.identity.IdentityAgent;
+import dev.tern.store.raft.identity.StoreIdentity;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +26,30 @@ record NodeStatus(
     String cluster,
     String node,
     String zone,
+    @Nullable Ids ids,
     List<NodeConfig.Role> roles,
     List<String> actorTypes,
     boolean ready,
     List<String> waitingFor,
+    List<String> warnings,
     String regionName,
     Region region,
     Map<String, Health> replicas) {
+
+  /** Which founding of the cluster and of the region's store this node's disk belongs to. */
+  record Ids(String cluster, String store, String disk) {
+    static @Nullable Ids of(IdentityAgent identity) {
+      if (!(identity.known().getNow(null) instanceof DiskIdentity disk
+          && disk.store() instanceof StoreIdentity store)) {
+        return null;
+      }
+      return new Ids(hex(store.cluster().id()), hex(store.id()), hex(disk.id()));
+    }
+
+    private static String hex(long id) {
+      return "%016x".formatted(id);
+    }
+  }
 
   /** The region as this node sees it. A node that hosts nothing knows only the topology. */
   record Region(
@@ -69,17 +89,21 @@ record NodeStatus(
   static NodeStatus of(
       NodeConfig config,
       Catalog catalog,
+      IdentityAgent identity,
       Region region,
       List<String> waitingFor,
+      List<String> warnings,
       Map<String, Health> replicas) {
     return new NodeStatus(
         config.cluster(),
         config.name(),
         config.zone(),
+        Ids.of(identity),
         config.roles().stream().sorted().toList(),
         catalog.types().stream().map(ActorType::name).toList(),
         waitingFor.isEmpty(),
         waitingFor,
+        warnings,
         config.region(),
         region,
         replicas);

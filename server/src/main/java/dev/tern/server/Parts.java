@@ -8,19 +8,25 @@ import dev.tern.core.caller.Slumber;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Protocol;
+import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.NodeConfig.Role;
 import dev.tern.server.http.Gateway;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.identity.IdentityAgent;
+import dev.tern.store.raft.identity.IdentityMismatch;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +36,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gateways the host loops, or on a node with none, one loop that only passes calls on
  */
-record Parts(List<HostLoop> hosts, @Nullable StoreNode store, List<Gateway> gateways) {
+record Parts(
+    List<HostLoop> hosts,
+    IdentityAgent identity,
+    @Nullable StoreNode store,
+    List<Gateway> gateways) {
   /** Not 0, or the region's hosts would take this node's gateway for one of them. */
   private static final int GATEWAY_ENDPOINT = 1001;
 
   static Parts start(
       NodeConfig config, Transport transport, Catalog catalog, Path storeFolder, Backing backing) {
-    CompletableFuture<StoreNode> store =
-        config.is(Role.STORE) ? startStore(config, transport, storeFolder) : null;
+    Endpoint loop = transport.endpoint(StoreSettings.ENDPOINT);
+    StoreSettings settings =
+        config
+            .store()
+            .settingsOf(new StoreSettings.Node(config.name(), config.zone(), loop.address()));
+    StoreNode store =
+        config.is(Role.STORE)
+            ? await(
+                loop.submit(
+                    () ->
+                        StoreNode.start(storeFolder, loop, loop, settings, backing.forFounding())))
+            : null;
+    IdentityAgent identity =
+        store != null
+            ? store.identity()
+            : await(loop.submit(() -> startIdentity(storeFolder, loop, settings, backing)));
+    backing.follow(identity);
     List<CompletableFuture<HostLoop>> starting =
         IntStream.range(0, config.is(Role.HOST) ? config.host().loops() : 0)
             .mapToObj(
@@ -46,21 +71,37 @@ record Parts(List<HostLoop> hosts, @Nullable StoreNode store, List<Gateway> gate
                         transport.endpoint(id, config.host().lingerNanos()),
                         config,
                         catalog,
-                        backing))
+                        backing,
+                        identity))
             .toList();
     List<HostLoop> hosts = starting.stream().map(CompletableFuture::join).toList();
     List<Gateway> gateways =
         hosts.isEmpty()
             ? List.of(startGateway(config, transport).join())
             : hosts.stream().map(HostLoop::gateway).toList();
-    return new Parts(hosts, store == null ? null : store.join(), gateways);
+    return new Parts(hosts, identity, store, gateways);
   }
 
-  private static CompletableFuture<StoreNode> startStore(
-      NodeConfig config, Transport transport, Path folder) {
-    Endpoint loop = transport.endpoint(StoreSettings.ENDPOINT);
-    StoreSettings.Node self = new StoreSettings.Node(config.name(), config.zone(), loop.address());
-    return loop.submit(() -> StoreNode.start(folder, loop, loop, config.store().settingsOf(self)));
+  private static IdentityAgent startIdentity(
+      Path folder, Endpoint loop, StoreSettings settings, Backing backing) {
+    try {
+      return new IdentityAgent(
+          folder, loop, loop, settings, Thread.ofPlatform().daemon()::start, backing.forFounding());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot use the folder " + folder, e);
+    }
+  }
+
+  private static <T> T await(CompletableFuture<T> start) {
+    try {
+      return start.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof IdentityMismatch
+          || e.getCause() instanceof UncheckedIOException) {
+        throw new BadConfig(String.valueOf(e.getCause().getMessage()), e);
+      }
+      throw e;
+    }
   }
 
   private static CompletableFuture<Gateway> startGateway(NodeConfig config, Transport transport) {

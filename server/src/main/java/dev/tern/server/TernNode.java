@@ -6,6 +6,7 @@ import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NetworkConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.HttpServer;
+import dev.tern.server.http.Operations.Progress;
 import dev.tern.server.security.Access;
 import dev.tern.server.sight.Spans;
 import dev.tern.transport.Transport;
@@ -29,6 +30,7 @@ public final class TernNode implements AutoCloseable {
 
   private final NodeConfig config;
   private final NodeOperations operations;
+  private final CompletableFuture<String> refusal;
 
   /** How to stop each thing that has started, the latest first. */
   private final Deque<Runnable> stops = new ArrayDeque<>();
@@ -55,7 +57,7 @@ public final class TernNode implements AutoCloseable {
       stops.push(folder::close);
       Access access = new Access(config, catalog);
       stops.push(access::close);
-      Backing backing = Backing.of(config, folder);
+      Backing backing = new Backing(config);
       stops.push(backing::close);
       Transport transport = listen(config, access, backing);
       stops.push(transport::close);
@@ -74,6 +76,8 @@ public final class TernNode implements AutoCloseable {
       HttpServer http = new HttpServer(config, transport, parts.gateways(), access, operations);
       stops.push(() -> await("finish the HTTP requests", http.finish(), 3));
       stops.push(() -> await("hand over the shards", operations.drainHosts(), 10));
+      refusal =
+          parts.identity().mismatch().thenApplyAsync(this::stopFor, Thread.ofPlatform()::start);
     } catch (RuntimeException e) {
       stopAll();
       throw e instanceof UncheckedIOException
@@ -89,13 +93,60 @@ public final class TernNode implements AutoCloseable {
         catalog.types().stream().map(ActorType::name).toList());
   }
 
+  private String stopFor(String reason) {
+    LOG.error("{} cannot run: {}", config.name(), reason);
+    close();
+    return reason;
+  }
+
+  /**
+   * Completes with the reason if the node has stopped by itself, having found that its disk, its
+   * settings or its database do not fit its region.
+   */
+  public CompletableFuture<String> refusal() {
+    return refusal.copy();
+  }
+
+  /**
+   * Founds the region's store, and the cluster if there is none, unless this node has a store
+   * already. Call it on the first of {@code store.founders}, and only when the region is meant to
+   * be new: a program that calls it at every start takes an emptied disk for a new region.
+   *
+   * @throws BadConfig if the store cannot be founded as configured
+   * @throws IllegalStateException with what it still waits for, if the time runs out
+   */
+  public void init(Duration limit) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    try {
+      for (Progress step = ask(operations.init()); !step.done(); step = ask(operations.init())) {
+        if (System.nanoTime() - startNanos > limit.toNanos()) {
+          throw new IllegalStateException(config.region() + " is not founded: " + step.progress());
+        }
+        Thread.sleep(50);
+      }
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof IllegalArgumentException refused
+          ? new BadConfig(String.valueOf(refused.getMessage()), e)
+          : e;
+    }
+  }
+
+  /** Waits for an answer, which a node that has stopped by itself would never give. */
+  private <T> T ask(CompletableFuture<T> question) {
+    CompletableFuture.anyOf(question, refusal).join();
+    if (refusal.isDone()) {
+      throw new BadConfig(refusal.resultNow());
+    }
+    return question.resultNow();
+  }
+
   private static Transport listen(NodeConfig config, Access access, Backing backing) {
     NetworkConfig network = config.network();
     return Transport.listening(
         TransportSettings.of(config.cluster(), config.region())
             .withProxy(network.regionProxy())
             .withTls(access.nodeTls())
-            .withStore(backing.name()),
+            .withIds(backing::ids),
         new InetSocketAddress(network.bind(), network.port()),
         network.host(),
         access);
@@ -108,17 +159,18 @@ public final class TernNode implements AutoCloseable {
   /**
    * Waits until {@code /readyz} would answer 200.
    *
+   * @throws BadConfig if the node has stopped by itself; see {@link #refusal}
    * @throws IllegalStateException with what the node still waits for, if the time runs out
    */
   public void awaitReady(Duration limit) throws InterruptedException {
     long startNanos = System.nanoTime();
-    List<String> waits = operations.waitingFor().join();
+    List<String> waits = ask(operations.waitingFor());
     while (!waits.isEmpty()) {
       if (System.nanoTime() - startNanos > limit.toNanos()) {
         throw new IllegalStateException(config.name() + " is not ready: " + waits);
       }
       Thread.sleep(50);
-      waits = operations.waitingFor().join();
+      waits = ask(operations.waitingFor());
     }
   }
 

@@ -28,13 +28,14 @@ class NodeMainIT {
     processes.forEach(process -> process.destroyForcibly().onExit().join());
   }
 
-  private Process launch(Path config, String log) throws IOException {
+  private Process launch(Path config, String log, String... options) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JvmOptions.recommended());
     command.add("-Djava.io.tmpdir=" + Files.createDirectories(folder.resolve("tmp")));
     command.addAll(List.of("-Xmx256m", "-cp", System.getProperty("java.class.path")));
     command.addAll(List.of(JvmOptions.MAIN_CLASS, config.toString()));
+    command.addAll(List.of(options));
     processes.add(
         new ProcessBuilder(command)
             .redirectErrorStream(true)
@@ -74,7 +75,7 @@ class NodeMainIT {
             Loopback.freePort(),
             "network.http_port",
             http));
-    Process first = launch(config, "first.log");
+    Process first = launch(config, "first.log", "--init");
     awaitReady(first);
     assertThat(Loopback.post(http, "/v1/actors/SingleLog/k/append", "[\"a\"]").code())
         .isEqualTo(200);

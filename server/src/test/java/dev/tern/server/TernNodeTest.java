@@ -63,6 +63,9 @@ class TernNodeTest {
     for (NodeConfig config : configs) {
       nodes.add(TernNode.start(config));
     }
+    if (nodes.size() == configs.length) {
+      nodes.getFirst().init(PATIENCE);
+    }
     for (TernNode node : nodes.subList(nodes.size() - configs.length, nodes.size())) {
       node.awaitReady(PATIENCE);
     }

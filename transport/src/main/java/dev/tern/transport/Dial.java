@@ -152,13 +152,15 @@ final class Dial extends ByteToMessageDecoder {
   }
 
   private ByteBuf hello() {
+    NodeIds ids = settings.ids().get();
     return new Hello(
             settings.cluster(),
             settings.region(),
             address.endpoint(),
             settings.node(),
             token,
-            settings.store())
+            ids.cluster(),
+            ids.store())
         .encode();
   }
 

@@ -25,15 +25,23 @@ final class Handshake {
    * @param region the dialler's own
    * @param node whether the dialler claims to be a node; under TLS its certificate must agree
    * @param token a client's, or empty
-   * @param store a host's {@link TransportSettings#store}, or empty
+   * @param clusterId a node's {@link NodeIds#cluster}, or 0
+   * @param storeId a node's {@link NodeIds#store}, or 0
    */
   record Hello(
-      String cluster, String region, int endpoint, boolean node, String token, String store) {
+      String cluster,
+      String region,
+      int endpoint,
+      boolean node,
+      String token,
+      long clusterId,
+      long storeId) {
     ByteBuf encode() {
       Output body =
           new Output().writeVarLong(Formats.WIRE.newest()).writeVarLong(Formats.WIRE.oldest());
       body.writeString(cluster).writeString(region).writeVarLong(endpoint);
-      return wrap(body.writeBoolean(node).writeString(token).writeString(store));
+      body.writeBoolean(node).writeString(token);
+      return wrap(body.writeLong(clusterId).writeLong(storeId));
     }
 
     @Override
@@ -55,7 +63,8 @@ final class Handshake {
           in.readVarInt(),
           in.readBoolean(),
           in.readString(),
-          in.readString());
+          in.readLong(),
+          in.readLong());
     }
   }
 

@@ -68,9 +68,9 @@ final class Reception extends ByteToMessageDecoder {
       throw new Malformed(
           "this node is in cluster \"" + cluster + "\"; check the caller's cluster name and seeds");
     }
-    if (keepsShardsElsewhere(hello)) {
+    if (isForeign(hello)) {
       throw new Malformed(
-          "two nodes of one region keep its shards in different stores, which would fork them; give both the same store.postgres_url");
+          "the two nodes have disks of different clusters, or of different stores of one region; stop the one that is out of place");
     }
     if (rest.isReadable()) {
       throw new Malformed("the caller did not wait to be welcomed");
@@ -92,12 +92,13 @@ final class Reception extends ByteToMessageDecoder {
         });
   }
 
-  private boolean keepsShardsElsewhere(Hello hello) {
-    TransportSettings own = transport.settings();
-    return hello.region().equals(own.region())
-        && !hello.store().isEmpty()
-        && !own.store().isEmpty()
-        && !hello.store().equals(own.store());
+  private boolean isForeign(Hello hello) {
+    NodeIds own = transport.settings().ids().get();
+    if (hello.clusterId() == 0 || own.cluster() == 0 || hello.endpoint() == own.openEndpoint()) {
+      return false;
+    }
+    return hello.clusterId() != own.cluster()
+        || (hello.storeId() != own.store() && hello.region().equals(transport.settings().region()));
   }
 
   private void turnAway(Channel channel, Reply reply) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param idleMs a connection that carried nothing for this long is closed
  * @param preferEpoll false forces NIO, whose timers are only good to a millisecond
  * @param tls asked for each new connection, so that certificates can change; null for plain text
- * @param store names where a node keeps its region's shards; nodes of one region must agree
+ * @param ids asked for each new connection, since a node may not know them when it starts
  * @param node false for a client, which may only call actors
  */
 public record TransportSettings(
@@ -25,10 +25,11 @@ public record TransportSettings(
     boolean preferEpoll,
     @Nullable Supplier<Tls> tls,
     boolean node,
-    String store) {
+    Supplier<NodeIds> ids) {
 
   public static TransportSettings of(String cluster, String region) {
-    return new TransportSettings(cluster, region, null, 32 << 20, 60_000, true, null, true, "");
+    return new TransportSettings(
+        cluster, region, null, 32 << 20, 60_000, true, null, true, () -> NodeIds.UNKNOWN);
   }
 
   /** Whether a peer is in another region. A client, or its seed, may name none. */
@@ -38,36 +39,35 @@ public record TransportSettings(
 
   public TransportSettings withProxy(@Nullable InetSocketAddress other) {
     return new TransportSettings(
-        cluster, region, other, queueBytes, idleMs, preferEpoll, tls, node, store);
+        cluster, region, other, queueBytes, idleMs, preferEpoll, tls, node, ids);
   }
 
   public TransportSettings withQueueBytes(int other) {
     return new TransportSettings(
-        cluster, region, proxy, other, idleMs, preferEpoll, tls, node, store);
+        cluster, region, proxy, other, idleMs, preferEpoll, tls, node, ids);
   }
 
   public TransportSettings withIdleMs(long other) {
     return new TransportSettings(
-        cluster, region, proxy, queueBytes, other, preferEpoll, tls, node, store);
+        cluster, region, proxy, queueBytes, other, preferEpoll, tls, node, ids);
   }
 
   public TransportSettings withoutEpoll() {
-    return new TransportSettings(
-        cluster, region, proxy, queueBytes, idleMs, false, tls, node, store);
+    return new TransportSettings(cluster, region, proxy, queueBytes, idleMs, false, tls, node, ids);
   }
 
   public TransportSettings withTls(@Nullable Supplier<Tls> other) {
     return new TransportSettings(
-        cluster, region, proxy, queueBytes, idleMs, preferEpoll, other, node, store);
+        cluster, region, proxy, queueBytes, idleMs, preferEpoll, other, node, ids);
   }
 
-  public TransportSettings withStore(String other) {
+  public TransportSettings withIds(Supplier<NodeIds> other) {
     return new TransportSettings(
         cluster, region, proxy, queueBytes, idleMs, preferEpoll, tls, node, other);
   }
 
   public TransportSettings asClient() {
     return new TransportSettings(
-        cluster, region, proxy, queueBytes, idleMs, preferEpoll, tls, false, store);
+        cluster, region, proxy, queueBytes, idleMs, preferEpoll, tls, false, ids);
   }
 }

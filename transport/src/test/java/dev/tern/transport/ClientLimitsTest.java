@@ -67,7 +67,7 @@ class ClientLimitsTest {
     socket.setSoTimeout(30_000);
     socket
         .getOutputStream()
-        .write(ByteBufUtil.getBytes(new Handshake.Hello("test", "", 0, false, "", "").encode()));
+        .write(ByteBufUtil.getBytes(new Handshake.Hello("test", "", 0, false, "", 0, 0).encode()));
     assertThat(socket.getInputStream().readNBytes(8))
         .endsWith(Handshake.Verdict.WELCOME.ordinal(), 0);
     return socket;

@@ -29,18 +29,19 @@ class EmbeddingIT {
         """
             .formatted(port, port + 1));
 
-    assertThat(play()).contains("Ana has 70 gold");
-    assertThat(play()).contains("Ana has 40 gold");
+    assertThat(play("--init")).contains("Ana has 70 gold");
+    assertThat(play("")).contains("Ana has 40 gold");
   }
 
-  private String play() throws IOException {
+  private String play(String argument) throws IOException {
     Process game =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
                 "-Djava.io.tmpdir=" + desk,
                 "--class-path=" + System.getProperty("java.class.path"),
-                "Game.java")
+                "Game.java",
+                argument)
             .directory(desk.toFile())
             .redirectErrorStream(true)
             .start();

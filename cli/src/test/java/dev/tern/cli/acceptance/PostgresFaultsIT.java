@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.LocalNode;
+import dev.tern.server.TernNode;
+import dev.tern.server.config.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** A region whose actors live in PostgreSQL, under load while its nodes and its database die. */
@@ -50,6 +53,7 @@ class PostgresFaultsIT {
 
         load.assertLinearizable(cluster.java(REGION));
       }
+      anEmptiedDatabaseIsNotANewRegion(cluster, server);
     }
   }
 
@@ -57,11 +61,25 @@ class PostgresFaultsIT {
       throws IOException {
     LocalNode node = cluster.local().node("virginia-3");
     cluster.run("fault wipe " + node.name());
-    Files.createDirectories(node.dataDir());
-    Files.createFile(node.dataDir().resolve("shards-in@another"));
-    cluster.local().start(node.name());
-    Patience.until(
-        "it to be turned away", () -> read(node.log()), log -> log.contains("different stores"));
+    Path config = cluster.local().configFile(node.name());
+    Files.writeString(config, read(config).replaceAll("(?m)^.*postgres_url.*$", ""));
+    try (TernNode stray = TernNode.start(ConfigFile.read(config))) {
+      assertThat(stray.refusal().orTimeout(60, TimeUnit.SECONDS).join())
+          .contains("keeps its shards in PostgreSQL", "set store.postgres_url");
+    }
+  }
+
+  /** Neither on a node that knew the old schema, nor on one with an empty disk. */
+  private static void anEmptiedDatabaseIsNotANewRegion(TestCluster cluster, PostgresServer server) {
+    server.execute("DROP SCHEMA tern_virginia CASCADE");
+    for (String name : List.of("virginia-3", "virginia-2")) {
+      cluster.run("fault kill " + name);
+      cluster.local().start(name);
+      Path log = cluster.local().node(name).log();
+      Patience.until(
+          name + " to stop", () -> read(log), it -> it.contains("cannot run: the database has no"));
+    }
+    assertThat(server.execute("SELECT FROM pg_namespace WHERE nspname = 'tern_virginia'")).isZero();
   }
 
   private static void survive(SingleLoad load, Runnable fault, Runnable mend) {

@@ -90,10 +90,24 @@ class PostgresStoreIT extends StoreContract {
   void anEmptyDatabaseAtTheSameAddressIsNotUsed() throws SQLException {
     try (PostgresStore store = open(server, "replaced")) {
       server.execute("DROP SCHEMA replaced CASCADE");
-      Database.provision(server.url(), "replaced");
+      Database.provision(server.url(), "replaced", 1);
 
       assertThat(fence(store).join().toString()).contains("another store");
     }
+  }
+
+  @Test
+  void aNewClusterTakesOverUnusedTablesButNotAnothersData() throws SQLException {
+    Database abandoned = Database.provision(server.url(), "taken", 7);
+    assertThat(Database.provision(server.url(), "taken", 7)).isEqualTo(abandoned);
+
+    try (PostgresStore store = open(server, "taken")) {
+      assertThat(abandoned.holdsStore()).isFalse();
+      assertThat(fence(store).join()).isInstanceOf(Result.Ok.class);
+    }
+
+    assertThatThrownBy(() -> Database.provision(server.url(), "taken", 7))
+        .hasMessageContaining("data of another cluster");
   }
 
   @Test
@@ -102,14 +116,14 @@ class PostgresStoreIT extends StoreContract {
     String url = server.url() + "&currentSchema=games";
     String cluster = "c".repeat(62) + "_";
 
-    assertThat(Database.provision(url, "tern_east").identity())
-        .isNotEqualTo(Database.provision(url, "tern_west").identity());
-    assertThatThrownBy(() -> Database.provision(server.url(), cluster + "east"))
+    assertThat(Database.provision(url, "tern_east", 1).identity())
+        .isNotEqualTo(Database.provision(url, "tern_west", 1).identity());
+    assertThatThrownBy(() -> Database.provision(server.url(), cluster + "east", 1))
         .hasMessageContaining("too long");
   }
 
   private static PostgresStore open(PostgresServer at, String schema) throws SQLException {
-    return new PostgresStore(loop, Database.provision(at.url(), schema));
+    return new PostgresStore(loop, Database.provision(at.url(), schema, 1));
   }
 
   private static CompletableFuture<Result<Long>> fence(Store store) {

@@ -39,7 +39,8 @@ class ReleaseIT {
     assertThat(folder.resolve("data")).doesNotExist();
 
     Files.writeString(config, text);
-    Process running = command(node).redirectOutput(folder.resolve("log").toFile()).start();
+    String[] first = {"bin/tern", "node", "--config", "conf/node.toml", "--init"};
+    Process running = command(first).redirectOutput(folder.resolve("log").toFile()).start();
     try (HttpClient http = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
       HttpRequest earn =
           HttpRequest.newBuilder(

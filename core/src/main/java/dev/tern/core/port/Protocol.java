@@ -17,5 +17,7 @@ public enum Protocol {
   /** Between an operator's backup or restore and a host. */
   RECOVERY,
   /** Between nodes, while an operator looks at the cluster. */
-  SIGHT
+  SIGHT,
+  /** Between nodes that are finding out which cluster and store they belong to. */
+  IDENTITY
 }

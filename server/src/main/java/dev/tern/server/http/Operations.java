@@ -16,6 +16,12 @@ public interface Operations {
   /** What keeps the node from being ready, in words; nothing if it is. */
   CompletableFuture<List<String>> waitingFor();
 
+  /**
+   * What does not keep this node from serving, but makes it unsafe to restart another: a replica
+   * here that does not vote.
+   */
+  List<String> warnings();
+
   /** A JSON object. */
   CompletableFuture<byte[]> status();
 
@@ -38,4 +44,10 @@ public interface Operations {
   CompletableFuture<Progress> evictIdle();
 
   CompletableFuture<Progress> declareGone(Address node);
+
+  /** Founds the region's store, unless it has one. */
+  CompletableFuture<Progress> init();
+
+  /** Has this node's groups go on without what only emptied or damaged disks held. */
+  CompletableFuture<Progress> acceptLoss();
 }

@@ -8,6 +8,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The paths that an operator uses. Each future completes, normally, on any thread, within 2 s, or 5
@@ -32,13 +34,21 @@ final class OperatorRoutes {
     operations.responded(code);
   }
 
-  CompletableFuture<Response> ready() {
+  /** With {@code ?strict=true}, a warning makes the node unready too. */
+  CompletableFuture<Response> ready(Target target) {
+    boolean strict = "true".equals(target.parameters().get("strict"));
     return respond(
         operations.waitingFor(),
-        waits ->
-            waits.isEmpty()
-                ? Response.text(200, TEXT, "ready\n")
-                : Response.text(503, TEXT, String.join("\n", waits) + "\n"));
+        waits -> {
+          List<String> warnings = operations.warnings();
+          boolean ready = waits.isEmpty() && (!strict || warnings.isEmpty());
+          return Response.text(
+              ready ? 200 : 503,
+              TEXT,
+              Stream.concat(ready ? Stream.of("ready") : waits.stream(), warnings.stream())
+                  .distinct()
+                  .collect(Collectors.joining("\n", "", "\n")));
+        });
   }
 
   CompletableFuture<Response> status() {
@@ -79,6 +89,16 @@ final class OperatorRoutes {
   CompletableFuture<Response> evictIdle(Target target) {
     target.allowOnly(List.of());
     return respond(operations.evictIdle(), OperatorRoutes::tell);
+  }
+
+  CompletableFuture<Response> init(Target target) {
+    target.allowOnly(List.of());
+    return respond(operations.init(), OperatorRoutes::tell);
+  }
+
+  CompletableFuture<Response> acceptLoss(Target target) {
+    target.allowOnly(List.of());
+    return respond(operations.acceptLoss(), OperatorRoutes::tell);
   }
 
   CompletableFuture<Response> declareGone(Target target) {

@@ -119,7 +119,7 @@ final class Router {
     }
     return switch (path) {
       case "/healthz" -> CompletableFuture.completedFuture(OperatorRoutes.HEALTHY);
-      case "/readyz" -> operator.ready();
+      case "/readyz" -> operator.ready(target);
       case "/metrics" -> operator.metrics();
       case "/v1/status" -> operator.status();
       case "/v1/cluster" -> operator.overview(target);
@@ -138,6 +138,8 @@ final class Router {
       case "/v1/admin/region/leave" -> operator.leaveRegion(target);
       case "/v1/admin/node/drain" -> operator.drainNode(target);
       case "/v1/admin/node/evict" -> operator.evictIdle(target);
+      case "/v1/admin/init" -> operator.init(target);
+      case "/v1/admin/replicas/accept-loss" -> operator.acceptLoss(target);
       case "/v1/admin/replicas/gone" -> operator.declareGone(target);
       default -> throw unknown("POST " + path);
     };

@@ -157,6 +157,21 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Progress> init() {
+    return CompletableFuture.completedFuture(new Progress(true, "founded"));
+  }
+
+  @Override
+  public CompletableFuture<Progress> acceptLoss() {
+    return CompletableFuture.completedFuture(new Progress(true, "accepted"));
+  }
+
+  @Override
+  public List<String> warnings() {
+    return List.of();
+  }
+
+  @Override
   public void close() {
     transport.close();
   }

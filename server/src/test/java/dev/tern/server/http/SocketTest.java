@@ -61,6 +61,7 @@ class SocketTest {
                     32,
                     "store.founders",
                     List.of(founder))));
+    node.init(Duration.ofSeconds(60));
     node.awaitReady(Duration.ofSeconds(60));
   }
 

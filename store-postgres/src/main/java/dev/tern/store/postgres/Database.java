@@ -26,8 +26,11 @@ public record Database(String url, String schema, String identity) {
   /** PostgreSQL cuts a longer one short, and two regions could then have the same. */
   private static final int LONGEST_NAME = 63;
 
-  /** Finds the region's tables, and makes them if no node has yet. */
-  public static Database provision(String url, String schema) throws SQLException {
+  /**
+   * Makes the region's tables when its store is founded. It takes over tables that are there only
+   * if they are this cluster's, or have never been used.
+   */
+  public static Database provision(String url, String schema, long cluster) throws SQLException {
     require(
         schema.length() <= LONGEST_NAME,
         "the schema's name, " + schema + ", is too long; shorten the cluster's or the region's");
@@ -42,10 +45,36 @@ public record Database(String url, String schema, String identity) {
         sql.execute(script());
         sql.execute("INSERT INTO shards SELECT generate_series(0, " + Store.SYSTEM_SHARD + ")");
       }
+      if (!value(sql, "SELECT cluster IS NOT DISTINCT FROM " + cluster + " FROM identity")
+          .equals("t")) {
+        require(
+            value(sql, "SELECT count(*) FROM shards WHERE epoch > 0").equals("0"),
+            "the schema "
+                + schema
+                + " holds the data of another cluster; name another database, or drop the schema");
+        sql.execute("UPDATE identity SET id = gen_random_uuid(), cluster = " + cluster);
+      }
       String identity = value(sql, "SELECT id FROM identity");
       connection.commit();
       return new Database(url, schema, identity);
     }
+  }
+
+  /**
+   * Whether the database holds exactly this store, and not another or none.
+   *
+   * @throws SQLException if it cannot say
+   */
+  public boolean holdsStore() throws SQLException {
+    try (Connection connection = dial(url, schema);
+        Statement sql = connection.createStatement()) {
+      return holdsStore(sql);
+    }
+  }
+
+  private boolean holdsStore(Statement sql) throws SQLException {
+    return value(sql, "SELECT to_regclass('identity') IS NULL").equals("f")
+        && value(sql, "SELECT id FROM identity").equals(identity);
   }
 
   /** A connection to exactly this store, whose commits are durable. */
@@ -53,8 +82,8 @@ public record Database(String url, String schema, String identity) {
     Connection connection = dial(url, schema);
     try (Statement sql = connection.createStatement()) {
       require(
-          value(sql, "SELECT id FROM identity").equals(identity),
-          "the database holds another store than this node has been using; check the URL");
+          holdsStore(sql),
+          "the database holds another store than this node has been using, or none; check the URL");
       require(
           value(sql, "SELECT pg_is_in_recovery()").equals("f"),
           "the server is a standby, which may be behind; name the primary");

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,14 +26,14 @@ final class Line<Q, A> implements AutoCloseable {
     void serve(Connection connection, List<Request<Q, A>> round) throws SQLException;
   }
 
-  private final Database database;
+  private final Supplier<@Nullable Database> database;
   private final Work<Q, A> work;
   private final BlockingQueue<Request<Q, A>> queue = new LinkedBlockingQueue<>(MOST_QUEUED);
   private final Thread thread;
   private @Nullable Connection connection;
   private String lastTrouble = "";
 
-  Line(String name, Database database, Work<Q, A> work) {
+  Line(String name, Supplier<@Nullable Database> database, Work<Q, A> work) {
     this.database = database;
     this.work = work;
     this.thread = Thread.ofPlatform().name("tern-postgres-" + name).daemon().start(this::run);
@@ -67,7 +68,10 @@ final class Line<Q, A> implements AutoCloseable {
   private boolean serve(List<Request<Q, A>> round) {
     try {
       if (connection == null) {
-        connection = database.connect();
+        if (!(database.get() instanceof Database known)) {
+          throw new SQLException("this node does not know its region's store yet");
+        }
+        connection = known.connect();
       }
       work.serve(connection, round);
       lastTrouble = "";

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's way to a region's store in PostgreSQL. It takes at most five connections. */
 public final class PostgresStore implements Store, AutoCloseable {
@@ -31,6 +33,13 @@ public final class PostgresStore implements Store, AutoCloseable {
   private final Line<Scan, Page> scans;
 
   public PostgresStore(Loop loop, Database database) {
+    this(loop, () -> database);
+  }
+
+  /**
+   * @param database null until the node knows its store; requests fail meanwhile
+   */
+  public PostgresStore(Loop loop, Supplier<@Nullable Database> database) {
     this.loop = loop;
     fences = new Line<>("fence", database, PostgresStore::fenceAll);
     commits = new Line<>("commit", database, Transaction::serve);

@@ -1,7 +1,7 @@
 -- One region's store. It is run once, in the region's own schema.
 
 -- Tells this store from any other, and from an empty one at the same address.
-CREATE TABLE identity (id uuid NOT NULL);
+CREATE TABLE identity (id uuid NOT NULL, cluster bigint);
 INSERT INTO identity VALUES (gen_random_uuid());
 
 CREATE TABLE shards (

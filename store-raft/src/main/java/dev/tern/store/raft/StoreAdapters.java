@@ -12,13 +12,17 @@ import dev.tern.core.store.Store;
 import dev.tern.store.raft.adapter.GroupClient;
 import dev.tern.store.raft.adapter.RaftDirectory;
 import dev.tern.store.raft.adapter.RaftStore;
+import dev.tern.store.raft.identity.StampedNetwork;
+import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.store.raft.wire.StoreMessage.ToCaller;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's way to the region's store and to the directory. Use it only on that loop. */
 public final class StoreAdapters {
@@ -41,17 +45,20 @@ public final class StoreAdapters {
    * @param seeds store nodes of this region; one that lives is enough to find every group
    * @param directorySeeds store nodes of any region, for when this one's know nothing of the
    *     directory
+   * @param identity the store of this loop's node; until it is known, no request is answered
    */
   public static StoreAdapters connect(
       Loop loop,
-      Network network,
+      Network unstamped,
       Address self,
       List<Address> seeds,
       int groups,
-      List<Address> directorySeeds) {
+      List<Address> directorySeeds,
+      Supplier<@Nullable StoreIdentity> identity) {
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException("list at least one store node of the region");
     }
+    Network network = new StampedNetwork(unstamped, identity);
     List<Address> near = StoreSettings.atEndpoint(seeds);
     List<Address> all =
         StoreSettings.atEndpoint(Stream.concat(seeds.stream(), directorySeeds.stream()).toList());

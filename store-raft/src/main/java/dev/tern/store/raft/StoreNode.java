@@ -5,11 +5,14 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Protocol;
 import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.identity.IdentityAgent;
+import dev.tern.store.raft.identity.IdentityMismatch;
+import dev.tern.store.raft.identity.ShardDatabase;
+import dev.tern.store.raft.identity.StampedNetwork;
 import dev.tern.store.raft.node.Holdings;
 import dev.tern.store.raft.node.ReplicaService;
 import dev.tern.store.raft.node.Steward;
 import dev.tern.store.raft.node.StorePlatform;
-import dev.tern.store.raft.node.Workers;
 import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.store.raft.wire.StoreMessage.DirectoryPlan;
 import dev.tern.store.raft.wire.StoreMessage.Layout;
@@ -22,25 +25,63 @@ import dev.tern.store.raft.wire.StoreMessage.Where;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The replicas of one node. Its methods may be called from any thread. */
+/**
+ * The replicas of one node, which open once it knows its store. Its methods may be called from any
+ * thread.
+ */
 public final class StoreNode {
+  private record Running(Holdings holdings, Steward steward) {}
+
   private final Loop loop;
-  private final Workers workers;
-  private final Holdings holdings;
-  private final Steward steward;
+  private final StorePlatform platform;
+  private final IdentityAgent identity;
+  private final CompletableFuture<Steward> steward = new CompletableFuture<>();
+  private volatile @Nullable Running running;
+  private boolean stopped;
 
   private StoreNode(
       Path folder, Loop loop, Network network, StoreSettings settings, StorePlatform platform)
       throws IOException {
     this.loop = loop;
-    workers = platform.workers();
-    holdings = new Holdings(folder, loop, network, settings, platform);
-    steward = new Steward(loop, network, settings, holdings);
-    ReplicaService service = new ReplicaService(loop, settings.self().address(), holdings, workers);
+    this.platform = platform;
+    identity =
+        new IdentityAgent(
+            folder, loop, network, settings, platform.workers()::chore, platform.database());
+    Network stamped = new StampedNetwork(network, identity::store);
+    if (identity.store() != null) {
+      run(folder, stamped, settings);
+      return;
+    }
+    var _ =
+        identity
+            .known()
+            .thenRun(
+                () -> {
+                  try {
+                    run(folder, stamped, settings);
+                  } catch (IOException | IdentityMismatch e) {
+                    identity.mismatch().complete("cannot use " + folder + ": " + e);
+                  }
+                });
+  }
+
+  private void run(Path folder, Network network, StoreSettings settings) throws IOException {
+    if (stopped) {
+      return;
+    }
+    Holdings holdings = new Holdings(folder, loop, network, settings, platform, identity);
+    Steward steward = new Steward(loop, network, settings, holdings);
+    ReplicaService service =
+        new ReplicaService(loop, settings.self().address(), holdings, platform.workers());
+    identity.describeWith(holdings::summary);
+    running = new Running(holdings, steward);
+    this.steward.complete(steward);
     network.listen(
         Protocol.STORE,
         (from, message) -> {
@@ -58,12 +99,15 @@ public final class StoreNode {
   }
 
   /**
-   * Call it on the loop of endpoint {@link StoreSettings#ENDPOINT}, whose STORE and RAFT protocols
-   * it takes over. It returns at once, and the replicas open in the background.
+   * Call it on the loop of endpoint {@link StoreSettings#ENDPOINT}, whose STORE, RAFT and IDENTITY
+   * protocols it takes over. It returns at once, and the replicas open in the background.
+   *
+   * @throws IdentityMismatch if the folder does not fit the settings
    */
-  public static StoreNode start(Path folder, Loop loop, Network network, StoreSettings settings) {
+  public static StoreNode start(
+      Path folder, Loop loop, Network network, StoreSettings settings, ShardDatabase database) {
     try {
-      return start(folder, loop, network, settings, StorePlatform.real(settings, folder));
+      return start(folder, loop, network, settings, StorePlatform.real(settings, folder, database));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use the store's folder " + folder, e);
     }
@@ -79,17 +123,22 @@ public final class StoreNode {
     }
   }
 
+  /** Founds the region's store on command, and says why this node cannot run if it cannot. */
+  public IdentityAgent identity() {
+    return identity;
+  }
+
   /**
    * Whether the replicas of the region's groups that this node started with have caught up. The
    * directory does not count, so that a region which is cut off can restart.
    */
   public boolean ready() {
-    return holdings.ready();
+    return running instanceof Running now && now.holdings().ready();
   }
 
   /** Each replica's health, by the name of its group. */
   public Map<String, Health> health() {
-    return holdings.health();
+    return running instanceof Running now ? now.holdings().health() : Map.of();
   }
 
   /**
@@ -97,7 +146,7 @@ public final class StoreNode {
    * long as there is no other node to take one. A restart ends the draining.
    */
   public CompletableFuture<Void> drain() {
-    return steward.drain();
+    return steward.thenCompose(Steward::drain);
   }
 
   /**
@@ -105,18 +154,49 @@ public final class StoreNode {
    * waiting for it. Whatever survives only on that node is lost.
    */
   public void declareGone(Address node) {
-    loop.execute(() -> holdings.declareGone(node.withEndpoint(StoreSettings.ENDPOINT)));
+    loop.execute(
+        () -> {
+          if (running instanceof Running now) {
+            now.holdings().declareGone(node.withEndpoint(StoreSettings.ENDPOINT));
+          }
+        });
+  }
+
+  /**
+   * An operator's word that groups which wait for emptied or damaged disks are to go on from the
+   * best log that is left. Confirmed updates may be lost. Repeat it until nothing waits.
+   *
+   * @return what does not serve on this node yet
+   */
+  public CompletableFuture<List<String>> acceptLoss() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          List<String> stuck =
+              running instanceof Running now ? now.holdings().acceptLoss() : List.of();
+          if (stuck.isEmpty() && ready()) {
+            return stuck;
+          }
+          identity.acceptLoss();
+          return stuck.isEmpty() ? List.of("the region's store") : stuck;
+        },
+        loop::execute);
   }
 
   /** Hands over leadership and closes the replicas. The loop must run until it completes. */
   public CompletableFuture<Void> stop() {
     return CompletableFuture.supplyAsync(
             () -> {
-              steward.stop();
-              return holdings.stop();
+              stopped = true;
+              identity.stop();
+              if (!(running instanceof Running now)) {
+                platform.tables().close();
+                return CompletableFuture.<Void>completedFuture(null);
+              }
+              now.steward().stop();
+              return now.holdings().stop();
             },
             loop::execute)
         .thenCompose(Function.identity())
-        .whenComplete((stopped, failure) -> workers.close());
+        .whenComplete((_, _) -> platform.workers().close());
   }
 }

@@ -8,7 +8,8 @@ import java.util.List;
  * How one store node runs. The endpoint of any address given here is ignored.
  *
  * @param founders the region's first store nodes, the same list on every node for the life of the
- *     region; a node that is not among them joins, and is given replicas as they are needed
+ *     region; the first of them founds it on command. A node that is not among them joins, and is
+ *     given replicas as they are needed
  * @param seeds more store nodes of the region to ask, for when the founders are gone
  * @param groups how many groups share the region's shards; fixed for the life of the region
  * @param directoryFounders the directory's first members: one store node of each founding region,

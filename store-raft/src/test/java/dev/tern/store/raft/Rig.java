@@ -7,17 +7,23 @@ import dev.tern.core.port.Result;
 import dev.tern.store.raft.StoreSettings.Node;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.identity.FoundingProgress;
+import dev.tern.store.raft.identity.ShardDatabase;
+import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -58,6 +64,8 @@ final class Rig implements AutoCloseable {
   private final Map<Node, StoreSettings> settings = new LinkedHashMap<>();
   private final Map<Node, Running> running = new LinkedHashMap<>();
   private final List<Transport> callers = new ArrayList<>();
+  private final Map<Node, StoreIdentity> identities = new ConcurrentHashMap<>();
+  private final Set<List<Node>> founded = new HashSet<>();
   private int named;
 
   Rig(Path root) {
@@ -80,12 +88,51 @@ final class Rig implements AutoCloseable {
     return nodes.stream().map(Node::address).toList();
   }
 
+  /** Starts a node, and founds its region if it is the first founder and has never been started. */
   void start(StoreSettings chosen) {
+    startOnly(chosen);
+    Node node = chosen.self();
+    if (node.equals(chosen.founders().getFirst()) && founded.add(chosen.founders())) {
+      keepFounding(running.get(node));
+    }
+  }
+
+  /** Has the next start of the region's first founder found it anew. */
+  void forgetFounding(List<Node> founders) {
+    founded.remove(founders);
+  }
+
+  private static void keepFounding(Running node) {
+    var _ =
+        node.store()
+            .identity()
+            .found()
+            .thenAccept(
+                progress -> {
+                  if (progress instanceof FoundingProgress.Waiting) {
+                    node.endpoint().scheduleMs(50, () -> keepFounding(node));
+                  }
+                });
+  }
+
+  void startOnly(StoreSettings chosen) {
     Node node = chosen.self();
     Transport transport = listen(node.address().region(), node.address().port());
     Endpoint endpoint = transport.endpoint(StoreSettings.ENDPOINT);
-    StoreNode store =
-        await(endpoint.submit(() -> StoreNode.start(folder(node), endpoint, endpoint, chosen)));
+    StoreNode store;
+    try {
+      store =
+          await(
+              endpoint.submit(
+                  () ->
+                      StoreNode.start(
+                          folder(node), endpoint, endpoint, chosen, ShardDatabase.NONE)));
+    } catch (CompletionException e) {
+      transport.close();
+      throw e;
+    }
+    identities.remove(node);
+    var _ = store.identity().known().thenAccept(disk -> identities.put(node, disk.store()));
     settings.put(node, chosen);
     running.put(node, new Running(transport, endpoint, store));
   }
@@ -184,14 +231,33 @@ final class Rig implements AutoCloseable {
     List.copyOf(running.keySet()).forEach(this::stop);
   }
 
-  private static Caller connect(Endpoint loop, List<Node> seeds, int groups) {
+  /** The caller belongs to the store of its first seed, as a host would once it had asked. */
+  private Caller connect(Endpoint loop, List<Node> seeds, int groups) {
+    eventually("a store", () -> identities.containsKey(seeds.getFirst()));
+    return connect(loop, seeds, groups, identities.get(seeds.getFirst()));
+  }
+
+  /** A caller of a given store, whatever its seeds belong to. */
+  Caller callerOf(StoreIdentity store, List<Node> seeds) {
+    Transport transport = listen(store.fixed().region(), Ports.free());
+    callers.add(transport);
+    return connect(transport.endpoint(0), seeds, store.fixed().groups(), store);
+  }
+
+  private static Caller connect(Endpoint loop, List<Node> seeds, int groups, StoreIdentity store) {
     return new Caller(
         loop,
         await(
             loop.submit(
                 () ->
                     StoreAdapters.connect(
-                        loop, loop, loop.address(), addresses(seeds), groups, List.of()))));
+                        loop,
+                        loop,
+                        loop.address(),
+                        addresses(seeds),
+                        groups,
+                        List.of(),
+                        () -> store))));
   }
 
   private static Transport listen(String region, int port) {

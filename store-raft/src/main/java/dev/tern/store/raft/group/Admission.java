@@ -7,6 +7,7 @@ import dev.tern.store.raft.group.guard.Roster;
 import dev.tern.store.raft.group.guard.Standing;
 import dev.tern.store.raft.group.guard.Verdict;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Puts the {@link Guard}'s questions, and remembers what its verdict allows. */
 final class Admission {
   private static final int MAX_CONTACTS = 64;
+  private static final int NEEDED_GAP_MS = 500;
 
   final Mending mending;
   private final Wire wire;
@@ -26,6 +28,7 @@ final class Admission {
   private final Set<Address> contacts = new LinkedHashSet<>();
   private final long votesExpireMs;
   private long listenUntilMs;
+  private long neededAtMs;
   private boolean foundLeaderless;
   private Verdict.@Nullable Admit admitted;
   private boolean mayElect;
@@ -43,16 +46,14 @@ final class Admission {
     this.own = own;
     this.onAdmit = onAdmit;
     GroupSettings settings = wire.settings();
-    guard =
-        new Guard(
-            wire.self(),
-            settings.founding() && mayFound ? Roster.of(settings.contacts()) : Roster.UNKNOWN);
+    guard = new Guard(wire.self(), mayFound ? Roster.of(settings.contacts()) : Roster.UNKNOWN);
     poll = new Poll(wire);
     mending = new Mending(wire, disk);
     contacts.addAll(settings.contacts());
     contacts.addAll(disk.roster().everyone());
     votesExpireMs = wire.nowMs() + Calls.VOTE_LIFETIME_MS;
     listenUntilMs = wire.nowMs() + wire.timeoutMs();
+    neededAtMs = wire.nowMs();
   }
 
   /** Lets the replica in on its disk's word alone, as plain Raft would. For tests to compare. */
@@ -66,6 +67,8 @@ final class Admission {
     if (hasLeader) {
       mayElect = false;
       foundLeaderless = false;
+    } else if (wire.nowMs() >= neededAtMs) {
+      remindMembers();
     }
     if (hasLeader || isVoter()) {
       poll.close();
@@ -76,6 +79,19 @@ final class Admission {
     }
     poll.ask(contacts);
     weigh();
+  }
+
+  /**
+   * With no leader there is no plan, so a member that lost its replica would never open another.
+   */
+  private void remindMembers() {
+    neededAtMs = wire.nowMs() + NEEDED_GAP_MS;
+    Set<Address> members = (roster().isKnown() ? roster() : guard.founders()).everyone();
+    for (Address member : members) {
+      if (!member.equals(wire.self())) {
+        wire.send(member, Envelope.Kind.NEEDED, 0, out -> out.writeList(members, Address::write));
+      }
+    }
   }
 
   /** Anyone who speaks for the group is worth asking: the members may have changed. */
@@ -112,7 +128,14 @@ final class Admission {
   private void consider(Verdict.Admit verdict) {
     boolean onOwnWord =
         verdict.mark().equals(Position.NONE) || verdict.roster().isOnly(wire.self());
-    if (verdict.leaderless() && onOwnWord && wire.nowMs() < listenUntilMs) {
+    List<Address> unheard = verdict.roster().isOnly(wire.self()) ? unheardNeighbours() : List.of();
+    if (!unheard.isEmpty()) {
+      poll.ask(unheard.stream().filter(contacts::add).toList());
+      waitingFor =
+          "waiting for "
+              + unheard
+              + " of store.seeds, since the group may have grown onto it: start it, or declare it gone";
+    } else if (verdict.leaderless() && onOwnWord && wire.nowMs() < listenUntilMs) {
       waitingFor = "listening for members that neither the disk nor the configuration names";
     } else if (verdict.leaderless() && !foundLeaderless) {
       // A leader may have committed between two of these answers and then resigned. Answers given
@@ -125,6 +148,14 @@ final class Admission {
       poll.close();
       admit(verdict);
     }
+  }
+
+  /** A disk that names one member may be from before the group grew, and nobody would ask it. */
+  private List<Address> unheardNeighbours() {
+    List<Address> gone = own.get().gone();
+    return wire.owner().mayHold(wire.settings().name()).stream()
+        .filter(node -> !poll.answers().containsKey(node) && !gone.contains(node))
+        .toList();
   }
 
   private void admit(Verdict.Admit verdict) {

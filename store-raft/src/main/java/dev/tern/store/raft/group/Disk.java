@@ -22,7 +22,7 @@ final class Disk {
     NONE,
     /** Rebuild the machine from the snapshot and the log, if the snapshot is sound. */
     MACHINE,
-    /** It names this replica as the only member, which is no longer so: keep nothing. */
+    /** The group has since grown from this one member, or accepted a loss: set everything aside. */
     OUTGROWN
   }
 

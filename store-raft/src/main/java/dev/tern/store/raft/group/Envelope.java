@@ -30,7 +30,9 @@ record Envelope(String group, Address sender, Kind kind, long id, Input body, Pe
     SALVAGE,
     SALVAGED,
     /** A heartbeat that needs no answer, between JRaft's own. */
-    STILL_LEADING
+    STILL_LEADING,
+    /** Tells a member that the group has no leader, in case it has lost its replica. */
+    NEEDED
   }
 
   private static final Kind[] KINDS = Kind.values();

@@ -10,7 +10,8 @@ import java.util.List;
  * @param name the same on every member: letters, digits, dashes and underscores
  * @param folder holds this replica's log, snapshots and machine, and nothing else
  * @param contacts whom to ask when the disk names no members
- * @param founding whether the contacts found the group if all of them turn out to be empty
+ * @param founding whether this very disk is one of those that found the group with the contacts,
+ *     and has not done so yet
  * @param electionTimeoutMs the silence after which a leader is replaced
  * @param snapshotLogBytes how much the log grows between snapshots
  * @param batchGapUs the least time between a leader's rounds of entries and barriers
@@ -39,13 +40,15 @@ public record GroupSettings(
     contacts = List.copyOf(contacts);
   }
 
-  /** One of a group's first members, on its first start or any later one, whatever its disk. */
+  /**
+   * One of a group's first members, on its first disk. On any other it must be {@link #joining}.
+   */
   public static GroupSettings founding(String name, Path folder, List<Address> founders) {
     return new GroupSettings(
         name, folder, founders, true, REGION_ELECTION_TIMEOUT_MS, SNAPSHOT_LOG_BYTES, BATCH_GAP_US);
   }
 
-  /** A replica that was, or will be, added by {@link Replica#changeMembers}. */
+  /** A replica of a group that exists. If its disk is empty, it counts as having forgotten. */
   public static GroupSettings joining(String name, Path folder, List<Address> contacts) {
     return new GroupSettings(
         name,

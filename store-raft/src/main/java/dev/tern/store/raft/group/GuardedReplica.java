@@ -39,6 +39,7 @@ final class GuardedReplica implements Replica, Run.Owner {
   private long reopenMs;
   private boolean stopping;
   private long stopByMs;
+  private long lossAcceptedUntilMs = Long.MIN_VALUE;
   private volatile View view = View.CLOSED;
   private volatile Health health = new Health(Phase.OPENING, 0, 0, 0, 0, "starting");
 
@@ -193,6 +194,16 @@ final class GuardedReplica implements Replica, Run.Owner {
   public List<Address> declaredGone() {
     goneUntilMs.values().removeIf(untilMs -> wire.nowMs() >= untilMs);
     return List.copyOf(goneUntilMs.keySet());
+  }
+
+  @Override
+  public void acceptLoss(long forMs) {
+    lossAcceptedUntilMs = wire.nowMs() + forMs;
+  }
+
+  @Override
+  public boolean lossAccepted() {
+    return wire.nowMs() < lossAcceptedUntilMs;
   }
 
   @Override

@@ -7,6 +7,11 @@ package dev.tern.store.raft.group;
  */
 public record Health(
     Phase phase, long term, long lastLogIndex, long appliedIndex, long logBytes, String detail) {
+  /** Whether the replica counts towards its group's majority. */
+  public boolean votes() {
+    return phase == Phase.FOLLOWING || phase == Phase.LEADING;
+  }
+
   public enum Phase {
     /** Reading its disk, or waiting to try again after the disk failed. */
     OPENING,

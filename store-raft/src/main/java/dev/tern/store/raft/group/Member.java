@@ -131,7 +131,7 @@ final class Member {
         elections.take(envelope);
         leadership.take(envelope);
       }
-      case QUESTION, SALVAGE, SALVAGED -> {} // These do not concern JRaft.
+      case QUESTION, SALVAGE, SALVAGED, NEEDED -> {} // These do not concern JRaft.
     }
   }
 

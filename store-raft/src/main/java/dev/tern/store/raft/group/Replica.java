@@ -63,6 +63,13 @@ public interface Replica {
    */
   void declareGone(Address member);
 
+  /**
+   * An operator's word that the group is to go on from the best log that is left, though emptied or
+   * damaged disks may have held more. Telling one replica is enough, and the word holds for so
+   * long.
+   */
+  void acceptLoss(long forMs);
+
   /** Has the machine's state discarded and rebuilt, because a reader found it damaged. */
   void reportCorrupt(String problem);
 

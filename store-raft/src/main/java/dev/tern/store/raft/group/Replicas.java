@@ -22,6 +22,7 @@ public final class Replicas {
   private final Map<String, GuardedReplica> groups = new HashMap<>();
   private final RaftLibrary raft;
   private final Background background;
+  private final ReplicaOwner owner;
 
   /**
    * @param self the address at which the other members reach this loop
@@ -31,12 +32,17 @@ public final class Replicas {
   }
 
   public Replicas(
-      Loop loop, Network network, Address self, RaftLibrary raft, Background background) {
-    this(loop, network, self, raft, background, true);
+      Loop loop,
+      Network network,
+      Address self,
+      RaftLibrary raft,
+      Background background,
+      ReplicaOwner owner) {
+    this(loop, network, self, raft, background, owner, true);
   }
 
   Replicas(Loop loop, Network network, Address self, boolean guarded) {
-    this(loop, network, self, RaftLibrary.JRAFT, Background.threads(), guarded);
+    this(loop, network, self, RaftLibrary.JRAFT, Background.threads(), ReplicaOwner.NONE, guarded);
   }
 
   private Replicas(
@@ -45,7 +51,9 @@ public final class Replicas {
       Address self,
       RaftLibrary raft,
       Background background,
+      ReplicaOwner owner,
       boolean guarded) {
+    this.owner = owner;
     this.raft = raft;
     this.background = background;
     this.loop = loop;
@@ -68,7 +76,7 @@ public final class Replicas {
     }
     GuardedReplica replica =
         new GuardedReplica(
-            new Wire(settings, self, loop, network, background, raft), opener, guarded);
+            new Wire(settings, self, loop, network, background, raft, owner), opener, guarded);
     groups.put(settings.name(), replica);
     replica.tick();
     return replica;
@@ -83,8 +91,10 @@ public final class Replicas {
   private void receive(Peer from, Input message) {
     Envelope envelope = Envelope.read(from, message);
     GuardedReplica group = groups.get(envelope.group());
-    if (group != null) {
+    if (group != null && !group.stopped().isDone()) {
       group.receive(envelope);
+    } else if (envelope.kind() == Envelope.Kind.NEEDED) {
+      owner.needed(envelope.group(), envelope.body().readList(Address::read));
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.tern.store.raft.group;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.Health.Phase;
+import dev.tern.store.raft.group.guard.Guard;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Roster;
 import dev.tern.store.raft.group.guard.Standing;
@@ -29,6 +30,8 @@ final class Run {
     void failed(Run run, Exception cause, Disk.Doubt doubt);
 
     List<Address> declaredGone();
+
+    boolean lossAccepted();
   }
 
   private interface Blocking {
@@ -51,6 +54,7 @@ final class Run {
   private @Nullable Member starting;
   private @Nullable Opened opened;
   private @Nullable Member member;
+  private @Nullable EmptiedMark emptied;
   private boolean forgettingDamage;
   private boolean closed;
 
@@ -66,11 +70,15 @@ final class Run {
         () -> {
           Disk disk = new Disk(wire.settings(), opener, doubt, wire.background(), this::fail);
           diskToClose = disk;
-          onLoop(() -> ask(disk, doubt != Disk.Doubt.OUTGROWN));
+          boolean mayFound = wire.settings().founding() && doubt != Disk.Doubt.OUTGROWN;
+          boolean empty = disk.end().max(disk.damage.lost()).equals(Position.NONE);
+          EmptiedMark mark = new EmptiedMark(wire.settings().folder(), empty && !mayFound);
+          onLoop(() -> ask(disk, mark, mayFound));
         });
   }
 
-  private void ask(Disk disk, boolean mayFound) {
+  private void ask(Disk disk, EmptiedMark mark, boolean mayFound) {
+    emptied = mark.wasSet() ? mark : null;
     Supplier<Standing> own = () -> standing(disk, false);
     Admission admission = new Admission(wire, disk, mayFound, own, this::admit);
     opened = new Opened(disk, admission);
@@ -90,6 +98,15 @@ final class Run {
       owner.failed(
           this, new Corrupt("the disk is from when the group had one member"), Disk.Doubt.OUTGROWN);
       return;
+    }
+    if (!disk.end().equals(Position.NONE) && Guard.predatesLoss(disk.end(), verdict.mark())) {
+      // Its machine may have applied entries that the group has given up.
+      owner.failed(
+          this, new Corrupt("the disk is from before a loss was accepted"), Disk.Doubt.OUTGROWN);
+      return;
+    }
+    if (Guard.predatesLoss(verdict.mark(), new Position(verdict.term(), 0))) {
+      LOG.warn("By an operator's word, group {} gives up all after {}", name(), verdict.mark());
     }
     LOG.info("Group {} resumes in term {}, at {} or later", name(), verdict.term(), verdict.mark());
     Member admitted =
@@ -172,8 +189,10 @@ final class Run {
         term,
         log,
         disk.damage.lost(),
+        emptied != null && role == Role.RETURNING,
         roster(),
         owner.declaredGone(),
+        owner.lossAccepted(),
         disk.log.syncMs(),
         supports);
   }
@@ -196,6 +215,10 @@ final class Run {
       return;
     }
     admission.tick(member != null && member.elections.leader() != null);
+    if (emptied instanceof EmptiedMark mark && admission.isVoter()) {
+      emptied = null;
+      then(mark::clear);
+    }
     if (member != null) {
       member.tick();
       if (!forgettingDamage && !disk.damage.lost().equals(Position.NONE) && member.caughtUp()) {

@@ -23,7 +23,8 @@ record Wire(
     Loop loop,
     Network network,
     Background background,
-    RaftLibrary raft) {
+    RaftLibrary raft,
+    ReplicaOwner owner) {
   private record Letter(Wire wire, Kind kind, long id, Consumer<Output> body) implements Message {
     @Override
     public Protocol protocol() {

@@ -8,7 +8,14 @@ import dev.tern.core.port.Network;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.GroupSettings;
 import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.ReplicaOwner;
 import dev.tern.store.raft.group.Replicas;
+import dev.tern.store.raft.identity.DiskIdentity;
+import dev.tern.store.raft.identity.FoundingDisk;
+import dev.tern.store.raft.identity.IdentityAgent;
+import dev.tern.store.raft.identity.IdentityMismatch;
+import dev.tern.store.raft.identity.ReplicaSummary;
+import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.machine.DirectoryRules;
 import dev.tern.store.raft.machine.RegionRules;
 import dev.tern.store.raft.machine.Rules;
@@ -17,14 +24,18 @@ import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.Plan;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +43,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The replicas that this node holds, opened and retired as the plans say, and where the rest are.
  */
-public final class Holdings {
+public final class Holdings implements ReplicaOwner {
   private static final Logger LOG = LoggerFactory.getLogger(Holdings.class);
 
   /** A replica is given up only after this many fresh plans in a row, a second apart, say so. */
@@ -45,6 +56,8 @@ public final class Holdings {
   private final StoreFolder folder;
   private final StorePlatform.TableStorage memory;
   private final Replicas replicas;
+  private final IdentityAgent identity;
+  private final StoreIdentity store;
   private final Map<Integer, HeldGroup> held = new ConcurrentHashMap<>();
 
   /** The groups that count on this node already, unlike those that it is only joining. */
@@ -55,30 +68,58 @@ public final class Holdings {
   private final Set<Integer> closing = new HashSet<>();
   private boolean stopped;
 
-  /** Opens the replicas that are on the disk, and those that this node is to found. */
+  /** Whether it knows which replicas it should have. A node that starts with none must be told. */
+  private volatile boolean placed;
+
+  /**
+   * Opens the replicas that are on the disk, and those that this disk is to found.
+   *
+   * @param identity which knows the node's store by now
+   */
   public Holdings(
-      Path root, Loop loop, Network network, StoreSettings settings, StorePlatform platform)
+      Path root,
+      Loop loop,
+      Network network,
+      StoreSettings settings,
+      StorePlatform platform,
+      IdentityAgent identity)
       throws IOException {
+    this.identity = identity;
+    DiskIdentity disk = identity.known().resultNow();
+    store = Objects.requireNonNull(disk.store());
     this.loop = loop;
     this.settings = settings;
     workers = platform.workers();
     self = settings.self().address();
     folder = new StoreFolder(root);
     memory = platform.tables();
-    replicas = new Replicas(loop, network, self, platform.raft(), platform.background());
+    replicas = new Replicas(loop, network, self, platform.raft(), platform.background(), this);
 
     Map<Integer, List<Address>> founders = new TreeMap<>();
     Founding.members(settings.founders(), settings.groups())
         .forEach(members -> founders.put(founders.size(), members));
-    founders.put(DIRECTORY, settings.directoryFounders());
+    founders.put(DIRECTORY, store.cluster().founders().stream().map(FoundingDisk::node).toList());
     founders.forEach((group, members) -> known.put(group, GroupView.leaderless(group, members)));
     folder.readLayout().forEach(plan -> known.replace(plan.group(), plan.view()));
-    founders.forEach(this::resume);
+    for (int group : founders.keySet()) {
+      if (folder.isForeign(group, identityOf(group))) {
+        throw new IdentityMismatch(
+            "%s is a replica from another store than %s; move that folder away, and the node will catch up"
+                .formatted(folder.of(group), store));
+      }
+    }
+    founders.forEach(
+        (group, members) ->
+            resume(
+                group,
+                members,
+                group == DIRECTORY ? disk.foundsDirectory(self) : disk.foundsStore(self)));
+    placed = !needed.isEmpty();
   }
 
-  private void resume(int group, List<Address> founders) {
+  private void resume(int group, List<Address> founders, boolean foundingDisk) {
     List<Address> members = hint(group).members();
-    if (founders.contains(self) && !folder.retired(group) && sameNodes(founders, members)) {
+    if (foundingDisk && founders.contains(self) && !folder.founded(group)) {
       open(group, GroupSettings.founding(GroupView.nameOf(group), folder.of(group), founders));
     } else if (folder.holds(group)) {
       join(group, members);
@@ -88,10 +129,15 @@ public final class Holdings {
     }
   }
 
+  private long identityOf(int group) {
+    return group == DIRECTORY ? store.cluster().id() : store.id();
+  }
+
   public boolean ready() {
-    return needed.stream()
-        .map(held::get)
-        .allMatch(group -> group != null && group.replica().caughtUp());
+    return placed
+        && needed.stream()
+            .map(held::get)
+            .allMatch(group -> group != null && group.replica().caughtUp());
   }
 
   public Map<String, Health> health() {
@@ -103,8 +149,59 @@ public final class Holdings {
   public void declareGone(Address node) {
     held.values().stream()
         .map(HeldGroup::replica)
-        .filter(replica -> replica.members().contains(node))
+        .filter(replica -> replica.members().contains(node) || replica.members().size() == 1)
         .forEach(replica -> replica.declareGone(node));
+  }
+
+  /** Passes the word to each replica that does not serve, and returns their groups' names. */
+  public List<String> acceptLoss() {
+    List<String> stuck = new ArrayList<>();
+    new TreeMap<>(held)
+        .forEach(
+            (number, group) -> {
+              if (!group.replica().caughtUp() || group.replica().leader() == null) {
+                group.replica().acceptLoss(IdentityAgent.LOSS_ACCEPTED_MS);
+                stuck.add(GroupView.nameOf(number));
+              }
+            });
+    return stuck;
+  }
+
+  public ReplicaSummary summary() {
+    List<Integer> groups =
+        Stream.concat(held.keySet().stream(), closing.stream()).sorted().toList();
+    HeldGroup first = held.get(0);
+    List<Address> members = first == null ? List.of() : first.replica().members();
+    return new ReplicaSummary(
+        held.entrySet().stream()
+            .anyMatch(it -> it.getKey() != DIRECTORY && it.getValue().replica().caughtUp()),
+        held.values().stream().anyMatch(it -> it.replica().health().phase() == Health.Phase.ASKING),
+        groups,
+        members.isEmpty() ? hint(0).members() : members);
+  }
+
+  @Override
+  public List<Address> mayHold(String group) {
+    return identity.mayHold(numberOf(group).orElseThrow());
+  }
+
+  @Override
+  public void needed(String group, List<Address> members) {
+    if (numberOf(group).orElse(null) instanceof Integer number
+        && members.contains(self)
+        && !stopped
+        && !held.containsKey(number)
+        && !closing.contains(number)) {
+      LOG.info("Taking a replica of {}, which has no leader and counts on this node", group);
+      join(number, members);
+      if (number != DIRECTORY) {
+        needed.add(number);
+      }
+    }
+  }
+
+  private Optional<Integer> numberOf(String group) {
+    return known.keySet().stream().filter(it -> GroupView.nameOf(it).equals(group)).findFirst();
   }
 
   public CompletableFuture<Void> stop() {
@@ -145,6 +242,11 @@ public final class Holdings {
       known.put(plan.group(), plan.view());
       follow(plan);
     }
+    placed =
+        placed
+            || (!plans.isEmpty()
+                && plans.stream()
+                    .allMatch(it -> it.group() == DIRECTORY || it.fresh() || !it.includes(self)));
     if (moved) {
       List<Plan> hints = known.values().stream().map(Plan::hint).toList();
       workers.chore(() -> attempt("note where the groups are", () -> folder.writeLayout(hints)));
@@ -187,7 +289,17 @@ public final class Holdings {
         group == DIRECTORY ? new DirectoryRules() : new RegionRules(group, settings.groups());
     GroupSettings paced =
         group == DIRECTORY ? sized.wideArea() : sized.withBatchGapUs(settings.batchGapUs());
-    held.put(group, new HeldGroup(group, self, rules, memory.storage(group), replicas, paced));
+    HeldGroup opened = new HeldGroup(group, self, rules, memory.storage(group), replicas, paced);
+    held.put(group, opened);
+    opened
+        .replica()
+        .onChange(
+            () -> {
+              if (opened.replica().caughtUp() && opened.equals(held.get(group))) {
+                Chore mark = () -> folder.markFounded(group, identityOf(group));
+                workers.chore(() -> attempt("mark " + base.name() + " as founded", mark));
+              }
+            });
   }
 
   /** Closes a replica. If it is not retired, the next plan opens it again. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /** A node's store on disk: a folder for each replica, and the last known place of every group. */
 final class StoreFolder {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
+  private static final String IDENTITY_MARK = "group@";
 
   private final Path root;
   private final Path layout;
@@ -37,14 +39,26 @@ final class StoreFolder {
     return Files.isDirectory(of(group));
   }
 
-  /** Whether the group has moved off this node at some time. Then this node must never found it. */
-  boolean retired(int group) {
-    return Files.exists(retirement(group));
+  /** Whether the group has been seen to exist. Then this disk must never found it. */
+  boolean founded(int group) {
+    return Files.exists(foundedMark(group));
+  }
+
+  /** Notes that the group exists, and which founding its replica here belongs to. */
+  void markFounded(int group, long identity) throws IOException {
+    touch(foundedMark(group));
+    touch(of(group).resolve(identityMark(identity)));
+  }
+
+  /** Whether the replica's folder was brought here from another store or cluster. */
+  boolean isForeign(int group, long identity) throws IOException {
+    return Folders.list(of(group)).stream()
+        .map(path -> path.getFileName().toString())
+        .anyMatch(name -> name.startsWith(IDENTITY_MARK) && !name.equals(identityMark(identity)));
   }
 
   void retire(int group) throws IOException {
-    Folders.sync(Files.write(retirement(group), new byte[0]));
-    Folders.sync(root);
+    touch(foundedMark(group));
     WholeFolders.delete(of(group));
   }
 
@@ -74,8 +88,19 @@ final class StoreFolder {
     Files.move(staged, layout, ATOMIC_MOVE);
   }
 
-  private Path retirement(int group) {
-    return root.resolve(GroupView.nameOf(group) + ".retired");
+  private Path foundedMark(int group) {
+    return root.resolve(GroupView.nameOf(group) + ".founded");
+  }
+
+  private static String identityMark(long identity) {
+    return IDENTITY_MARK + "%016x".formatted(identity);
+  }
+
+  private static void touch(Path mark) throws IOException {
+    if (!Files.exists(mark)) {
+      Files.createFile(mark);
+      Folders.sync(Objects.requireNonNull(mark.getParent()));
+    }
   }
 
   private static int checksum(byte[] bytes) {

@@ -4,6 +4,7 @@ import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.jraft.RaftLibrary;
 import dev.tern.store.raft.group.log.Background;
 import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.identity.ShardDatabase;
 import dev.tern.store.raft.machine.TableMachine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,7 +14,17 @@ import java.nio.file.Path;
  * simulator replaces these and nothing else.
  */
 public record StorePlatform(
-    RaftLibrary raft, Background background, Workers workers, TableStorage tables) {
+    RaftLibrary raft,
+    Background background,
+    Workers workers,
+    TableStorage tables,
+    ShardDatabase database) {
+  /** For a region that keeps its shards in its own replicas. */
+  public StorePlatform(
+      RaftLibrary raft, Background background, Workers workers, TableStorage tables) {
+    this(raft, background, workers, tables, ShardDatabase.NONE);
+  }
+
   /** Where each group keeps its tables. */
   public interface TableStorage extends AutoCloseable {
     TableMachine.Storage storage(int group);
@@ -23,11 +34,13 @@ public record StorePlatform(
   }
 
   /** JRaft, threads and RocksDB. */
-  public static StorePlatform real(StoreSettings settings, Path folder) throws IOException {
+  public static StorePlatform real(StoreSettings settings, Path folder, ShardDatabase database)
+      throws IOException {
     return new StorePlatform(
         RaftLibrary.JRAFT,
         Background.threads(),
         new Workers(),
-        new MemoryBudget(settings, Folders.create(folder)));
+        new MemoryBudget(settings, Folders.create(folder)),
+        database);
   }
 }

@@ -35,7 +35,7 @@ public final class Workers implements AutoCloseable {
   }
 
   /** As {@link #read}, for changes to files. They run in order. */
-  boolean chore(Runnable task) {
+  public boolean chore(Runnable task) {
     return offer(chores, task);
   }
 

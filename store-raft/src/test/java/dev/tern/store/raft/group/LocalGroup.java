@@ -171,13 +171,14 @@ final class LocalGroup implements AutoCloseable {
     Replica replica;
     private Transport transport;
     private Endpoint endpoint;
+    private boolean startedBefore;
 
     private Node(Address address, Folder folder) {
       this.address = address;
       this.folder = folder;
     }
 
-    /** Always with the configuration of its first start. */
+    /** Always with the contacts of its first start. Only then does it found the group. */
     void start() {
       transport =
           Transport.listening(
@@ -185,9 +186,10 @@ final class LocalGroup implements AutoCloseable {
       endpoint = transport.endpoint(address.endpoint());
       GroupSettings settings =
           tuning.apply(
-              founders.contains(address)
+              founders.contains(address) && !startedBefore
                   ? GroupSettings.founding("test", folder.path(), founders)
                   : GroupSettings.joining("test", folder.path(), founders));
+      startedBefore = true;
       Machine.Opener opener = path -> ledger = new Ledger(path, () -> diskFull);
       replica =
           endpoint

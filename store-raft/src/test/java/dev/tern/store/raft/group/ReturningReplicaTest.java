@@ -121,8 +121,10 @@ class ReturningReplicaTest {
         node.folder.wipe();
         node.start();
       }
-      assertLeaderless(group, keeper.address + "] to answer");
+      assertLeaderless(group, "waiting for a member of the group to answer");
       keeper.start();
+      assertLeaderless(group, "came back empty");
+      keeper.tell(replica -> replica.acceptLoss(60_000));
       group.assertNothingLost(group.nodes);
     }
   }

@@ -9,15 +9,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a restarted replica has heard enough. The replica cannot tell that its disk is old,
  * so it takes for granted that it has forgotten votes and entries, and recovers both from those who
  * shared a majority with it. journal/replica-guard.md has the argument.
  *
- * @param founders who found the group if nobody has ever heard of it; unknown for a joiner
+ * @param founders the group's first members, if this very disk is to found it; else unknown
  */
 public record Guard(Address self, Roster founders) {
+  /**
+   * An accepted loss moves the term up to the next multiple of this. The lost disks may have
+   * reached terms that nobody else saw, and if one turns up again, its log must not pass for the
+   * better.
+   */
+  private static final long TERMS_BETWEEN_LOSSES = 1_000_000_000;
+
+  /** Whether a loss was accepted after the one log ended, so that it may hold what was given up. */
+  public static boolean predatesLoss(Position log, Position newer) {
+    return log.term() / TERMS_BETWEEN_LOSSES < newer.term() / TERMS_BETWEEN_LOSSES;
+  }
+
   /**
    * @param others answers to questions that this run of the replica asked
    * @param oldVotesExpired whether those questions left so long after the restart that no vote from
@@ -43,12 +56,14 @@ public record Guard(Address self, Roster founders) {
       term = Math.max(term, answer.term());
     }
     boolean led = isLed(answers, term);
-    Verdict admit = new Verdict.Admit(Math.max(term, own.term()), mark, roster, !led);
+    Verdict.Admit admit = new Verdict.Admit(Math.max(term, own.term()), mark, roster, !led);
 
     List<Address> silent =
         everyone.stream().filter(one -> !answers.containsKey(one) && !gone.contains(one)).toList();
     if (silent.isEmpty()) {
-      return led ? admit : unlessEntriesAreLost(admit, roster, answers, gone, mark);
+      Verdict loss = emptyMajority(roster, answers);
+      loss = loss != null || led ? loss : damagedMajority(roster, answers, mark);
+      return loss == null ? admit : unlessAccepted(loss, admit, answers);
     }
     Predicate<Address> remembers =
         one -> answers.containsKey(one) && answers.get(one).role() != Role.RETURNING;
@@ -74,34 +89,61 @@ public record Guard(Address self, Roster founders) {
   }
 
   /**
+   * An entry may have been committed on the emptied disks alone. Not even a leader can rule that
+   * out, since they may have deposed it.
+   */
+  private static @Nullable Verdict emptyMajority(Roster roster, Map<Address, Standing> answers) {
+    Predicate<Address> emptied = one -> answers.containsKey(one) && answers.get(one).emptied();
+    List<Address> empty = roster.everyone().stream().filter(emptied).toList();
+    if (empty.isEmpty() || roster.meetsEveryMajority(emptied.negate().and(answers::containsKey))) {
+      return null;
+    }
+    return new Verdict.Wait(
+        empty
+            + " came back empty, and the other members may lack confirmed updates: put those disks"
+            + " back, or run 'tern accept-loss' to go on without what only they held");
+  }
+
+  /**
    * While the damaged and the empty are a minority, every committed entry is on a sound disk. Once
    * they are not, an entry that only a damaged disk remembers may have been committed.
    */
-  private static Verdict unlessEntriesAreLost(
-      Verdict admit,
-      Roster roster,
-      Map<Address, Standing> answers,
-      Set<Address> gone,
-      Position mark) {
+  private static @Nullable Verdict damagedMajority(
+      Roster roster, Map<Address, Standing> answers, Position mark) {
     Predicate<Address> sound =
         one ->
             answers.containsKey(one)
                 && answers.get(one).lost().equals(Position.NONE)
-                && !answers.get(one).log().equals(Position.NONE);
+                && !answers.get(one).emptied();
     if (roster.meetsEveryMajority(sound)) {
-      return admit;
+      return null;
     }
-    for (Map.Entry<Address, Standing> answer : answers.entrySet()) {
-      if (!mark.reaches(answer.getValue().lost()) && !gone.contains(answer.getKey())) {
-        String reason =
-            answer.getKey()
-                + " held "
-                + answer.getValue().lost()
-                + " before its disk was damaged, and no member has it now: if it cannot be salvaged,"
-                + " restore a backup, or declare that member gone to accept the loss";
-        return new Verdict.Mend(reason, roster);
+    for (Address member : roster.everyone()) {
+      if (answers.get(member) instanceof Standing answer && !mark.reaches(answer.lost())) {
+        String advice =
+            mark.equals(Position.NONE)
+                ? "restore a backup"
+                : "restore a backup, or run 'tern accept-loss' to go on from " + mark;
+        return new Verdict.Mend(
+            "%s held %s before its disk was damaged, and no member has it now: if it cannot be salvaged, %s"
+                .formatted(member, answer.lost(), advice),
+            roster);
       }
     }
-    return admit;
+    return null;
+  }
+
+  /** No word of an operator's puts an empty group in the place of data that may yet be salvaged. */
+  private static Verdict unlessAccepted(
+      Verdict loss, Verdict.Admit admit, Map<Address, Standing> answers) {
+    boolean nothingLeft =
+        admit.mark().equals(Position.NONE)
+            && answers.values().stream().anyMatch(it -> !it.lost().equals(Position.NONE));
+    if (nothingLeft || answers.values().stream().noneMatch(Standing::lossAccepted)) {
+      return loss;
+    }
+    long nextTerm = (admit.mark().term() / TERMS_BETWEEN_LOSSES + 1) * TERMS_BETWEEN_LOSSES;
+    return new Verdict.Admit(
+        Math.max(admit.term(), nextTerm), admit.mark(), admit.roster(), admit.leaderless());
   }
 }

@@ -10,7 +10,10 @@ import java.util.List;
  *
  * @param log where its log ends; a leader counts entries that it has not fsynced yet
  * @param lost where its log ended before damage was cut out, until it has caught up again
+ * @param emptied whether its disk was found empty, and it has not caught up since. A founder's
+ *     first disk is not: it has forgotten nothing.
  * @param gone the members that an operator has told this replica not to wait for
+ * @param lossAccepted whether an operator has told it to go on without what no sound disk holds
  * @param syncMs how long its fsyncs take just now
  * @param supports whether it would vote for the one who asked
  */
@@ -19,8 +22,10 @@ public record Standing(
     long term,
     Position log,
     Position lost,
+    boolean emptied,
     Roster roster,
     List<Address> gone,
+    boolean lossAccepted,
     long syncMs,
     boolean supports) {
   /** Ordinals are on the wire. */
@@ -37,8 +42,10 @@ public record Standing(
         in.readVarLong(),
         Position.read(in),
         Position.read(in),
+        in.readBoolean(),
         Roster.read(in),
         in.readList(Address::read),
+        in.readBoolean(),
         in.readVarLong(),
         in.readBoolean());
   }
@@ -47,7 +54,8 @@ public record Standing(
     out.writeByte(role.ordinal()).writeVarLong(term);
     log.write(out);
     lost.write(out);
-    roster.write(out);
-    out.writeList(gone, Address::write).writeVarLong(syncMs).writeBoolean(supports);
+    roster.write(out.writeBoolean(emptied));
+    out.writeList(gone, Address::write).writeBoolean(lossAccepted);
+    out.writeVarLong(syncMs).writeBoolean(supports);
   }
 }

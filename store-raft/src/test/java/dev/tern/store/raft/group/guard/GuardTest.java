@@ -19,7 +19,19 @@ class GuardTest {
   private static final Address E = at(5);
   private static final Roster THREE = Roster.of(List.of(A, B, C));
   private static final Roster FIVE = Roster.of(List.of(A, B, C, D, E));
-  private static final Standing EMPTY = says(RETURNING, 0, 0, Roster.UNKNOWN);
+  private static final Standing FOUNDER = says(RETURNING, 0, 0, Roster.UNKNOWN);
+  private static final Standing EMPTY =
+      new Standing(
+          RETURNING,
+          0,
+          Position.NONE,
+          Position.NONE,
+          true,
+          Roster.UNKNOWN,
+          List.of(),
+          false,
+          0,
+          false);
 
   private final Guard guard = new Guard(A, THREE);
 
@@ -64,9 +76,9 @@ class GuardTest {
 
   @Test
   void onlyFoundersFoundAGroupAndOnlyTogether() {
-    assertThat(guard.weigh(EMPTY, Map.of(B, EMPTY, C, EMPTY), false))
+    assertThat(guard.weigh(FOUNDER, Map.of(B, FOUNDER, C, FOUNDER), false))
         .isEqualTo(new Verdict.Admit(0, Position.NONE, THREE, true));
-    assertThat(guard.weigh(EMPTY, Map.of(B, EMPTY), true)).isInstanceOf(Verdict.Wait.class);
+    assertThat(guard.weigh(FOUNDER, Map.of(B, FOUNDER), true)).isInstanceOf(Verdict.Wait.class);
     assertThat(
             new Guard(D, Roster.UNKNOWN).weigh(EMPTY, Map.of(A, EMPTY, B, EMPTY, C, EMPTY), true))
         .isInstanceOf(Verdict.Wait.class);
@@ -77,20 +89,96 @@ class GuardTest {
     Standing sound = says(RETURNING, 4, 80, THREE);
     Standing damaged =
         new Standing(
-            RETURNING, 4, new Position(4, 10), new Position(4, 90), THREE, List.of(), 0, false);
+            RETURNING,
+            4,
+            new Position(4, 10),
+            new Position(4, 90),
+            false,
+            THREE,
+            List.of(),
+            false,
+            0,
+            false);
     Standing excusing =
-        new Standing(RETURNING, 4, sound.log(), Position.NONE, THREE, List.of(A), 0, false);
+        new Standing(
+            RETURNING, 4, sound.log(), Position.NONE, false, THREE, List.of(A), false, 0, false);
     assertThat(guard.weigh(damaged, Map.of(B, sound, C, sound), false))
         .isInstanceOf(Verdict.Admit.class);
     assertThat(guard.weigh(damaged, Map.of(B, sound, C, EMPTY), false))
         .isInstanceOf(Verdict.Mend.class);
     assertThat(guard.weigh(damaged, Map.of(B, excusing, C, EMPTY), false))
+        .as("calling a member gone says nothing of what it is known to have lost")
+        .isInstanceOf(Verdict.Mend.class);
+    assertThat(guard.weigh(damaged, Map.of(B, accepting(sound), C, EMPTY), false))
         .isInstanceOf(Verdict.Admit.class);
+  }
+
+  @Test
+  void anEmptyMajorityWaitsForAnOperatorEvenIfTheThirdMemberThinksThatItLeads() {
+    for (Standing third :
+        List.of(says(RETURNING, 4, 80, THREE), says(LEADING, 4, 80, THREE), FOUNDER)) {
+      assertThat(guard.weigh(EMPTY, Map.of(B, EMPTY, C, third), true))
+          .isInstanceOfSatisfying(
+              Verdict.Wait.class, wait -> assertThat(wait.reason()).contains("tern accept-loss"));
+    }
+  }
+
+  @Test
+  void anAcceptedLossLeavesTheTermsOfTheLostDisksFarBehind() {
+    Standing survivor = accepting(says(RETURNING, 4, 80, THREE));
+
+    Verdict.Admit admit = (Verdict.Admit) guard.weigh(EMPTY, Map.of(B, EMPTY, C, survivor), false);
+
+    assertThat(admit.mark()).isEqualTo(survivor.log());
+    assertThat(Guard.predatesLoss(new Position(90_000, 500), new Position(admit.term() + 1, 81)))
+        .isTrue();
+  }
+
+  @Test
+  void noWordOfAnOperatorsPutsAnEmptyGroupInPlaceOfDamagedData() {
+    Standing setAside =
+        new Standing(
+            RETURNING,
+            4,
+            Position.NONE,
+            new Position(4, 90),
+            false,
+            THREE,
+            List.of(),
+            true,
+            0,
+            false);
+
+    assertThat(guard.weigh(setAside, Map.of(B, setAside, C, EMPTY), false))
+        .isInstanceOf(Verdict.Mend.class);
+  }
+
+  private static Standing accepting(Standing it) {
+    return new Standing(
+        it.role(),
+        it.term(),
+        it.log(),
+        it.lost(),
+        it.emptied(),
+        it.roster(),
+        it.gone(),
+        true,
+        0,
+        false);
   }
 
   private static Standing says(Role role, long term, long index, Roster roster) {
     return new Standing(
-        role, term, new Position(term, index), Position.NONE, roster, List.of(), 0, false);
+        role,
+        term,
+        new Position(term, index),
+        Position.NONE,
+        false,
+        roster,
+        List.of(),
+        false,
+        0,
+        false);
   }
 
   private static Address at(int port) {

@@ -1,0 +1,25 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import java.util.List;
+
+/** What a node's replicas ask of whoever opens them. All is called on the loop. */
+public interface ReplicaOwner {
+  /** For replicas that are opened by hand, and have no neighbours but their contacts. */
+  ReplicaOwner NONE =
+      new ReplicaOwner() {
+        @Override
+        public List<Address> mayHold(String group) {
+          return List.of();
+        }
+
+        @Override
+        public void needed(String group, List<Address> members) {}
+      };
+
+  /** Other nodes that may hold the group, whatever this node's disk says of its members. */
+  List<Address> mayHold(String group);
+
+  /** A group that has no leader counts this node among its members, and it has no open replica. */
+  void needed(String group, List<Address> members);
+}

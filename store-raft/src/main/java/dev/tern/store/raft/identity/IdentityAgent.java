@@ -1,0 +1,298 @@
+package dev.tern.store.raft.identity;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.Check;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import dev.tern.store.raft.StoreSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out which store a node belongs to, and tells others who ask. Every node runs one, whatever
+ * its roles, on the loop of {@link StoreSettings#ENDPOINT}. Methods that do not say otherwise may
+ * be called from any thread.
+ */
+public final class IdentityAgent {
+  /** An operator's word lapses, so that it cannot cover a loss that comes later. */
+  public static final int LOSS_ACCEPTED_MS = 30_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(IdentityAgent.class);
+  private static final long ROUND_MS = 100;
+
+  /** No start takes this long, so the node is waiting for an operator, and asks less often. */
+  private static final long EAGER_FOR_MS = 10_000;
+
+  private static final long SLOW_ROUND_MS = 1000;
+
+  private final Path folder;
+  private final Loop loop;
+  private final StoreSettings settings;
+  private final FixedSettings fixed;
+  private final Executor chores;
+  private final ShardDatabase database;
+  private final IdentityFile file;
+  private final IdentityPoll poll;
+  private final long startedAtMs;
+  private final CompletableFuture<DiskIdentity> known = new CompletableFuture<>();
+  private final CompletableFuture<String> mismatch = new CompletableFuture<>();
+  private Supplier<ReplicaSummary> replicas = () -> ReplicaSummary.NONE;
+  private Loop.Timer round;
+
+  /** The store that this disk is taking. A write that failed may yet have reached the disk. */
+  private @Nullable StoreIdentity chosen;
+
+  private boolean busy;
+  private boolean confirmed;
+  private @Nullable String refusal;
+  private long lossAcceptedUntilMs = Long.MIN_VALUE;
+  private volatile DiskIdentity disk;
+  private volatile @Nullable String waitingFor;
+
+  /**
+   * Call it on the loop, whose IDENTITY protocol it takes over. It blocks while it reads the
+   * folder.
+   *
+   * @param chores for work that waits on a disk
+   * @throws IdentityMismatch if the settings are not those that the disk's store was founded with
+   */
+  public IdentityAgent(
+      Path folder,
+      Loop loop,
+      Network network,
+      StoreSettings settings,
+      Executor chores,
+      ShardDatabase database)
+      throws IOException {
+    this.folder = folder;
+    this.loop = loop;
+    this.settings = settings;
+    this.chores = chores;
+    this.database = database;
+    fixed = FixedSettings.of(settings, database);
+    file = new IdentityFile(folder);
+    disk = file.open(loop.random());
+    if (disk.store() instanceof StoreIdentity store) {
+      if (differenceFrom(store) instanceof String difference) {
+        throw new IdentityMismatch(difference);
+      }
+      known.complete(disk);
+    } else {
+      waitingFor = "this node's disk is empty, and it is asking for the region's store";
+    }
+    poll = new IdentityPoll(loop, network, settings);
+    startedAtMs = loop.millis();
+    network.listen(Protocol.IDENTITY, this::receive);
+    round = loop.scheduleMs(0, this::round);
+  }
+
+  /** The store that this node belongs to, or null while its disk is blank. */
+  public @Nullable StoreIdentity store() {
+    return disk.store();
+  }
+
+  /** Completes on the loop, once the disk durably belongs to a store. */
+  public CompletableFuture<DiskIdentity> known() {
+    return known;
+  }
+
+  /** Completes on the loop, with what to do, if the node must stop. Nothing has been deleted. */
+  public CompletableFuture<String> mismatch() {
+    return mismatch;
+  }
+
+  /** What keeps this node from knowing its place, in words, or null if nothing does. */
+  public @Nullable String waitingFor() {
+    return waitingFor;
+  }
+
+  /**
+   * An operator's command to found the region's store. It takes one step, so repeat it until it is
+   * done. It never founds a store while any node that it hears of has one.
+   */
+  public CompletableFuture<FoundingProgress> found() {
+    return CompletableFuture.supplyAsync(this::advanceFounding, loop::execute);
+  }
+
+  /** An operator's word that blank disks are to join whatever is left of the region's store. */
+  public void acceptLoss() {
+    loop.execute(() -> lossAcceptedUntilMs = loop.millis() + LOSS_ACCEPTED_MS);
+  }
+
+  /** On the loop: says where to learn of this node's replicas. */
+  public void describeWith(Supplier<ReplicaSummary> summary) {
+    replicas = summary;
+  }
+
+  /**
+   * On the loop: those of {@code store.seeds} that have not just said that they have no replica of
+   * the group. A node of another store is among them, since it may have taken this one's place.
+   */
+  public List<Address> mayHold(int group) {
+    Map<Address, NodeIdentity> neighbours = poll.neighbours();
+    return settings.seeds().stream()
+        .filter(seed -> !seed.equals(settings.self().address()))
+        .filter(
+            seed ->
+                !(neighbours.get(seed) instanceof NodeIdentity node)
+                    || node.replicas().groups().contains(group))
+        .toList();
+  }
+
+  /** On the loop: stops asking. */
+  public void stop() {
+    round.cancel();
+  }
+
+  private void round() {
+    boolean eager = loop.millis() - startedAtMs < EAGER_FOR_MS;
+    round = loop.scheduleMs(eager ? ROUND_MS : SLOW_ROUND_MS, this::round);
+    ReplicaSummary summary = replicas.get();
+    if (!mismatch.isDone() && (!confirmed || summary.asking())) {
+      poll.meet(summary.members());
+      boolean mayFound = settings.founders().getFirst().address().equals(settings.self().address());
+      poll.ask(mayFound && store() == null);
+    }
+    weigh();
+  }
+
+  private void receive(Peer from, Input message) {
+    switch (IdentityMessage.read(message)) {
+      case IdentityMessage.Who question -> from.send(new IdentityMessage.IAm(question, own()));
+      case IdentityMessage.IAm answer -> {
+        poll.take(answer);
+        weigh();
+      }
+    }
+  }
+
+  private NodeIdentity own() {
+    return new NodeIdentity(
+        disk,
+        fixed,
+        settings.directoryFounders(),
+        replicas.get(),
+        loop.millis() < lossAcceptedUntilMs);
+  }
+
+  private void weigh() {
+    if (busy || mismatch.isDone()) {
+      return;
+    }
+    AdoptionRules rules = new AdoptionRules(settings.self().address(), own(), poll.neighbours());
+    if (store() instanceof StoreIdentity store) {
+      confirmed = confirmed || rules.serves(store);
+      if (rules.successor().orElse(null) instanceof StoreIdentity other) {
+        refuse(
+            "%s belongs to %s, but %s belong to %s. This disk is from another cluster, or from before the region left and joined again. Give the node its own disk, or move this data folder away to start empty and catch up"
+                .formatted(folder, store, rules.holdersOf(other), other));
+      }
+    } else if (chosen != null) {
+      adopt(chosen);
+    } else {
+      rules.storeToAdopt().ifPresentOrElse(this::adopt, () -> waitingFor = rules.whyBlank());
+    }
+  }
+
+  private FoundingProgress advanceFounding() {
+    if (store() instanceof StoreIdentity store) {
+      return new FoundingProgress.Founded(store);
+    }
+    if (refusal instanceof String reason) {
+      refusal = null;
+      return new FoundingProgress.Refused(reason);
+    }
+    if (mismatch.isDone()) {
+      return new FoundingProgress.Refused(mismatch.resultNow());
+    }
+    if (!busy && chosen == null) {
+      Map<Address, NodeIdentity> answers = poll.answers();
+      answers.put(settings.self().address(), own());
+      switch (new FoundingRules(settings, answers).decide(loop.random())) {
+        case FoundingRules.Hold hold -> {
+          return hold.progress();
+        }
+        case FoundingRules.Proceed plan -> prepare(plan, loop.random().nextLong());
+      }
+    }
+    return new FoundingProgress.Waiting("writing the store's identity");
+  }
+
+  /** The one write that follows founds the store. The other founders then learn of it by asking. */
+  private void prepare(FoundingRules.Proceed plan, long id) {
+    inBackground(
+        () -> {
+          String tables = database.prepare(plan.cluster().id());
+          return () -> adopt(new StoreIdentity(plan.cluster(), id, fixed, plan.founders(), tables));
+        },
+        failure -> refusal = failure.getMessage());
+  }
+
+  private void adopt(StoreIdentity store) {
+    Check.that(store() == null, "a disk takes a second identity");
+    if (differenceFrom(store) instanceof String difference) {
+      refuse(difference);
+      return;
+    }
+    chosen = store;
+    DiskIdentity next = new DiskIdentity(disk.id(), store);
+    inBackground(
+        () -> {
+          file.write(next);
+          return () -> {
+            LOG.info("This node's disk now belongs to {}", store);
+            disk = next;
+            known.complete(next);
+            waitingFor = null;
+          };
+        },
+        failure -> waitingFor = "cannot write to " + folder + " (" + failure + "); check the disk");
+  }
+
+  private @Nullable String differenceFrom(StoreIdentity store) {
+    return fixed.differenceFrom(store.fixed(), "the region's store").orElse(null);
+  }
+
+  private void refuse(String reason) {
+    waitingFor = reason;
+    mismatch.complete(reason);
+  }
+
+  /** Work that blocks, and returns what is then to be done on the loop. */
+  private interface BlockingStep {
+    Runnable run() throws IOException;
+  }
+
+  private void inBackground(BlockingStep step, Consumer<IOException> onFailure) {
+    busy = true;
+    chores.execute(
+        () -> {
+          Runnable then = attempt(step, onFailure);
+          loop.execute(
+              () -> {
+                busy = false;
+                then.run();
+              });
+        });
+  }
+
+  private static Runnable attempt(BlockingStep step, Consumer<IOException> onFailure) {
+    try {
+      return step.run();
+    } catch (IOException e) {
+      return () -> onFailure.accept(e);
+    }
+  }
+}

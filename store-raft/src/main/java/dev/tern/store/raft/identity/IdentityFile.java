@@ -1,0 +1,96 @@
+package dev.tern.store.raft.identity;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.store.raft.group.log.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A disk's identity, kept twice so that damage to one copy costs nothing. Every method blocks. */
+final class IdentityFile {
+  private static final Logger LOG = LoggerFactory.getLogger(IdentityFile.class);
+
+  private final Path folder;
+  private final List<Path> copies;
+
+  IdentityFile(Path folder) throws IOException {
+    this.folder = Folders.create(folder);
+    copies = List.of(folder.resolve("identity"), folder.resolve("identity.copy"));
+  }
+
+  /** Reads the identity, or gives an empty disk one. */
+  DiskIdentity open(RandomGenerator random) throws IOException {
+    List<DiskIdentity> sound = copies.stream().flatMap(copy -> read(copy).stream()).toList();
+    // A crash between the two writes leaves the second copy blank.
+    DiskIdentity found = sound.stream().filter(it -> it.store() != null).findFirst().orElse(null);
+    if (found != null) {
+      if (!sound.equals(List.of(found, found))) {
+        repair(found);
+      }
+      return found;
+    }
+    if (Folders.list(folder).stream().anyMatch(Files::isDirectory)) {
+      throw new IdentityMismatch(
+          "%s holds replicas, but no sound file 'identity' to say whose they are. Put that file back from a copy of this very disk, or move the data folder away to start empty and catch up"
+              .formatted(folder));
+    }
+    DiskIdentity blank =
+        sound.isEmpty() ? new DiskIdentity(random.nextLong(), null) : sound.getFirst();
+    write(blank);
+    return blank;
+  }
+
+  void write(DiskIdentity identity) throws IOException {
+    Output body = new Output();
+    identity.write(body);
+    byte[] bytes = body.toBytes();
+    byte[] sealed = new Output().writeBytes(bytes).writeInt(checksum(bytes)).toBytes();
+    Path staged = folder.resolve("identity.new");
+    for (Path copy : copies) {
+      Folders.sync(Files.write(staged, sealed));
+      Files.move(staged, copy, StandardCopyOption.ATOMIC_MOVE);
+      Folders.sync(folder);
+    }
+  }
+
+  /** A full disk must not keep a node from starting that knows who it is. */
+  private void repair(DiskIdentity identity) {
+    try {
+      write(identity);
+    } catch (IOException e) {
+      LOG.warn("Could not mend the identity in {}; check the disk", folder, e);
+    }
+  }
+
+  private static Optional<DiskIdentity> read(Path copy) {
+    try {
+      Input file = new Input(Files.readAllBytes(copy));
+      byte[] body = file.readBytes();
+      if (file.readInt() != checksum(body)) {
+        throw new Malformed("its checksum is wrong");
+      }
+      return Optional.of(DiskIdentity.read(new Input(body)));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (IOException | Malformed e) {
+      LOG.warn("{} is damaged ({})", copy, e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,41 @@
+package dev.tern.store.raft.identity;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node says when asked who it is.
+ *
+ * @param fixed as its configuration has them
+ * @param directory its {@code store.directory}
+ * @param lossAccepted whether an operator has just told it to go on without what emptied disks held
+ */
+record NodeIdentity(
+    DiskIdentity disk,
+    FixedSettings fixed,
+    List<Address> directory,
+    ReplicaSummary replicas,
+    boolean lossAccepted) {
+  @Nullable StoreIdentity store() {
+    return disk.store();
+  }
+
+  static NodeIdentity read(Input in) {
+    return new NodeIdentity(
+        DiskIdentity.read(in),
+        FixedSettings.read(in),
+        in.readList(Address::read),
+        ReplicaSummary.read(in),
+        in.readBoolean());
+  }
+
+  void write(Output out) {
+    disk.write(out);
+    fixed.write(out);
+    replicas.write(out.writeList(directory, Address::write));
+    out.writeBoolean(lossAccepted);
+  }
+}
