@@ -11,6 +11,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.Mark;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
+import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.port.Loop;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -44,8 +45,14 @@ public final class GuardedCaller implements Tern {
     this.scope = new Scope(pass.identity().subject());
   }
 
+  /** A call that has no order among others. */
   @Override
   public void call(Request request, Consumer<Answer> given) {
+    call(request, caller.newStream(), given);
+  }
+
+  /** See {@link Caller#call(Request, UpdateStream, Consumer)}. */
+  public void call(Request request, UpdateStream stream, Consumer<Answer> given) {
     Consumer<Answer> listener =
         admits(request, given) ? charging(request.arguments().length, given) : null;
     if (listener == null) {
@@ -53,9 +60,9 @@ public final class GuardedCaller implements Tern {
     }
     if (needsScope(request)) {
       CallId id = idOf(request);
-      caller.call(request, scope.inward(id), 0, outward(id, listener));
+      caller.call(request, scope.inward(id), stream, outward(id, listener));
     } else {
-      caller.call(request, listener);
+      caller.call(request, stream, listener);
     }
   }
 

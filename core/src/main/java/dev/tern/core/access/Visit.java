@@ -8,6 +8,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.Question;
+import dev.tern.core.call.StreamPosition;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.port.Loop;
@@ -118,9 +119,13 @@ public final class Visit implements Peer {
     if (objection != null || !charge(call.ticket(), call.arguments().length)) {
       return decline(call.ticket(), objection != null ? objection : Allowances.USED_UP);
     }
-    return scope.isShared() || method.kind() == ActorMethod.Kind.QUERY
-        ? call
-        : call.withId(inward(call.id()));
+    if (scope.isShared() || method.kind() == ActorMethod.Kind.QUERY) {
+      return call;
+    }
+    CallMessage.Call scoped = call.withId(inward(call.id()));
+    return call.position() instanceof StreamPosition position
+        ? scoped.withPosition(position.inStream(inwardOfClient(position.stream())))
+        : scoped;
   }
 
   private @Nullable CallMessage screen(CallMessage.Inquiry inquiry) {
@@ -188,12 +193,17 @@ public final class Visit implements Peer {
     return null;
   }
 
-  private CallId inward(CallId id) {
-    if (!id.named() && id.client() != numberedAs) {
-      numberedAs = id.client();
+  /** A client's stream has the same number as the client. */
+  private long inwardOfClient(long client) {
+    if (client != numberedAs) {
+      numberedAs = client;
       numberedInward = scope.inward(numberedAs);
     }
-    CallId inward = id.named() ? scope.inward(id) : id.withClient(numberedInward);
+    return numberedInward;
+  }
+
+  private CallId inward(CallId id) {
+    CallId inward = id.named() ? scope.inward(id) : id.withClient(inwardOfClient(id.client()));
     picked.putAndMoveToLast(inward.client(), id.client());
     if (picked.size() > IDS_KEPT) {
       picked.removeFirstLong();

@@ -34,6 +34,8 @@ public sealed interface CallMessage extends Message {
    * @param region the id of the only region that may run the call, or 0 for any. A later
    *     incarnation may listen at the same addresses, and knows nothing of what an earlier attempt
    *     did.
+   * @param position null unless this is an update of a multi-instance actor that has an order to
+   *     keep
    */
   record Call(
       long ticket,
@@ -46,13 +48,15 @@ public sealed interface CallMessage extends Message {
       boolean moveHere,
       byte[] arguments,
       @Nullable Trace trace,
-      int region)
+      int region,
+      @Nullable StreamPosition position)
       implements CallMessage {
     private static final View[] VIEWS = View.values();
     private static final int MOVE_HERE = 1;
     private static final int TRACED = 2;
+    private static final int ORDERED = 4;
 
-    /** A call that is not traced, for any region. */
+    /** A call that is not traced, for any region, with no order to keep. */
     public Call(
         long ticket,
         ActorId actor,
@@ -63,22 +67,31 @@ public sealed interface CallMessage extends Message {
         long ifVersion,
         boolean moveHere,
         byte[] arguments) {
-      this(ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, null, 0);
+      this(ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, null, 0, null);
     }
 
     public Call withTrace(Trace other) {
       return new Call(
-          ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, other, region);
+          ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, other, region,
+          position);
     }
 
     public Call withTicket(long other) {
       return new Call(
-          other, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region);
+          other, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
+          position);
     }
 
     public Call withId(CallId other) {
       return new Call(
-          ticket, actor, method, other, floor, view, ifVersion, moveHere, arguments, trace, region);
+          ticket, actor, method, other, floor, view, ifVersion, moveHere, arguments, trace, region,
+          position);
+    }
+
+    public Call withPosition(StreamPosition other) {
+      return new Call(
+          ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
+          other);
     }
 
     public static Call readFields(Input in) {
@@ -90,7 +103,7 @@ public sealed interface CallMessage extends Message {
       View view = in.readEnum(VIEWS);
       long ifVersion = in.readVarLong() - 1;
       int flags = in.readByte();
-      if ((flags & ~(MOVE_HERE | TRACED)) != 0) {
+      if ((flags & ~(MOVE_HERE | TRACED | ORDERED)) != 0) {
         throw new Malformed("a call has unknown flags");
       }
       return new Call(
@@ -104,7 +117,8 @@ public sealed interface CallMessage extends Message {
           (flags & MOVE_HERE) != 0,
           in.readBytes(),
           (flags & TRACED) == 0 ? null : Trace.read(in),
-          in.readVarInt());
+          in.readVarInt(),
+          (flags & ORDERED) == 0 ? null : StreamPosition.read(in));
     }
 
     public void writeFields(Output out) {
@@ -113,12 +127,18 @@ public sealed interface CallMessage extends Message {
       out.writeInt(method);
       id.write(out);
       out.writeVarLong(id.named() ? 0 : id.sequence() - floor).writeByte(view.ordinal());
-      int flags = (moveHere ? MOVE_HERE : 0) | (trace == null ? 0 : TRACED);
+      int flags =
+          (moveHere ? MOVE_HERE : 0)
+              | (trace == null ? 0 : TRACED)
+              | (position == null ? 0 : ORDERED);
       out.writeVarLong(ifVersion + 1).writeByte(flags).writeBytes(arguments);
       if (trace != null) {
         trace.write(out);
       }
       out.writeVarLong(region);
+      if (position != null) {
+        position.write(out);
+      }
     }
   }
 

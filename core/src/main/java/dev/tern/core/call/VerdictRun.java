@@ -24,7 +24,8 @@ public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, 
 
   public static final Answer LOST =
       new Answer.Rejected(
-          "the update's host failed before journaling it; submit it again under a new id", true);
+          "the update was lost with its host, or overtaken by a later one of its client; submit it again under a new id",
+          true);
 
   private static final Answer UNKNOWN =
       new Answer.InDoubt("the client was away for longer than outcomes are kept");

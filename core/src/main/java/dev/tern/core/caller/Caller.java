@@ -12,7 +12,9 @@ import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.Mark;
 import dev.tern.core.call.Question;
+import dev.tern.core.call.StreamPosition;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.caller.SendOrder.Place;
 import dev.tern.core.caller.WatchedUpdates.Interest;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
@@ -42,6 +44,7 @@ public final class Caller implements Tern {
   private final NumberedUpdates numbered;
   private final WatchedUpdates watched;
   private final Watches watches;
+  private final UpdateStream ownStream;
   private final @Nullable Slumber slumber;
   private boolean closed;
 
@@ -63,6 +66,7 @@ public final class Caller implements Tern {
     this.courier = new Courier(loop, network, routes, settings);
     this.watched = new WatchedUpdates(loop, routes, courier, settings.deadlineMs());
     this.numbered = new NumberedUpdates(loop, routes, courier, watched, settings.maxTentative());
+    this.ownStream = new UpdateStream(loop, numbered.client(), false);
     this.watches = new Watches(loop, routes, courier);
     // In a turn of its own, because a doubt voiced in the middle of a call may change the routes.
     routes.onChange(() -> loop.execute(this::routesChanged));
@@ -75,22 +79,50 @@ public final class Caller implements Tern {
         });
   }
 
+  /** Updates of multi-instance actors that are made this way keep their order. */
   @Override
   public void call(Request request, Consumer<Answer> listener) {
+    call(request, ownStream, listener);
+  }
+
+  /** A stream for one of the sockets whose calls this caller passes on. */
+  public UpdateStream newStream() {
+    return new UpdateStream(loop, loop.random().nextLong(), true);
+  }
+
+  /** As {@link #call(Request, Consumer)}, in the order of another stream than the caller's own. */
+  public void call(Request request, UpdateStream stream, Consumer<Answer> listener) {
     if (request.method().kind() == ActorMethod.Kind.QUERY) {
       call(request, CallId.NONE, 0, listener);
     } else if (request.idempotencyKey() != null) {
-      call(request, CallId.named(request.idempotencyKey()), 0, listener);
-    } else if (settings.resubmitsLost() && mayBeTentative(request)) {
-      callNumbered(request, new Resubmission(again -> callNumbered(request, again), listener));
+      call(request, CallId.named(request.idempotencyKey()), stream, listener);
+    } else if (!mayBeTentative(request)) {
+      callNumbered(request, null, listener);
+    } else if (settings.resubmitsLost()) {
+      // It keeps its position, so it is lost again if a later update has been accepted meanwhile.
+      StreamPosition position = stream.positionOf(request);
+      Consumer<Consumer<Answer>> submit =
+          to -> callNumbered(request, new Place(stream, position), to);
+      submit.accept(new Resubmission(submit, stream.observing(request, listener)));
     } else {
-      callNumbered(request, listener);
+      Place place = new Place(stream, stream.positionOf(request));
+      callNumbered(request, place, stream.observing(request, listener));
     }
   }
 
-  /** Calls under an id given from outside, such as one derived from a task's. */
+  /** As {@link #call(Request, UpdateStream, Consumer)}, under a named id given from outside. */
+  public void call(Request request, CallId id, UpdateStream stream, Consumer<Answer> listener) {
+    if (mayBeTentative(request)) {
+      Place place = new Place(stream, stream.positionOf(request));
+      callAs(request, id, 0, place, Interest.BOTH, stream.observing(request, listener));
+    } else {
+      call(request, id, 0, listener);
+    }
+  }
+
+  /** Calls under an id given from outside, such as one derived from a task's, in no order. */
   public void call(Request request, CallId id, long floor, Consumer<Answer> listener) {
-    callAs(request, id, floor, Interest.BOTH, listener);
+    callAs(request, id, floor, null, Interest.BOTH, listener);
   }
 
   /**
@@ -111,7 +143,13 @@ public final class Caller implements Tern {
   /** As {@link #callOnce(Request, boolean, Consumer)}, under a named id given from outside. */
   public void callOnce(
       Request request, CallId id, boolean awaitVerdict, Consumer<Answer> listener) {
-    callAs(request, id, 0, awaitVerdict ? Interest.VERDICT_BY_DEADLINE : Interest.FIRST, listener);
+    callAs(
+        request,
+        id,
+        0,
+        null,
+        awaitVerdict ? Interest.VERDICT_BY_DEADLINE : Interest.FIRST,
+        listener);
   }
 
   /** Gives exactly one answer, which is tentative if the update has no verdict yet. */
@@ -212,22 +250,27 @@ public final class Caller implements Tern {
     watches.endAll(CLOSED);
   }
 
-  private void callNumbered(Request request, Consumer<Answer> listener) {
+  private void callNumbered(Request request, @Nullable Place place, Consumer<Answer> listener) {
     ActorId actor = actorOf(request);
     if (admits(actor, request, listener)
-        && !numbered.submit(actor, request, settings.maxTentative(), listener)) {
+        && !numbered.submit(actor, request, place, settings.maxTentative(), listener)) {
       decline(listener, TOO_MANY);
     }
   }
 
   private void callAs(
-      Request request, CallId id, long floor, Interest interest, Consumer<Answer> listener) {
+      Request request,
+      CallId id,
+      long floor,
+      @Nullable Place place,
+      Interest interest,
+      Consumer<Answer> listener) {
     ActorId actor = actorOf(request);
     if (!admits(actor, request, listener)) {
       return;
     }
     if (mayBeTentative(request)) {
-      watched.submit(actor, request, id, floor, interest, listener);
+      watched.submit(actor, request, id, floor, place, interest, listener);
     } else {
       courier.open(new Submission(actor, request, id, floor, listener));
     }
@@ -281,7 +324,7 @@ public final class Caller implements Tern {
     return ActorId.of(request.method().type().id(), request.key());
   }
 
-  private static boolean mayBeTentative(Request request) {
+  static boolean mayBeTentative(Request request) {
     ActorMethod method = request.method();
     return method.kind() == ActorMethod.Kind.UPDATE && method.type().instances() == Instances.MULTI;
   }

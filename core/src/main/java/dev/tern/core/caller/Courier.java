@@ -69,9 +69,11 @@ final class Courier {
   /** Exchanges between attempts. Closed ones linger until the next tick. */
   private List<Exchange> waiting = new ArrayList<>();
 
+  private final SendOrder order = new SendOrder();
   private long lastSerial;
   private int retryCredit = MAX_RETRY_CREDIT;
   private boolean ticking;
+  private boolean abandoned;
 
   Courier(Loop loop, Network network, Routes routes, CallerSettings settings) {
     this.loop = loop;
@@ -94,6 +96,7 @@ final class Courier {
     exchange.serial = ++lastSerial;
     exchange.openedMs = toMs(nanos);
     open.put(exchange.serial, exchange);
+    order.join(exchange);
     retryCredit = Math.min(MAX_RETRY_CREDIT, retryCredit + 1);
     attempt(exchange, nanos);
     if (!ticking) {
@@ -108,12 +111,16 @@ final class Courier {
       land(exchange, answer);
       exchange.closed = true;
       open.remove(exchange.serial);
+      if (order.leave(exchange) instanceof Exchange next) {
+        attempt(next, loop.nanos());
+      }
       exchange.answered(answer, issuedAtS);
     }
   }
 
-  /** Ends every open exchange as if its deadline had passed. */
+  /** Ends every open exchange as if its deadline had passed, and makes no attempt after that. */
   void abandonAll() {
+    abandoned = true;
     new ArrayList<>(open.values()).forEach(this::giveUp);
   }
 
@@ -142,10 +149,13 @@ final class Courier {
       return;
     }
     boolean current = exchange.inFlight && reply.ticket() == ticket(exchange);
+    Answer answer = reply.answer();
     if (current && exchange.link != null) {
       exchange.link.doubtAtMs = loop.millis() + SILENCE_MS;
+      if (answer instanceof Answer.Tentative || answer instanceof Answer.Confirmed) {
+        order.served(exchange.actor.shard(), exchange.link);
+      }
     }
-    Answer answer = reply.answer();
     if (reply.ticket() != ticket(exchange)
         && answer instanceof Answer.Tentative
         && exchange.writes()) {
@@ -181,7 +191,8 @@ final class Courier {
     }
     for (Exchange exchange : moved) {
       exchange.reroutes = 0;
-      if (exchange.inFlight) {
+      // One that was held may just have followed the one before it to the new owner.
+      if (exchange.inFlight && exchange.link != route(exchange.actor.shard())) {
         land(exchange, null);
         attempt(exchange, nanos);
       } else {
@@ -193,6 +204,9 @@ final class Courier {
 
   void disconnected(Address address) {
     Link link = links.get(address);
+    if (link != null) {
+      order.doubt(link);
+    }
     if (link == null || link.inFlight == 0) {
       return;
     }
@@ -206,13 +220,25 @@ final class Courier {
     resume(loop.nanos());
   }
 
-  private void attempt(Exchange exchange, long nanos) {
-    if (toMs(nanos) - exchange.openedMs >= settings.deadlineMs()) {
+  /** Sends an exchange if its turn has come, and then those that were held behind it. */
+  private void attempt(Exchange first, long nanos) {
+    Exchange next = first;
+    while (next != null && !next.inFlight && dispatch(next, nanos)) {
+      next = order.release(next);
+    }
+  }
+
+  /** Returns whether the exchange left. */
+  private boolean dispatch(Exchange exchange, long nanos) {
+    if (abandoned || toMs(nanos) - exchange.openedMs >= settings.deadlineMs()) {
       // The next tick ends it. After a long pause, its host may have forgotten its outcome.
-      return;
+      return false;
     }
     int shard = exchange.actor.shard();
     Link link = route(shard);
+    if (order.holds(exchange, link)) {
+      return false;
+    }
     exchange.link = link;
     exchange.attempts++;
     if (!exchange.doubtful || exchange.outlivesRegion()) {
@@ -223,7 +249,7 @@ final class Courier {
       exchange.reroutes = Math.max(exchange.reroutes, 1);
       routes.doubt(shard);
       reroute(exchange);
-      return;
+      return false;
     }
     exchange.inFlight = true;
     exchange.sentNanos = nanos;
@@ -231,6 +257,7 @@ final class Courier {
     if (link.inFlight++ == 0) {
       link.doubtAtMs = toMs(nanos) + SILENCE_MS;
     }
+    return true;
   }
 
   /** Ends the attempt in flight, if there is one. With no answer, it may have been applied. */
@@ -259,6 +286,11 @@ final class Courier {
       reroute(exchange);
     } else if (tooLateToRepeat(exchange)) {
       giveUp(exchange);
+    } else if (refusal.cause() == Cause.OVERLOADED
+        && !exchange.doubtful
+        && order.passed(exchange)) {
+      // A retry could only be rejected, and would hold up a busy stream meanwhile.
+      giveUp(exchange);
     } else if (refusal.cause() != Cause.OVERLOADED || !settings.retries().budgeted()) {
       retry(exchange);
     } else if (retryCredit >= CALLS_PER_RETRY) {
@@ -278,6 +310,7 @@ final class Courier {
 
   /** Waits for a better route, but tries the old one now and then: its host may have restarted. */
   private void reroute(Exchange exchange) {
+    order.doubt(exchange.actor.shard());
     int turn = Math.min(exchange.reroutes++, 8);
     exchange.dueMs = loop.millis() + Math.min(MAX_REROUTE_PAUSE_MS, ((1L << turn) - 1) * TICK_MS);
     waiting.add(exchange);
@@ -374,6 +407,7 @@ final class Courier {
     if (link == null || !link.address.equals(owner)) {
       link = links.computeIfAbsent(owner, address -> new Link(address, network.peer(address)));
       linkOfShard[shard] = link;
+      order.doubt(shard);
     }
     return link;
   }

@@ -14,6 +14,9 @@ abstract class Exchange {
   /** Null for an inquiry. */
   final @Nullable Request request;
 
+  /** Null unless it is an update of a multi-instance actor that has an order to keep. */
+  SendOrder.@Nullable Place place;
+
   long serial;
   long openedMs;
   int attempts;

@@ -82,6 +82,10 @@ final class NumberedUpdates {
     this.client = loop.random().nextLong();
   }
 
+  long client() {
+    return client;
+  }
+
   int tentative() {
     return tentative;
   }
@@ -93,7 +97,12 @@ final class NumberedUpdates {
   /**
    * Starts an update, unless {@code maxSpan} have been started since the actor's oldest open one.
    */
-  boolean submit(ActorId actor, Request request, int maxSpan, Consumer<Answer> listener) {
+  boolean submit(
+      ActorId actor,
+      Request request,
+      SendOrder.@Nullable Place place,
+      int maxSpan,
+      Consumer<Answer> listener) {
     Lane lane = lanes.get(actor);
     if (lane == null) {
       long remembered = nextNumbers.removeLong(actor);
@@ -105,6 +114,7 @@ final class NumberedUpdates {
     long number = lane.window.next();
     highestIssued = Math.max(highestIssued, number);
     Update update = new Update(lane, request, CallId.numbered(client, number), listener);
+    update.place = place;
     lane.window.add(update);
     courier.open(update);
     return true;

@@ -58,7 +58,8 @@ class Submission extends Exchange {
         it.moveHere(),
         it.arguments(),
         it.trace(),
-        region);
+        region,
+        place == null ? null : place.position);
   }
 
   @Override

@@ -65,6 +65,7 @@ final class WatchedUpdates {
       Request request,
       CallId id,
       long floor,
+      SendOrder.@Nullable Place place,
       Interest interest,
       Consumer<Answer> listener) {
     Watch watch = new Watch(new Key(actor, id), interest, listener);
@@ -81,6 +82,7 @@ final class WatchedUpdates {
             }
           }
         };
+    submission.place = place;
     watch.submission = submission;
     watches.computeIfAbsent(watch.key, key -> new ArrayList<>(1)).add(watch);
     count++;

@@ -26,6 +26,11 @@ public interface Cluster extends Routes {
    */
   boolean mayBeReplaced();
 
-  /** When this host last came back from being out of touch, by the loop's clock. */
-  long backInTouchAtMs();
+  /**
+   * Until when, by the loop's clock, this host may have been replaced without hearing of it. That
+   * is {@link Long#MAX_VALUE} while {@link #mayBeReplaced}, then the moment of its return, and
+   * {@link Long#MIN_VALUE} once it has been back long enough to have had its region's latest
+   * assignment.
+   */
+  long doubtedAtMs();
 }

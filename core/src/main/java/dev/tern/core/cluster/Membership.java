@@ -182,8 +182,8 @@ public final class Membership extends ChartedRoutes implements Cluster {
   }
 
   @Override
-  public long backInTouchAtMs() {
-    return running == null ? Long.MIN_VALUE : running.attendance().touch().backInTouchAtMs();
+  public long doubtedAtMs() {
+    return running == null ? Long.MIN_VALUE : running.attendance().touch().doubtedAtMs();
   }
 
   /** Whether this host has lost touch with its region for longer than any failover takes. */

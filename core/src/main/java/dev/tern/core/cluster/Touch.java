@@ -4,6 +4,13 @@ import dev.tern.core.port.Loop;
 
 /** When this host last had evidence of being with the bulk of its region. */
 final class Touch {
+  /**
+   * A host can hear from its region again before it hears that it has been replaced. Evidence that
+   * is this much newer than its return follows a heartbeat of its own, whose answer would have
+   * said.
+   */
+  private static final long SETTLE_MS = 2 * Pace.HEARTBEAT_MS;
+
   private final Loop loop;
   private final WakingClock clock;
   private long inTouchAtMs;
@@ -30,8 +37,12 @@ final class Touch {
     return loop.millis() - inTouchAtLoopMs > Pace.UNSURE_MS || loop.millis() < waryUntilMs;
   }
 
-  long backInTouchAtMs() {
-    return backInTouchAtMs;
+  /** See {@link Cluster#doubtedAtMs}. */
+  long doubtedAtMs() {
+    if (mayBeReplaced()) {
+      return Long.MAX_VALUE;
+    }
+    return inTouchAtLoopMs >= backInTouchAtMs + SETTLE_MS ? Long.MIN_VALUE : backInTouchAtMs;
   }
 
   void wasInTouchAt(long atMs) {

@@ -9,8 +9,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Holds a copy's calls, briefly and in order: for a cold copy's first push, or after a lull for the
- * shard's clock to be saved, without which a new receipt would seem as old as the lull.
+ * Holds a copy's calls, briefly and in order, until it is fit to answer them. They wait for a cold
+ * copy's first push; for the store or the region to say that the epoch is still this host's; and
+ * after a lull for the shard's clock to be saved, or a new receipt would seem as old as the lull.
  */
 final class Anteroom {
   private static final int CLOCK_WAIT_MS = 250;
@@ -20,6 +21,7 @@ final class Anteroom {
   private final Subscription subscription;
   private final Consumer<Attempt> serve;
   private final List<Attempt> held = new ArrayList<>();
+  private boolean checkingFence;
   private boolean savingClock;
   private long clockAwaitedUntilMs = Long.MIN_VALUE;
 
@@ -42,8 +44,12 @@ final class Anteroom {
     }
     if (held.isEmpty() && !worthWaiting()) {
       serve.accept(attempt);
-    } else {
-      held.add(attempt);
+      return;
+    }
+    held.add(attempt);
+    if (!checkingFence && !shard.tenure().uncontested()) {
+      checkingFence = true;
+      shard.afterCommit(activation.pinned(this::fenceChecked));
     }
   }
 
@@ -51,9 +57,15 @@ final class Anteroom {
   void thaw() {
     if (!held.isEmpty() && !worthWaiting()) {
       shard.site().stats().add(Stats.Event.COLD_COPY_SERVED, subscription.current() ? 0 : 1);
+      shard.site().stats().add(Stats.Event.SERVED_ON_PEERS_WORD, checkingFence ? 1 : 0);
       held.forEach(serve);
       held.clear();
     }
+  }
+
+  private void fenceChecked() {
+    checkingFence = false;
+    thaw();
   }
 
   private void clockSaved() {
@@ -62,7 +74,8 @@ final class Anteroom {
   }
 
   private boolean worthWaiting() {
-    return subscription.worthWaiting()
+    return !shard.tenure().uncontested()
+        || subscription.worthWaiting()
         || (savingClock && shard.site().loop().millis() < clockAwaitedUntilMs);
   }
 }

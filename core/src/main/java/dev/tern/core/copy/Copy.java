@@ -1,6 +1,7 @@
 package dev.tern.core.copy;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
@@ -47,6 +48,7 @@ public final class Copy extends Activation {
   private final Bookkeeper numbered;
   private final Receipts receipts;
   private final Subscription subscription;
+  private final StreamQueues queues;
   private final Teller teller;
   private final Anteroom anteroom;
 
@@ -73,7 +75,10 @@ public final class Copy extends Activation {
     saves = new Saves(shard, this, deliveries, this::persist);
     numbered = new Bookkeeper(shard, id, this, journal.ids(), deliveries, saves);
     receipts = new Receipts(shard, id, this, numbered, deliveries);
-    teller = new Teller(shard, this, shown, journal, view, subscription, numbered, receipts);
+    queues = new StreamQueues(shard);
+    teller =
+        new Teller(
+            shard, this, shown, journal, view, subscription, numbered, receipts, saves, queues);
     pushed = new PushedState(shard, this, prefix, shown, journal, view, saves, receipts::decide);
     anteroom = new Anteroom(shard, this, subscription, teller::serve);
   }
@@ -185,6 +190,7 @@ public final class Copy extends Activation {
     usedAtS = header.usedAtS();
     savedUsedAtS = usedAtS;
     numbered.restore(header.accounts());
+    journal.marks().restore(new Input(header.streamMarks()));
     subscription.restore(header);
   }
 
@@ -210,6 +216,7 @@ public final class Copy extends Activation {
         || !pushed.allShown()
         || subscription.awaited()
         || !anteroom.isEmpty()
+        || !queues.isEmpty()
         || numbered.hasArchive();
   }
 
@@ -217,6 +224,7 @@ public final class Copy extends Activation {
   protected void pursue(long nowMs) {
     pushed.pursue(nowMs);
     thaw();
+    queues.advanceAll();
     if (subscription.awaited() && journal.isEmpty() && shard.clockS() - usedAtS > ASKS_FOR_S) {
       subscription.end();
     }
@@ -314,7 +322,8 @@ public final class Copy extends Activation {
             subscription.currentAtWallS(),
             usedAtS,
             subscription.sequencer(),
-            numbered.prepareSave());
+            numbered.prepareSave(),
+            journal.marks().prepareSave(shard.clockS()));
     byte[] change = prefix.takeChange(image().state());
     save(header.toBytes(site.scratch()), prefix.state(), change);
     journal.trim(pushed.decided());

@@ -3,6 +3,7 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.directory.Location;
+import dev.tern.core.state.Image;
 
 /**
  * What a copy stores beside its cached state.
@@ -22,10 +23,11 @@ record CopyHeader(
     long currentAtWallS,
     long usedAtS,
     Location sequencer,
-    Accounts accounts) {
+    Accounts accounts,
+    byte[] streamMarks) {
   static CopyHeader read(byte[] bytes) {
     if (bytes.length == 0) {
-      return new CopyHeader(0, 0, 0, 0, 0, 0, Location.UNKNOWN, new Accounts(1));
+      return new CopyHeader(0, 0, 0, 0, 0, 0, Location.UNKNOWN, new Accounts(1), Image.NO_BYTES);
     }
     Input in = new Input(bytes);
     return new CopyHeader(
@@ -36,7 +38,8 @@ record CopyHeader(
         in.readVarLong(),
         in.readVarLong(),
         Location.read(in),
-        Accounts.read(in));
+        Accounts.read(in),
+        in.readBytes());
   }
 
   byte[] toBytes(Output scratch) {
@@ -50,6 +53,6 @@ record CopyHeader(
         .writeVarLong(usedAtS);
     sequencer.write(scratch);
     accounts.write(scratch);
-    return scratch.toBytes();
+    return scratch.writeBytes(streamMarks).toBytes();
   }
 }

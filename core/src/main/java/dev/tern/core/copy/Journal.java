@@ -13,6 +13,8 @@ import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Update;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,7 @@ final class Journal {
   private final Activation activation;
   private final Predicate<Batch> sender;
   private final QueuedIds ids = new QueuedIds();
+  private final StreamMarks marks = new StreamMarks();
   private final Retry retry = new Retry();
 
   private @Nullable Entry oldest;
@@ -154,6 +157,10 @@ final class Journal {
     return residentBytes < totalBytes;
   }
 
+  StreamMarks marks() {
+    return marks;
+  }
+
   QueuedIds ids() {
     return ids;
   }
@@ -185,6 +192,7 @@ final class Journal {
   void restore(Batch batch) {
     Check.that(batch.first() == accepted + 1, "a stored journal has a gap, or a batch twice");
     batch.forEach((update, _) -> note(update));
+    marks.restore(batch.trailer());
     journaled(link(batch));
   }
 
@@ -271,6 +279,16 @@ final class Journal {
     send();
   }
 
+  /** Reads some stored batches, from an entry's on. One that has been resolved may be missing. */
+  void read(Entry from, Consumer<List<Batch>> then) {
+    shard.scan(
+        key(from.first),
+        Keys.beyond(Keys.outbox(Keys.Role.COPY, id)),
+        REFILL_BYTES,
+        activation.<Store.Page>pinned(
+            page -> then.accept(page.entries().stream().map(it -> Batch.of(it.value())).toList())));
+  }
+
   void discard() {
     reside(-residentBytes);
     shard.site().stats().addBacklog(resolved - accepted);
@@ -285,7 +303,7 @@ final class Journal {
   }
 
   private void closeBatch() {
-    Batch batch = openBatch();
+    Batch batch = open == null ? null : open.close(marks::writeRaised);
     open = null;
     if (batch == null || batch.count() == 0) {
       return;
@@ -354,27 +372,22 @@ final class Journal {
       return;
     }
     refilling = true;
-    byte[] end = Keys.beyond(Keys.outbox(Keys.Role.COPY, id));
-    shard.scan(
-        key(from.first),
-        end,
-        REFILL_BYTES,
-        activation.<Store.Page>pinned(
-            page -> {
-              refilling = false;
-              Entry entry = from;
-              for (Store.Entry stored : page.entries()) {
-                Batch batch = Batch.of(stored.value());
-                while (entry.first < batch.first() && entry.next != null) {
-                  entry = entry.next;
-                }
-                if (entry.first == batch.first() && entry.batch == null && entry.last > resolved) {
-                  entry.batch = batch;
-                  reside(entry.sizeBytes);
-                }
-              }
-              send();
-            }));
+    read(
+        from,
+        batches -> {
+          refilling = false;
+          Entry entry = from;
+          for (Batch batch : batches) {
+            while (entry.first < batch.first() && entry.next != null) {
+              entry = entry.next;
+            }
+            if (entry.first == batch.first() && entry.batch == null && entry.last > resolved) {
+              entry.batch = batch;
+              reside(entry.sizeBytes);
+            }
+          }
+          send();
+        });
   }
 
   private void reside(long bytes) {

@@ -86,7 +86,7 @@ final class Receipts {
             .scheduleMs(
                 JOURNAL_WAIT_MS,
                 () -> {
-                  if (!shard.closed() && !shard.site().cluster().mayBeReplaced()) {
+                  if (!shard.closed() && shard.tenure().uncontested()) {
                     attempt.answer(tentative, issuedAtS);
                   }
                 });
@@ -103,8 +103,8 @@ final class Receipts {
   }
 
   /**
-   * Rejects an update that no epoch journaled, so that a late repeat of it cannot be accepted
-   * either.
+   * Rejects an update that no epoch journaled or may still accept, so that a late repeat of it
+   * cannot be accepted either.
    */
   void lose(CallId call, int method) {
     shard.site().stats().add(Stats.Event.UPDATE_LOST);

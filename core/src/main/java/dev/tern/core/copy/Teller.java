@@ -4,11 +4,16 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.StreamPosition;
+import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Memories;
+import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a copy's callers: it runs their queries, and takes their updates into the journal. */
@@ -20,31 +25,33 @@ record Teller(
     TentativeView view,
     Subscription subscription,
     Bookkeeper numbered,
-    Receipts receipts) {
+    Receipts receipts,
+    Saves saves,
+    StreamQueues queues) {
+
+  private static final Answer TOO_MANY_STREAMS =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "too many clients and sockets have sent this actor several updates at once lately; share clients, or await each verdict");
 
   void serve(Attempt attempt) {
     CallId call = attempt.call().id();
+    StreamPosition position = attempt.call().position();
     if (attempt.answered()) {
       return;
     }
     if (attempt.isQuery()) {
       receipts.show(attempt, query(attempt.call()));
+    } else if (position == null && call.named()) {
+      receipts.recall(call, memory -> updateNamed(attempt, memory));
+    } else if (position == null) {
+      numbered.lookUp(call, archived -> updateNumbered(attempt, archived));
     } else if (call.named()) {
-      receipts.recall(
-          call,
-          memory -> {
-            if (memory == null) {
-              update(attempt, null, shard.clockS());
-            } else {
-              update(attempt, memory.answerTo(attempt.call()), memory.keptAtS());
-            }
-          });
-    } else if (!numbered.admits(call.client())) {
-      attempt.answer(Bookkeeper.TOO_MANY_CLIENTS);
-    } else if (numbered.atHand(call)) {
+      queues.add(position.stream(), attempt, namedStep(attempt, position.stream()));
+    } else if (queues.isEmpty(position.stream()) && numbered.atHand(call)) {
       updateNumbered(attempt, null);
     } else {
-      numbered.lookUp(call, archived -> updateNumbered(attempt, archived));
+      queues.add(position.stream(), attempt, numberedStep(attempt, position.stream()));
     }
   }
 
@@ -54,8 +61,68 @@ record Teller(
         prefix.version(), null, null, shard.epoch(), 0, subscription.staleMs(), null);
   }
 
+  /** The lookup starts at once, so that a stream's lookups are under way side by side. */
+  private StreamQueues.Step namedStep(Attempt attempt, long stream) {
+    Memories.Lookup lookup = shard.memories().lookUp(receipts.key(attempt.call().id()));
+    if (!lookup.known()) {
+      lookup.whenKnown(copy.pinned(() -> queues.advance(stream)));
+    }
+    return new StreamQueues.Step() {
+      @Override
+      public boolean tryServe() {
+        if (lookup.known()) {
+          updateNamed(attempt, lookup.memory());
+        }
+        return lookup.known();
+      }
+
+      @Override
+      public void end() {
+        lookup.close();
+      }
+    };
+  }
+
+  /** What the archive gives is soon out of date, so it is read only in the update's turn. */
+  private StreamQueues.Step numberedStep(Attempt attempt, long stream) {
+    CallId call = attempt.call().id();
+    return new StreamQueues.Step() {
+      private boolean reading;
+      private boolean served;
+
+      @Override
+      public boolean tryServe() {
+        if (!reading) {
+          numbered.lookUp(call, this::found);
+          reading = true;
+        }
+        return served;
+      }
+
+      private void found(@Nullable Runs archived) {
+        updateNumbered(attempt, archived);
+        served = true;
+        if (reading) {
+          queues.advance(stream);
+        }
+      }
+    };
+  }
+
+  private void updateNamed(Attempt attempt, @Nullable Memory memory) {
+    if (memory == null) {
+      update(attempt, null, shard.clockS());
+    } else {
+      update(attempt, memory.answerTo(attempt.call()), memory.keptAtS());
+    }
+  }
+
   private void updateNumbered(Attempt attempt, @Nullable Runs archived) {
     CallId call = attempt.call().id();
+    if (!numbered.admits(call.client())) {
+      attempt.answer(Bookkeeper.TOO_MANY_CLIENTS);
+      return;
+    }
     Account account =
         numbered.hear(call.client(), attempt.call().floor(), attempt.from(), copy.usedAtS());
     boolean queued = numbered.isQueued(call);
@@ -83,13 +150,17 @@ record Teller(
   /** {@code earlier} is what an earlier attempt at the call came to, if there was one. */
   private void update(Attempt attempt, @Nullable Answer earlier, long issuedAtS) {
     Answer answer = earlier;
+    StreamPosition position = attempt.call().position();
     if (attempt.answered()) {
       return;
     }
     if (earlier != null) {
       shard.site().stats().add(Stats.Event.CALL_REPEATED);
+    } else if (position != null && journal.marks().overtaken(position)) {
+      rejectOvertaken(attempt);
+      return;
     } else {
-      answer = accept(Update.of(attempt.call(), shard.site().loop().wallMs()));
+      answer = accept(Update.of(attempt.call(), shard.site().loop().wallMs()), position);
     }
     if (answer instanceof Answer.Tentative) {
       receipts.issue(attempt, answer, shard.clock().receiptTimeS(issuedAtS));
@@ -100,7 +171,29 @@ record Teller(
     }
   }
 
-  private Answer accept(Update update) {
+  /**
+   * The rejection is stored, and told only then. Until then, it rests on a later update that may
+   * yet be lost with this epoch.
+   */
+  private void rejectOvertaken(Attempt attempt) {
+    if (shard.backlog() instanceof Answer.Refused refusal) {
+      attempt.answer(refusal);
+    } else if (shard.sealed()) {
+      attempt.answer(Objects.requireNonNull(journal.refusal()));
+    } else {
+      shard.site().stats().add(Stats.Event.UPDATE_OVERTAKEN);
+      receipts.lose(attempt.call().id(), attempt.call().method());
+      saves.soon();
+      saves.then(() -> attempt.answer(VerdictRun.LOST));
+    }
+  }
+
+  private Answer accept(Update update, @Nullable StreamPosition position) {
+    if (position != null && !journal.marks().hasRoomFor(position)) {
+      // Marks expire only when they are saved.
+      saves.soon();
+      return TOO_MANY_STREAMS;
+    }
     Answer refusal = journal.refusal() != null ? journal.refusal() : view.current().unreadable();
     if (refusal != null) {
       return refusal;
@@ -113,6 +206,9 @@ record Teller(
       case Answer invalid -> {
         return invalid;
       }
+    }
+    if (position != null) {
+      journal.marks().raise(position, copy.usedAtS());
     }
     journal.add(update, answer);
     if (update.id().named()) {
@@ -131,7 +227,7 @@ record Teller(
         objection,
         shard.epoch(),
         position,
-        subscription.staleMs(),
+        Math.max(subscription.staleMs(), view.staleMs()),
         null);
   }
 }

@@ -8,6 +8,8 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Updates need not commute, so a longer prefix means applying them all again. A short queue is
  * rebased when next used. A long one is rebased on a shadow, in slices and with rests in between,
- * while the view on the older prefix goes on serving.
+ * while the view on the older prefix goes on serving. What has been spilled is read back for it, a
+ * page at a time.
  */
 final class TentativeView {
   private static final int SHORT_QUEUE = 128;
@@ -30,6 +33,11 @@ final class TentativeView {
   private static final int LEAST_REST_MS = 50;
   private static final int LONGEST_REST_MS = 1000;
 
+  /** A view is always a little behind while it is rebased. Beyond this, its answers say so. */
+  private static final int STALE_AFTER_MS = 1000;
+
+  private static final long NOT_BEHIND = Long.MAX_VALUE;
+
   private final Shard shard;
   private final Activation activation;
   private final Journal journal;
@@ -38,6 +46,11 @@ final class TentativeView {
   private @Nullable LiveState view;
   private long baseVersion;
   private boolean outdated;
+
+  /** When the prefix first grew beyond that of the view, and beyond that of the shadow. */
+  private long behindSinceMs = NOT_BEHIND;
+
+  private long shadowBehindSinceMs = NOT_BEHIND;
   private @Nullable Shadow shadow;
   private long restUntilMs = Long.MIN_VALUE;
 
@@ -65,6 +78,12 @@ final class TentativeView {
     return baseVersion;
   }
 
+  /** For how long {@link #current} has lacked confirmed updates that the copy has, or 0. */
+  long staleMs() {
+    long behindMs = behindSinceMs == NOT_BEHIND ? 0 : shard.site().loop().millis() - behindSinceMs;
+    return behindMs > STALE_AFTER_MS ? behindMs : 0;
+  }
+
   /** Applies an update to a readable view. If it is confirmed there, it must be journaled next. */
   Answer apply(Update update) {
     LiveState state = current();
@@ -82,6 +101,9 @@ final class TentativeView {
   /** Says that the confirmed prefix has grown, or that updates have left the queue. */
   void prefixChanged() {
     outdated = true;
+    long nowMs = shard.site().loop().millis();
+    behindSinceMs = Math.min(behindSinceMs, nowMs);
+    shadowBehindSinceMs = Math.min(shadowBehindSinceMs, nowMs);
     if (journal.isEmpty()) {
       view = null;
       shadow = null;
@@ -90,7 +112,7 @@ final class TentativeView {
 
   /** Starts a rebase in the background, if one is due. */
   void pursue(long nowMs) {
-    if (outdated && view != null && shadow == null && nowMs >= restUntilMs && !journal.spilled()) {
+    if (outdated && view != null && shadow == null && nowMs >= restUntilMs) {
       outdated = false;
       Shadow started = new Shadow();
       shadow = started;
@@ -116,12 +138,32 @@ final class TentativeView {
           loop.millis()
               + Math.clamp(
                   REST_FACTOR * own.spentNanos / 1_000_000, LEAST_REST_MS, LONGEST_REST_MS);
-    } else if (own.blocked()) {
-      shadow = null;
-      outdated = true;
+    } else if (!(own.next() instanceof Journal.Entry entry)) {
+      abandon();
+    } else if (own.batchOf(entry) == null) {
+      journal.read(entry, batches -> readBack(own, entry, batches));
     } else {
       shard.schedule(0, activation.pinned(() -> slice(own)));
     }
+  }
+
+  private void readBack(Shadow own, Journal.Entry wanted, List<Batch> batches) {
+    if (shadow != own) {
+      return;
+    }
+    own.readBack.addAll(batches);
+    if (own.batchOf(wanted) == null) {
+      // It has been resolved and deleted meanwhile, so there is a newer prefix to start from.
+      abandon();
+    } else {
+      shard.site().stats().add(Stats.Event.SPILLED_BATCH_REBASED, batches.size());
+      slice(own);
+    }
+  }
+
+  private void abandon() {
+    shadow = null;
+    outdated = true;
   }
 
   private static void applyTo(LiveState state, Batch batch) {
@@ -138,24 +180,35 @@ final class TentativeView {
     private Journal.@Nullable Entry applied;
     long spentNanos;
 
+    /** Spilled batches, which are kept only until they have been applied. */
+    final ArrayDeque<Batch> readBack = new ArrayDeque<>(0);
+
+    Shadow() {
+      shadowBehindSinceMs = NOT_BEHIND;
+    }
+
     /** Applies batches until the time or count runs out, and returns whether none is left. */
     boolean advance(long endNanos, int batches) {
       for (Journal.Entry entry = next(); entry != null; entry = next()) {
-        if (entry.batch == null
+        Batch batch = batchOf(entry);
+        if (batch == null
             || batches-- == 0
             || (applied != null && shard.site().loop().nanos() > endNanos)) {
           return false;
         }
-        applyTo(state, entry.batch);
+        applyTo(state, batch);
         applied = entry;
       }
       // The chain ends at a resolved entry if the journal ran dry of closed batches meanwhile.
       return applied == null || applied.last == journal.closedThrough();
     }
 
-    boolean blocked() {
-      Journal.Entry entry = next();
-      return entry == null || entry.batch == null;
+    @Nullable Batch batchOf(Journal.Entry entry) {
+      while (!readBack.isEmpty() && readBack.element().first() < entry.first) {
+        readBack.remove();
+      }
+      Batch read = readBack.peek();
+      return read != null && read.first() == entry.first ? read : entry.batch;
     }
 
     void takeOver() {
@@ -165,11 +218,12 @@ final class TentativeView {
       }
       view = state;
       baseVersion = version;
+      behindSinceMs = shadowBehindSinceMs;
       outdated = false;
       shadow = null;
     }
 
-    private Journal.@Nullable Entry next() {
+    Journal.@Nullable Entry next() {
       return applied == null ? journal.oldest() : applied.next;
     }
   }

@@ -108,10 +108,8 @@ final class Tenancy {
     } else if (shard.loadTrouble() instanceof Answer.Refused trouble
         && !copies.inMemory(call.actor())) {
       attempt.answer(trouble);
-    } else if (shard.tenure().vouchedFor()) {
-      visitCopy(call.actor(), copy -> copy.call(attempt));
     } else {
-      shard.afterCommit(() -> visitCopy(call.actor(), copy -> copy.call(attempt)));
+      visitCopy(call.actor(), copy -> copy.call(attempt));
     }
   }
 

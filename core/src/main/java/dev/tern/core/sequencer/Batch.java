@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.state.Update;
 import dev.tern.core.state.Updates;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -24,6 +25,13 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
 
   public long last() {
     return first + count - 1;
+  }
+
+  /** What the batch's own region keeps with it; see {@link Builder#close}. */
+  public Input trailer() {
+    int end = bytes.length - Integer.BYTES;
+    int start = new Input(bytes, end, Integer.BYTES).readInt();
+    return new Input(bytes, start, end - start);
   }
 
   @Override
@@ -91,6 +99,15 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
       return out.size();
     }
 
+    /** Ends the batch with a trailer, which the sequencer ignores. Nothing may be added after. */
+    public Batch close(Consumer<Output> trailer) {
+      int start = out.size();
+      trailer.accept(out);
+      out.writeInt(start);
+      return build();
+    }
+
+    /** The updates so far, with no trailer. */
     public Batch build() {
       out.setInt(Long.BYTES, count);
       return new Batch(first, count, out.toBytes());

@@ -89,6 +89,13 @@ public final class Keys {
     return key.toBytes();
   }
 
+  /** Whether a memory's key is of an id that holds in one region only, as those of a copy do. */
+  static boolean regional(byte[] memoryKey) {
+    Input in = new Input(memoryKey, 1, memoryKey.length - 1);
+    in.skip(in.readCount());
+    return in.readVarLong() != 0;
+  }
+
   /** The key of what an heir knows of a region that left. It sorts before every other memory. */
   public static byte[] memoryOfRegion(int region) {
     return new Output().writeByte(MEMORY).writeByte(0).writeVarLong(region).toBytes();

@@ -1,15 +1,14 @@
 package dev.tern.core.shard;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.Check;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,14 +21,13 @@ import org.jspecify.annotations.Nullable;
 public final class Memories {
   private static final int SWEEP_EVERY_MS = 10 * 60_000;
   private static final int SWEEP_PAGE_BYTES = 64 << 10;
-  private static final int FILTER_BITS = 1 << 18;
 
   private final Shard shard;
   private final Map<Name, Memory> unconfirmed = new HashMap<>();
-  private final Map<Name, Recall> recalls = new HashMap<>();
+  private final Map<Name, Lookup> lookups = new HashMap<>();
 
-  /** Has two bits set for every stored key. Null until the first sweep of the epoch has ended. */
-  private @Nullable BitSet filter;
+  /** Null until the first sweep of the epoch has ended. */
+  private @Nullable KeyFilter filter;
 
   private @Nullable Sweep sweep;
   private boolean sweeping;
@@ -43,27 +41,38 @@ public final class Memories {
       sweeping = true;
       new Sweep().start();
     } else {
-      filter = new BitSet();
+      filter = new KeyFilter();
     }
   }
 
   /** Finds a memory, at once if that needs no read. What it finds may be unconfirmed. */
   public void recall(byte[] key, Consumer<@Nullable Memory> then) {
+    Lookup lookup = lookUp(key);
+    lookup.whenKnown(
+        () -> {
+          // One waiter may keep a memory that the next must see, so the lookup stays open
+          // meanwhile.
+          then.accept(lookup.memory);
+          lookup.close();
+        });
+  }
+
+  /** Starts to find a memory, for use now or later. The caller must close the lookup. */
+  public Lookup lookUp(byte[] key) {
     Name name = new Name(key);
-    Memory fresh = unconfirmed.get(name);
-    if (fresh != null
-        || (filter != null && !(filter.get(bit(key, 0)) && filter.get(bit(key, 1))))) {
-      then.accept(fresh);
-      return;
+    Lookup lookup = lookups.get(name);
+    if (lookup == null) {
+      lookup = new Lookup(name);
+      lookups.put(name, lookup);
+      lookup.memory = unconfirmed.get(name);
+      lookup.known = lookup.memory != null || (filter != null && !filter.mayContain(key));
+      if (!lookup.known) {
+        shard.site().stats().add(Stats.Event.OUTCOME_READ);
+        shard.read(key, lookup::read);
+      }
     }
-    Recall recall = recalls.get(name);
-    if (recall == null) {
-      recall = new Recall();
-      recalls.put(name, recall);
-      shard.site().stats().add(Stats.Event.OUTCOME_READ);
-      shard.read(key, stored -> recalled(name, stored));
-    }
-    recall.waiting.add(then);
+    lookup.users++;
+    return lookup;
   }
 
   /** Adds a memory to the open batch. */
@@ -78,12 +87,11 @@ public final class Memories {
     shard.put(key, memory.toBytes());
     unconfirmed.put(name, memory);
     shard.afterCommit(() -> unconfirmed.remove(name, memory));
-    Recall recall = recalls.get(name);
-    if (recall != null) {
-      recall.newer = memory;
+    if (lookups.get(name) instanceof Lookup lookup) {
+      lookup.memory = memory;
     }
     if (filter != null) {
-      note(key, filter);
+      filter.add(key);
     }
     if (sweep != null) {
       sweep.spare(name);
@@ -107,29 +115,34 @@ public final class Memories {
     }
   }
 
-  private void recalled(Name name, Optional<byte[]> stored) {
-    Recall recall = Objects.requireNonNull(recalls.get(name));
-    // One waiter may keep a memory that the next must see, so the recall stays open meanwhile.
-    for (int i = 0; i < recall.waiting.size(); i++) {
-      recall
-          .waiting
-          .get(i)
-          .accept(recall.newer != null ? recall.newer : stored.map(Memory::read).orElse(null));
-    }
-    recalls.remove(name);
-  }
+  /** Knows of every stored key, and mistakes few others for one. */
+  private static final class KeyFilter {
+    /**
+     * A mistake costs only a read here. About 1 in 300 for each stage, for 1.5 to 3 bytes a key.
+     */
+    private final BloomFilter ofOwners = new BloomFilter(12, 6);
 
-  private static void note(byte[] key, BitSet bits) {
-    bits.set(bit(key, 0));
-    bits.set(bit(key, 1));
-  }
+    /**
+     * A copy serves while the store is away, and then a mistake is a refusal. About 1 in a million
+     * for each stage, for 4 to 8 bytes a key.
+     */
+    private final BloomFilter ofCopies = new BloomFilter(32, 12);
 
-  private static int bit(byte[] key, int which) {
-    long hash = 0;
-    for (byte b : key) {
-      hash = (hash ^ hash >>> 32 ^ b) * 0x9E3779B97F4A7C15L;
+    void add(byte[] key) {
+      filterOf(key).add(BloomFilter.hash(key));
     }
-    return (int) (hash >>> (46 - 18 * which)) & (FILTER_BITS - 1);
+
+    boolean mayContain(byte[] key) {
+      return filterOf(key).mayContain(BloomFilter.hash(key));
+    }
+
+    boolean isEmpty() {
+      return ofOwners.isEmpty() && ofCopies.isEmpty();
+    }
+
+    private BloomFilter filterOf(byte[] key) {
+      return Keys.regional(key) ? ofCopies : ofOwners;
+    }
   }
 
   /** A key that compares by content. */
@@ -145,15 +158,54 @@ public final class Memories {
     }
   }
 
-  /** A read under way, and the memory kept since it began, if any. */
-  private static final class Recall {
-    final List<Consumer<@Nullable Memory>> waiting = new ArrayList<>();
-    @Nullable Memory newer;
+  /** One key's memory. Once known it stays current, for as long as the lookup is open. */
+  public final class Lookup {
+    private final Name name;
+    private final List<Runnable> waiting = new ArrayList<>();
+    private @Nullable Memory memory;
+    private boolean known;
+    private int users;
+
+    private Lookup(Name name) {
+      this.name = name;
+    }
+
+    public boolean known() {
+      return known;
+    }
+
+    /** Null if there is none. */
+    public @Nullable Memory memory() {
+      Check.that(known, "an outcome was used before it had been read");
+      return memory;
+    }
+
+    public void whenKnown(Runnable then) {
+      if (known) {
+        then.run();
+      } else {
+        waiting.add(then);
+      }
+    }
+
+    public void close() {
+      if (--users == 0) {
+        lookups.remove(name);
+      }
+    }
+
+    private void read(Optional<byte[]> stored) {
+      // What was kept since the read began is newer.
+      memory = memory != null ? memory : stored.map(Memory::read).orElse(null);
+      known = true;
+      waiting.forEach(Runnable::run);
+      waiting.clear();
+    }
   }
 
   /** One pass that deletes what has expired and builds a filter of the rest. */
   private final class Sweep {
-    private final BitSet survivors = new BitSet();
+    private final KeyFilter survivors = new KeyFilter();
 
     /** Keys whose stored value may be newer than the page being read shows. */
     private final Set<Name> spared = new HashSet<>();
@@ -165,7 +217,7 @@ public final class Memories {
 
     void spare(Name name) {
       spared.add(name);
-      note(name.key(), survivors);
+      survivors.add(name.key());
     }
 
     private void scan(byte[] from) {
@@ -182,7 +234,7 @@ public final class Memories {
             && !spared.contains(new Name(entry.key()))) {
           shard.delete(entry.key());
         } else {
-          note(entry.key(), survivors);
+          survivors.add(entry.key());
         }
       }
       if (page.more()) {

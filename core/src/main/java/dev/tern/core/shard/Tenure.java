@@ -23,11 +23,11 @@ public final class Tenure {
   }
 
   /**
-   * Whether the store has vouched for the epoch since the host was last out of touch. A host can
-   * hear from its region again before it hears that it has been replaced.
+   * Whether a tentative answer may leave, which passes no fence. It may unless the host's region
+   * casts doubt on the epoch, and the store has not vouched for it since.
    */
-  public boolean vouchedFor() {
-    return Math.floorDiv(confirmedNanos, 1_000_000) > site.cluster().backInTouchAtMs();
+  public boolean uncontested() {
+    return Math.floorDiv(confirmedNanos, 1_000_000) > site.cluster().doubtedAtMs();
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.tern.core.access.GuardedCaller;
 import dev.tern.core.access.Pass;
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.Mark;
+import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ final class SocketSession {
   private final SocketDoor door;
   private final Consumer<Pass> admitted;
 
+  private final UpdateStream stream;
   private final Map<Long, Watch> watches = new HashMap<>(2);
 
   private long watchedBytes;
@@ -43,6 +45,7 @@ final class SocketSession {
     this.socket = socket;
     this.door = door;
     this.admitted = admitted;
+    this.stream = door.gateway().caller().newStream();
   }
 
   boolean lapsed() {
@@ -83,7 +86,8 @@ final class SocketSession {
     switch (op) {
       case "call" -> {
         Request request = request(message);
-        open(id, request.method(), bytes, listener -> caller.call(request, listener));
+        stream.reserve(request);
+        open(id, request.method(), bytes, listener -> caller.call(request, stream, listener));
       }
       case "follow" -> {
         String receipt = message.text("receipt");

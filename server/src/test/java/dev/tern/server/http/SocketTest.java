@@ -167,6 +167,59 @@ class SocketTest {
     assertThat(pushes).isLessThan(watches * versions / 2);
   }
 
+  @Test
+  void aSocketsUpdatesOfAMultiInstanceActorKeepTheirOrder() throws Exception {
+    Client client = new Client().greeted();
+    List<String> sent = new ArrayList<>();
+    for (int id = 1; id <= 300; id++) {
+      sent.add("e" + id);
+      client.send(multiAppend(id, "kept", "e" + id, id % 3 != 0));
+    }
+    for (int confirmed = 0; confirmed < sent.size(); ) {
+      JsonNode answer = client.next();
+      assertThat(answer.path("status").asText()).isIn("tentative", "confirmed");
+      confirmed += answer.path("status").asText().equals("confirmed") ? 1 : 0;
+    }
+
+    assertThat(multiEntries("kept")).isEqualTo(sent);
+  }
+
+  @Test
+  void aKeyThatIsSentAgainAfterALaterUpdateOfItsSocketIsRejectedForGood() throws Exception {
+    Client client = new Client().greeted();
+    int mostOpen = 1024;
+    for (int id = 1; id <= mostOpen; id++) {
+      client.ask("{'id':" + id + ",'op':'watch','key':'filler'," + LOG + "}");
+    }
+    assertThat(verdict(client, multiAppend(2001, "passed", "first", true))).isEqualTo("refused");
+    client.send("{'id':1,'op':'unwatch'}");
+
+    assertThat(verdict(client, multiAppend(2002, "passed", "second", false)))
+        .isEqualTo("confirmed");
+    assertThat(verdict(client, multiAppend(2003, "passed", "first", true))).isEqualTo("rejected");
+
+    assertThat(verdict(new Client().greeted(), multiAppend(1, "passed", "first", true)))
+        .isEqualTo("rejected");
+    assertThat(multiEntries("passed")).containsExactly("second");
+  }
+
+  private static String multiAppend(int id, String key, String entry, boolean keyed) {
+    return "{'id':%d,'op':'call','actor':'MultiLog','key':'%s','method':'append','args':['%s']%s}"
+        .formatted(id, key, entry, keyed ? ",'idempotencyKey':'" + entry + "'" : "");
+  }
+
+  private static String verdict(Client client, String update) throws Exception {
+    String status = client.ask(update).path("status").asText();
+    return status.equals("tentative") ? client.next().path("status").asText() : status;
+  }
+
+  private static List<String> multiEntries(String key) throws Exception {
+    String path = "/v1/actors/MultiLog/" + key + "/entries?view=latest";
+    List<String> entries = new ArrayList<>();
+    Loopback.post(PORT, path, "[]").json().path("result").forEach(it -> entries.add(it.asText()));
+    return entries;
+  }
+
   private static void append(String key, String entry) throws Exception {
     String path = "/v1/actors/SingleLog/" + key + "/append";
     assertThat(Loopback.post(PORT, path, "[\"" + entry + "\"]").outcome())

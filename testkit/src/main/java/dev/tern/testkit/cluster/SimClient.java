@@ -40,6 +40,10 @@ public final class SimClient {
     return process;
   }
 
+  public Routes routes() {
+    return routes;
+  }
+
   public Caller caller() {
     return caller;
   }

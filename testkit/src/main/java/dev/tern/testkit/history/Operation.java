@@ -15,6 +15,7 @@ public final class Operation {
   private int attempts;
   private boolean byTask;
   private boolean named;
+  private int stream;
 
   public Operation(Subject subject, Intent intent, String region, long startNanos) {
     this.subject = subject;
@@ -64,6 +65,15 @@ public final class Operation {
 
   public void markNamed() {
     named = true;
+  }
+
+  /** Names the client or socket in whose order it was submitted, or is 0 if it has no order. */
+  public int stream() {
+    return stream;
+  }
+
+  public void markStream(int number) {
+    stream = number;
   }
 
   public void countAttempt() {

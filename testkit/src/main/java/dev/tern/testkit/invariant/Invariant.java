@@ -14,6 +14,7 @@ public interface Invariant {
         new DeclinedIsNeverApplied(),
         new Linearizable(),
         new TentativeViews(),
+        new SubmissionOrder(),
         new ReceiptsResolve(),
         new AnsweredInTime(),
         new VisibleInTime(),

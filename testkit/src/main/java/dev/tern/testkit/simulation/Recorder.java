@@ -39,6 +39,7 @@ final class Recorder {
   private final Map<Subject, List<Operation>> operations = new LinkedHashMap<>();
   private final IdentityHashMap<Request, Operation> byRequest = new IdentityHashMap<>();
   private final List<Unanswered> unanswered = new ArrayList<>();
+  private final ClientStreams streams = new ClientStreams();
   private final List<Issued> receipts = new ArrayList<>();
 
   Recorder(World world) {
@@ -142,7 +143,7 @@ final class Recorder {
       operation.markNamed();
     }
     byRequest.put(request, operation);
-    client.caller().call(request, answer -> hear(operation, answer, sight(answer)));
+    streams.call(client, operation, request, answer -> hear(operation, answer, sight(answer)));
     return operation;
   }
 

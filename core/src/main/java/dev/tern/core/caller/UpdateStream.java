@@ -1,0 +1,115 @@
+package dev.tern.core.caller;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.call.StreamPosition;
+import dev.tern.core.port.Loop;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The order in which one Java client or one WebSocket has submitted its updates of multi-instance
+ * actors. Use it only on its caller's loop.
+ *
+ * <p>An update with an idempotency key keeps its position until it has a verdict, so the
+ * application's own retry cannot put it behind a later update either.
+ */
+public final class UpdateStream {
+  /** As long as a key is promised to be remembered, and less than a copy keeps its marks. */
+  private static final long KEY_KEPT_MS = 15 * 60_000;
+
+  private static final int MOST_KEYS_OF_A_CLIENT = 1 << 20;
+  private static final int MOST_KEYS_OF_A_SOCKET = 1 << 11;
+
+  private record UndecidedKey(StreamPosition position, long firstSeenMs) {}
+
+  /** For each actor, the newest update that awaits its first answer. {@link SendOrder} keeps it. */
+  final Map<ActorId, SendOrder.Place> newest = HashMap.newHashMap(1);
+
+  private final Loop loop;
+  private final long id;
+
+  /**
+   * An actor may hear from a great many sockets, each seldom. So a socket counts its undecided
+   * updates, and while it has none, costs a copy no mark. For a client the count would cost more.
+   */
+  private final boolean socket;
+
+  /** By a hash of actor and key, oldest first. */
+  private final Long2ObjectLinkedOpenHashMap<UndecidedKey> keys =
+      new Long2ObjectLinkedOpenHashMap<>(1);
+
+  private long lastSerial;
+  private long undecided;
+
+  UpdateStream(Loop loop, long id, boolean socket) {
+    this.loop = loop;
+    this.id = id;
+    this.socket = socket;
+  }
+
+  /**
+   * Gives an update with an idempotency key its position now, in case it is refused before it
+   * reaches the caller and then submitted again. Any other request is ignored.
+   */
+  public void reserve(Request request) {
+    if (request.idempotencyKey() != null && Caller.mayBeTentative(request)) {
+      positionOf(request);
+    }
+  }
+
+  StreamPosition positionOf(Request update) {
+    if (!(update.idempotencyKey() instanceof String key)) {
+      return next();
+    }
+    long nowMs = loop.millis();
+    while (!keys.isEmpty() && nowMs - keys.get(keys.firstLongKey()).firstSeenMs() > KEY_KEPT_MS) {
+      keys.removeFirst();
+    }
+    UndecidedKey known =
+        keys.computeIfAbsent(hash(update, key), _ -> new UndecidedKey(next(), nowMs));
+    if (keys.size() > (socket ? MOST_KEYS_OF_A_SOCKET : MOST_KEYS_OF_A_CLIENT)) {
+      keys.removeFirst();
+    }
+    return known.position();
+  }
+
+  /** The listener to give an update, so that the stream learns how it ends. */
+  Consumer<Answer> observing(Request update, Consumer<Answer> listener) {
+    if (!socket && update.idempotencyKey() == null) {
+      return listener;
+    }
+    boolean keyed = update.idempotencyKey() != null;
+    long hash = update.idempotencyKey() instanceof String key ? hash(update, key) : 0;
+    return answer -> {
+      // After any other end an attempt may yet arrive, so the update counts as undecided for good.
+      boolean verdict = answer instanceof Answer.Confirmed || answer instanceof Answer.Rejected;
+      if (verdict && (!keyed || keys.remove(hash) != null)) {
+        undecided--;
+      }
+      listener.accept(answer);
+    };
+  }
+
+  private StreamPosition next() {
+    boolean mayOvertake = !socket || undecided > 0;
+    undecided++;
+    return new StreamPosition(id, ++lastSerial, mayOvertake);
+  }
+
+  private static long hash(Request update, String idempotencyKey) {
+    return hash(hash(update.method().type().id(), update.key()), idempotencyKey);
+  }
+
+  private static long hash(long seed, String text) {
+    long hash = HashCommon.mix(HashCommon.mix(seed) + text.length());
+    for (int i = 0; i < text.length(); i++) {
+      hash = HashCommon.mix(hash + text.charAt(i));
+    }
+    return hash;
+  }
+}

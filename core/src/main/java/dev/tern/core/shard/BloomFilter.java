@@ -1,0 +1,85 @@
+package dev.tern.core.shard;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A Bloom filter that grows with its keys, so that it stays about as exact however many there are.
+ * When a stage is full another is added, as large as all before it. Nothing is ever copied, so
+ * growing does not stop the loop.
+ */
+final class BloomFilter {
+  private static final int FIRST_STAGE_KEYS = 4096;
+
+  /** This bounds the allocation of one turn, and the room that is taken but not yet used. */
+  private static final int LARGEST_STAGE_KEYS = 1 << 22;
+
+  private final int bitsAKey;
+  private final int probes;
+  private final List<long[]> stages = new ArrayList<>();
+  private long keys;
+  private long capacity;
+
+  BloomFilter(int bitsAKey, int probes) {
+    this.bitsAKey = bitsAKey;
+    this.probes = probes;
+  }
+
+  static long hash(byte[] key) {
+    long hash = key.length;
+    for (byte b : key) {
+      hash = (hash ^ hash >>> 32 ^ b) * 0x9E3779B97F4A7C15L;
+    }
+    return hash;
+  }
+
+  boolean isEmpty() {
+    return keys == 0;
+  }
+
+  long sizeBytes() {
+    return capacity * bitsAKey / Byte.SIZE;
+  }
+
+  /** A key that is added again takes no more room. */
+  void add(long hash) {
+    if (mayContain(hash)) {
+      return;
+    }
+    if (keys++ == capacity) {
+      int more = Math.clamp(capacity, FIRST_STAGE_KEYS, LARGEST_STAGE_KEYS);
+      stages.add(new long[more / Long.SIZE * bitsAKey]);
+      capacity += more;
+    }
+    long[] stage = stages.getLast();
+    for (int probe = 0; probe < probes; probe++) {
+      int bit = bit(hash, probe, stage);
+      stage[bit >>> 6] |= 1L << bit;
+    }
+  }
+
+  boolean mayContain(long hash) {
+    for (int i = stages.size() - 1; i >= 0; i--) {
+      if (holds(stages.get(i), hash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean holds(long[] stage, long hash) {
+    for (int probe = 0; probe < probes; probe++) {
+      int bit = bit(hash, probe, stage);
+      if ((stage[bit >>> 6] & 1L << bit) == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int bit(long hash, int probe, long[] stage) {
+    long mixed = HashCommon.murmurHash3(hash + probe * 0x9E3779B97F4A7C15L);
+    return (int) Math.unsignedMultiplyHigh(mixed, (long) stage.length * Long.SIZE);
+  }
+}

@@ -1,0 +1,104 @@
+package dev.tern.testkit.invariant;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.testkit.history.ActorHistory;
+import dev.tern.testkit.history.ActorHistory.Update;
+import dev.tern.testkit.history.Disturbance;
+import dev.tern.testkit.history.Heard;
+import dev.tern.testkit.history.History;
+import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.Operation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Promise 3. Within one client or socket, no update of a multi-instance actor is applied after a
+ * later one, in the confirmed order or in any view, however often either was sent. And without a
+ * fault, none is rejected as lost or overtaken.
+ */
+final class SubmissionOrder implements Invariant {
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private record Submitted(Update update, int stream, int rank) {}
+
+  @Override
+  public void check(ActorHistory actor, History history) {
+    if (!actor.subject().multi()) {
+      return;
+    }
+    Map<Long, Submitted> submitted = new HashMap<>();
+    for (Update update : actor.updates().values()) {
+      int stream = update.first().stream();
+      // A key that another client repeats may be applied in that client's order.
+      if (stream != 0 && appends(update).stream().allMatch(it -> it.stream() == stream)) {
+        submitted.put(update.append().tag(), new Submitted(update, stream, submitted.size()));
+      }
+      checkLossHasACause(update, history);
+    }
+    checkLog(actor.order(), submitted, "the confirmed order");
+    for (Operation operation : actor.operations()) {
+      for (Heard heard : operation.heard()) {
+        if (heard.answer() instanceof Answer.Tentative && heard.sight() != null) {
+          checkLog(heard.sight().log(), submitted, operation);
+        }
+      }
+    }
+  }
+
+  private void checkLog(List<Long> log, Map<Long, Submitted> submitted, Object source) {
+    Map<Integer, Submitted> latestOfStream = new HashMap<>();
+    for (long tag : log) {
+      Submitted it = submitted.get(tag);
+      Submitted before = it == null ? null : latestOfStream.put(it.stream(), it);
+      if (before != null) {
+        require(
+            before.rank() < it.rank(),
+            "%s has %s after its client's later %s",
+            source,
+            it.update(),
+            before.update());
+      }
+    }
+  }
+
+  private void checkLossHasACause(Update update, History history) {
+    for (Operation operation : update.operations()) {
+      for (Heard heard : operation.heard()) {
+        if (heard.answer() instanceof Answer.Rejected it && it.lost()) {
+          require(
+              struck(update.first(), heard.nanos(), history)
+                  || appends(update).stream().anyMatch(SubmissionOrder::overloaded),
+              "%s was lost or overtaken with no fault",
+              update);
+        }
+      }
+    }
+  }
+
+  /**
+   * Trouble in the update's own region counts however long ago it was. A fence that it held up may
+   * have ended an idle shard's epoch, and only the next commit finds that out.
+   */
+  private static boolean struck(Operation first, long untilNanos, History history) {
+    return !history.spared(first.startNanos() - RECOVERY_NANOS, untilNanos, _ -> true)
+        || !history.spared(
+            0,
+            untilNanos,
+            it -> it.kind() == Disturbance.Kind.MISHAPS || it.place().startsWith(first.region()));
+  }
+
+  /** A key that was turned away for load, and is repeated after later updates, is overtaken. */
+  private static boolean overloaded(Operation append) {
+    return append.heard().stream()
+        .anyMatch(
+            it ->
+                it.answer() instanceof Answer.Refused refusal
+                    && refusal.cause() == Answer.Cause.OVERLOADED);
+  }
+
+  private static List<Operation> appends(Update update) {
+    return update.operations().stream().filter(it -> it.intent() instanceof Intent.Append).toList();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.tern.testkit.copies;
+
+import static dev.tern.testkit.copies.TickerCluster.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.world.Links;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No update of one client is applied after a later one, and one that is overtaken is rejected. */
+final class UpdateOrderTest {
+  private static final Request LATE = TickerRef.Requests.late(KEY);
+  private static final Request TICKS = TickerRef.Requests.ticks(KEY);
+
+  @Test
+  void keyedUpdatesKeepTheirOrderAmongManyStoredKeys() {
+    TickerCluster it = new TickerCluster(1, 1);
+    it.storeKeys(32_000);
+
+    assertThat(it.latest(TICKS)).isEqualTo(32_000);
+    assertThat(it.latest(LATE)).isZero();
+  }
+
+  /** A new epoch must ask the store about every key until it has read them all. */
+  @Test
+  void anUpdateWithoutAKeyWaitsForAKeyedOneThatIsBeingLookedUp() {
+    TickerCluster it = new TickerCluster(1, 1);
+    it.storeKeys(60_000);
+    restart(it);
+    assertThat(it.call(it.client, TICKS).getFirst()).isInstanceOf(Answer.Confirmed.class);
+
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      calls.add(it.submit(it.tick(i % 2 == 0)));
+    }
+    it.world.runForMs(4000);
+
+    assertThat(calls).allMatch(answers -> answers.getLast() instanceof Answer.Confirmed);
+    assertThat(it.latest(LATE)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void noneIsOvertakenWhileEveryNodeIsDrainedInTurn(long seed) {
+    TickerCluster it = new TickerCluster(seed, 3);
+    List<List<Answer>> calls = new ArrayList<>();
+    for (SimNode node : it.near.nodes()) {
+      node.stop();
+      tickEachMs(it, 1500, calls);
+      node.crash();
+      node.start();
+      tickEachMs(it, 4000, calls);
+    }
+    it.world.runForMs(5000);
+
+    assertThat(it.latest(LATE)).isZero();
+    assertThat(calls).allMatch(answers -> answers.getLast() instanceof Answer.Confirmed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void theOrderHoldsThroughPowerCuts(long seed) {
+    TickerCluster it = new TickerCluster(seed, 3);
+    List<List<Answer>> calls = new ArrayList<>();
+    for (SimNode node : it.near.nodes()) {
+      node.losePower();
+      tickEachMs(it, 2500, calls);
+      node.start();
+      tickEachMs(it, 3000, calls);
+    }
+    it.world.runForMs(10_000);
+
+    assertThat(it.latest(LATE)).isZero();
+    assertThat(calls).noneMatch(answers -> answers.getLast() instanceof Answer.Tentative);
+  }
+
+  /** The mark is in the journal if the sequencer is out of reach, and otherwise in the header. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatWasOvertakenBeforeARestartIsRejectedForGood(boolean partitioned) {
+    TickerCluster it = new TickerCluster(1, 1);
+    Request first = it.tick(true);
+    SimNode node = it.near.nodes().getFirst();
+    node.crash();
+    assertThat(it.call(it.client, first).getFirst()).isNotInstanceOf(Answer.Tentative.class);
+    node.start();
+    it.world.runForMs(6000);
+    Links.Cut partition = it.cut((from, to) -> partitioned && !from.region().equals(to.region()));
+    it.call(it.client, it.tick(false));
+    it.world.runForMs(2000);
+    restart(it);
+
+    List<Answer> repeat = it.call(it.client, first);
+    it.cluster.links().remove(partition);
+    it.world.runForMs(5000);
+
+    assertThat(repeat).singleElement().matches(end -> end instanceof Answer.Rejected r && r.lost());
+    restart(it);
+    assertThat(it.call(it.client, first)).isEqualTo(repeat);
+    assertThat(it.latest(TICKS)).isEqualTo(1);
+  }
+
+  private static void restart(TickerCluster it) {
+    SimNode node = it.near.nodes().getFirst();
+    node.crash();
+    node.start();
+    assertThat(it.world.runUntil(node::ready, 10_000)).isTrue();
+  }
+
+  private static void tickEachMs(TickerCluster it, int count, List<List<Answer>> calls) {
+    for (int i = 0; i < count; i++) {
+      calls.add(it.submit(it.tick(i % 5 == 0)));
+      it.world.runForMs(1);
+    }
+  }
+}
