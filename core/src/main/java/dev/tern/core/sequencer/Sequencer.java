@@ -267,6 +267,7 @@ public final class Sequencer {
   }
 
   private void keep(Ruling ruling) {
+    Check.that(!retired, "a sequencer gave verdicts after its actor was handed over");
     if (ruling.metUnknownMethod() && !ruling.from.awaitedBuild) {
       putBack(ruling);
     } else {
