@@ -18,7 +18,7 @@ public final class SizeDraw {
             tinyOr(usual.commitBytes(), 4096, random),
             tinyOr(usual.verdictPageBytes(), 512, random),
             tinyOr(usual.pushBytes(), 512, random),
-            tinyOr(usual.offloadedUpdates(), 4, random)));
+            random.nextBoolean() ? random.nextInt(1, 4) : usual.offloadedUpdates()));
     cluster
         .links()
         .setReadBehavior(

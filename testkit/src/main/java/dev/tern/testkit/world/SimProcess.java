@@ -17,7 +17,6 @@ public final class SimProcess {
 
   private static final long WALL_ORIGIN_MS = 1_800_000_000_000L;
   private static final long MAX_BLOCKING_NANOS = 100 * World.MS;
-  private static final long MAX_STEP_NANOS = 20 * World.MS;
   private static final long MAX_TIMER_LAG_NANOS = 200_000;
 
   private final World world;
@@ -167,7 +166,7 @@ public final class SimProcess {
     @Override
     public boolean offloadSteps(BooleanSupplier step) {
       at(
-          world.nanos() + world.random().nextLong(MAX_STEP_NANOS),
+          world.nanos() + world.random().nextLong(MAX_BLOCKING_NANOS >> world.random().nextInt(3)),
           () -> {
             if (step.getAsBoolean()) {
               world.count("loop: offloaded work went on in a later step");
