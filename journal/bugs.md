@@ -72,6 +72,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading | The stints of some 46 hot actors of one shard, ending together, could write more verdicts than one batch holds. The shard would have been reloaded. | A stint's end waits for room. | none: it needs about 60 MB in one commit |
 | seed 1146079, of 100,000 new ones | A `deleteAfter` of a few seconds came 20 s late. The actor had moved to a shard whose clock was long unsaved, and that shard then changed hosts. | An arrival saves the clock, as setting a term does. | that seed only |
 | seeds 1127217 and 1195136 | Not Tern but the checker. The simulated network delivered a call twice; the first was lost with its epoch, and the twin was accepted in the next. That is [a lost update sent again](resent-updates.md), but the checker counted one sending. | A repeated call that two epochs each accepted counts as two attempts. The checks are unchanged. A first try excused any repeated call before a failover, and was withdrawn as too loose. | those seeds only |
+| a new check, at seed 371 | A deposed copy took a push that answered updates which only its successor had accepted. Nothing of it could be committed. | A push from beyond the journal is ignored. | the planted bug `copy-takes-successors-verdicts` |
 
 ## Known, and not fixed
 
