@@ -99,7 +99,7 @@ final class NodeOperations implements Operations {
   @Override
   public List<String> warnings() {
     return parts.replicas().entrySet().stream()
-        .filter(it -> !it.getValue().votes())
+        .filter(it -> !it.getValue().serves())
         .map(it -> describe(it.getKey(), it.getValue()))
         .toList();
   }

@@ -27,6 +27,7 @@ public final class Fleet {
   private static final Pattern LINE = Pattern.compile("(\\S+)\\s+(\\S+):([0-9]{1,5})");
   private static final int LEAST_DIRECTORY_REPLICAS = 3;
   private static final int NODES_A_GROUP = 3;
+  private static final Duration FOUNDING_LIMIT = Duration.ofMinutes(5);
 
   private final Workload workload;
   private final List<Node> nodes = new ArrayList<>();
@@ -103,14 +104,56 @@ public final class Fleet {
       Path file = folder.resolve(node.name() + ".toml");
       ConfigFile.write(file, config);
       lines.add(
-          file
-              + " "
-              + node.address()
-              + " "
-              + zone(node)
-              + (founds(node) ? "" : " (start it only when its region joins)"));
+          file + " " + node.address() + " " + zone(node) + (founds(node) ? "" : joinsLater(node)));
     }
     return lines;
+  }
+
+  private static String joinsLater(Node node) {
+    return " (start it only when its region joins" + (node.index() == 0 ? ", with --init)" : ")");
+  }
+
+  /**
+   * Founds the regions that are there at the start, and waits until the given ones serve. Every
+   * generator may do so at once. One that reaches only its own regions leaves the rest to the
+   * others.
+   */
+  void found(List<Integer> own) throws IOException, InterruptedException {
+    List<Node> firsts = nodes.stream().filter(it -> it.index() == 0 && founds(it)).toList();
+    List<Node> awaited =
+        nodes.stream()
+            .filter(it -> founds(it) && own.contains(workload.region(it.region())))
+            .toList();
+    long startNanos = System.nanoTime();
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      for (Node node : awaited) {
+        for (String says = ask(http, node, "GET", "/readyz");
+            !says.startsWith("ready");
+            says = ask(http, node, "GET", "/readyz")) {
+          if (System.nanoTime() - startNanos > FOUNDING_LIMIT.toNanos()) {
+            throw new IOException(node.name() + " does not serve: " + says);
+          }
+          for (Node first : firsts) {
+            var _ = ask(http, first, "POST", "/v1/admin/init");
+          }
+          Thread.sleep(250);
+        }
+      }
+    }
+  }
+
+  private static String ask(HttpClient http, Node node, String method, String path)
+      throws InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + node.host() + ":" + (node.port() + 1) + path))
+            .method(method, HttpRequest.BodyPublishers.noBody())
+            .timeout(Duration.ofSeconds(2))
+            .build();
+    try {
+      return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+    } catch (IOException e) {
+      return e.toString();
+    }
   }
 
   List<Address> seeds(int region) {

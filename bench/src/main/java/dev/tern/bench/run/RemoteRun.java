@@ -30,6 +30,7 @@ public final class RemoteRun {
 
   private final World world;
   private final Roll roll;
+  private final Fleet fleet;
   private final Site site;
   private final Consumer<String> say;
 
@@ -38,6 +39,7 @@ public final class RemoteRun {
     this.world = new World(workload, scale);
     this.roll = new Roll(world);
     this.site = new Site(fleet::seeds, fleet::evictIdle, linger, UnaryOperator.identity());
+    this.fleet = fleet;
     this.say = say;
   }
 
@@ -86,6 +88,7 @@ public final class RemoteRun {
   }
 
   public void load(Part part) throws IOException, InterruptedException {
+    fleet.found(part.regions());
     try (Checker checker = Drive.checker(world.workload(), roll, false)) {
       new Census(world, roll, part, site, checker, say).load();
       checker.conclude().findings().examples().stream()

@@ -114,7 +114,9 @@ final class RemoteSteps {
     }
   }
 
-  @Command(name = "load", description = "Load one generator's part of the stored actors.")
+  @Command(
+      name = "load",
+      description = "Found the new cluster, and load one generator's part of the stored actors.")
   static final class Load extends OfPart {
     @Override
     boolean run() throws IOException, InterruptedException {

@@ -109,7 +109,9 @@ final class Coordinator {
   private void opened(Charter saved, Assignment known) {
     LOG.info("{} coordinates its region, in epoch {}", settings.self(), systemShard.epoch());
     charter = saved;
-    lastNumber = saved.assignment().number();
+    // After an accepted loss, hosts may know of assignments that the store has forgotten.
+    long sinceLoss = systemShard.epoch() - systemShard.epoch() % Store.EPOCHS_BETWEEN_LOSSES;
+    lastNumber = Math.max(saved.assignment().number(), sinceLoss);
     openedAtMs = clock.nowMs();
     for (Member member : saved.assignment().membersNotIn(known)) {
       roll.presume(member, booting ? BOOT_WAIT_MS : Pace.DEAD_MS);

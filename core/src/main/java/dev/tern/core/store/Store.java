@@ -22,6 +22,12 @@ public interface Store {
   /** In place of an epoch: the takeover rested on an older assignment than one already used. */
   long DECLINED = 0;
 
+  /**
+   * If an operator accepts a loss of data, a store ends every epoch, and goes on from the next
+   * multiple of this. It no longer knows which epochs it had granted.
+   */
+  long EPOCHS_BETWEEN_LOSSES = 1 << 22;
+
   /** A view of a shard that includes the epoch's batches up to {@code sequence}. */
   record Mark(int shard, long epoch, long sequence) {}
 

@@ -18,7 +18,7 @@ public interface Operations {
 
   /**
    * What does not keep this node from serving, but makes it unsafe to restart another: a replica
-   * here that does not vote.
+   * here that does not vote, or whose group has no leader.
    */
   List<String> warnings();
 

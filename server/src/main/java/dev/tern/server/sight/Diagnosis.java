@@ -10,6 +10,7 @@ import dev.tern.server.sight.Overview.Problem;
 import dev.tern.server.sight.Overview.Region;
 import dev.tern.server.sight.Overview.Replica;
 import dev.tern.server.sight.Overview.Report;
+import dev.tern.store.raft.group.Health;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -113,6 +114,18 @@ final class Diagnosis {
   private void examine(String region, Report report) {
     name(report, Node.State.SILENT, "No answer from ", "TernNodeDown");
     name(report, Node.State.NOT_READY, "Not ready: ", "TernNodeNotReady");
+    for (Node node : report.nodes()) {
+      for (Replica replica : node.replicas()) {
+        // A node that is not ready says so itself. The directory's replica does not count for that.
+        if (node.state() == Node.State.READY && replica.phase() == Health.Phase.ASKING) {
+          add(
+              WARNING,
+              "The replica of %s on %s does not vote, so restart no other: %s"
+                  .formatted(replica.group(), node.name(), replica.detail()),
+              "TernReplicaBehind");
+        }
+      }
+    }
     Map<String, Boolean> led =
         replicas(report)
             .filter(it -> !it.group().equals(DIRECTORY))
@@ -137,14 +150,22 @@ final class Diagnosis {
     }
   }
 
-  /** Its replicas are in several regions, so it can be judged only if all have reported. */
+  /**
+   * Its replicas are in several regions, so it can be judged only if all have reported, or if most
+   * have and none of them follows a leader.
+   */
   private void examineDirectory() {
     List<Replica> replicas =
         reports(live.stream())
             .flatMap(Diagnosis::replicas)
             .filter(it -> it.group().equals(DIRECTORY))
             .toList();
-    if (live.stream().allMatch(it -> it.report() != null)
+    long reporting = reports(live.stream()).count();
+    boolean mostSeeNone =
+        2 * reporting > live.size()
+            && replicas.stream()
+                .allMatch(it -> !it.caughtUp() || it.detail().equals(Health.NO_LEADER));
+    if ((reporting == live.size() || mostSeeNone)
         && !replicas.isEmpty()
         && replicas.stream().noneMatch(Replica::leads)) {
       add(

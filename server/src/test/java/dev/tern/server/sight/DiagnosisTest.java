@@ -65,6 +65,24 @@ class DiagnosisTest {
         .containsExactly("The store of a has no leader for shards-0", "No answer from a-2, a-3");
   }
 
+  @Test
+  void aDirectoryThatWaitsForACutOffRegionIsReportedThoughEveryNodeIsReady() {
+    Region restarted = withDirectory("a", Health.Phase.ASKING, "waiting for [c] to answer");
+    Region steady = withDirectory("b", Health.Phase.FOLLOWING, Health.NO_LEADER);
+
+    assertThat(problems(restarted, steady, unseen("c")))
+        .contains(
+            "The directory has no leader, so new plain keys are refused",
+            "The replica of directory on a-1 does not vote, so restart no other: waiting for [c] to answer");
+  }
+
+  private static Region withDirectory(String name, Health.Phase phase, String detail) {
+    var replica = new Overview.Replica("directory", phase, 7, detail);
+    var node = new Node(name + "-1", "", Node.State.READY, List.of(), 0, 0, null, List.of(replica));
+    return new Region(
+        name, Topology.Standing.ACTIVE, new Report(List.of(node), List.of(), List.of(), List.of()));
+  }
+
   private static List<String> problems(Region... regions) {
     return Diagnosis.of("a", List.of(regions)).stream().map(Overview.Problem::text).toList();
   }

@@ -69,7 +69,7 @@ final class Applier extends StateMachineAdapter {
           ByteBuffer data = entries.getData();
           Input entry =
               new Input(data.array(), data.arrayOffset() + data.position(), data.remaining());
-          byte[] result = disk.machine.apply(index, entry);
+          byte[] result = disk.machine.apply(index, entries.getTerm(), entry);
           if (entries.done() instanceof Proposal proposal) {
             answered.add(proposal.applied(result));
           }

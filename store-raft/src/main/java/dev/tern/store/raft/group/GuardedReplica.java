@@ -255,6 +255,11 @@ final class GuardedReplica implements Replica, Run.Owner {
   }
 
   @Override
+  public long servingTerm() {
+    return member() instanceof Member member ? member.engine.servingTerm() : 0;
+  }
+
+  @Override
   public boolean caughtUp() {
     return view.caughtUp();
   }

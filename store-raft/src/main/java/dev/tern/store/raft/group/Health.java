@@ -7,9 +7,12 @@ package dev.tern.store.raft.group;
  */
 public record Health(
     Phase phase, long term, long lastLogIndex, long appliedIndex, long logBytes, String detail) {
-  /** Whether the replica counts towards its group's majority. */
-  public boolean votes() {
-    return phase == Phase.FOLLOWING || phase == Phase.LEADING;
+  /** The detail of a replica that has caught up, and knows of no leader. */
+  public static final String NO_LEADER = "waiting for a majority to elect a leader";
+
+  /** Whether the replica has caught up, and its group has a leader. */
+  public boolean serves() {
+    return phase == Phase.LEADING || (phase == Phase.FOLLOWING && !detail.equals(NO_LEADER));
   }
 
   public enum Phase {

@@ -28,10 +28,11 @@ public interface Machine extends AutoCloseable {
   /**
    * Applies a committed entry, deterministically. Indexes rise, with gaps.
    *
+   * @param term in which the entry was written
    * @param entry valid only during this call
    * @return what the proposer is told
    */
-  byte[] apply(long index, Input entry) throws IOException;
+  byte[] apply(long index, long term, Input entry) throws IOException;
 
   /**
    * Ends a run of {@link #apply} calls, whose effects must now be visible to readers. None of their

@@ -36,6 +36,9 @@ public interface Replica {
 
   boolean leads();
 
+  /** The term in which this replica would now serve a barrier, or 0. Ask it on the loop. */
+  long servingTerm();
+
   /** Whether it has caught up since it last opened. Until then, nothing may be read from it. */
   boolean caughtUp();
 

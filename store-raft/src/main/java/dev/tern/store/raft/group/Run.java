@@ -248,7 +248,7 @@ final class Run {
       if (member.caughtUp()) {
         phase = member.engine.servingTerm() != 0 ? Phase.LEADING : Phase.FOLLOWING;
         Address leader = member.elections.leader();
-        detail = leader == null ? "waiting for a majority to elect a leader" : "led by " + leader;
+        detail = leader == null ? Health.NO_LEADER : "led by " + leader;
       }
     }
     return new Health(

@@ -45,7 +45,8 @@ public record DirectoryRules() implements Rules {
   }
 
   @Override
-  public byte[] apply(Input entry, Tables tables, Tables.Writer writer) throws IOException {
+  public byte[] apply(long term, Input entry, Tables tables, Tables.Writer writer)
+      throws IOException {
     Output answer = new Output();
     while (entry.remaining() > 0) {
       switch (entry.readEnum(KINDS)) {
@@ -85,7 +86,7 @@ public record DirectoryRules() implements Rules {
   }
 
   @Override
-  public byte[] check(Input question, Tables tables) {
+  public byte[] check(long term, Input question, Tables tables) {
     throw new Malformed("the directory has no epochs to check");
   }
 

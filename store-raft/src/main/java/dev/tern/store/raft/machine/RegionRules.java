@@ -9,6 +9,7 @@ import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.core.store.Store.Page;
+import dev.tern.store.raft.group.guard.Guard;
 import dev.tern.store.raft.machine.RegionRequests.Kind;
 import dev.tern.store.raft.machine.RegionRequests.Question;
 import dev.tern.store.raft.table.ShardState;
@@ -44,20 +45,25 @@ public record RegionRules(int group, int groups) implements Rules {
   }
 
   @Override
-  public byte[] apply(Input entry, Tables tables, Tables.Writer writer) {
+  public byte[] apply(long term, Input entry, Tables tables, Tables.Writer writer) {
     return switch (entry.readEnum(KINDS)) {
-      case COMMIT -> commit(entry, tables, writer);
-      case FENCES -> fence(entry, tables, writer);
+      case COMMIT -> commit(entry, leastEpoch(term), tables, writer);
+      case FENCES -> fence(entry, leastEpoch(term), tables, writer);
     };
   }
 
-  private static byte[] commit(Input commit, Tables tables, Tables.Writer writer) {
-    Application application = new Application(tables, writer);
+  /** Every epoch from before an accepted loss has ended: its host may know more than the store. */
+  private static long leastEpoch(long term) {
+    return Guard.lossesBefore(term) * Store.EPOCHS_BETWEEN_LOSSES;
+  }
+
+  private static byte[] commit(Input commit, long leastEpoch, Tables tables, Tables.Writer writer) {
+    Application application = new Application(leastEpoch, tables, writer);
     Commit.accept(commit, application);
     return writeStale(application.stale, new Output(16).writeBoolean(application.tooEarly));
   }
 
-  private static byte[] fence(Input fences, Tables tables, Tables.Writer writer) {
+  private static byte[] fence(Input fences, long leastEpoch, Tables tables, Tables.Writer writer) {
     Output epochs = new Output();
     while (fences.remaining() > 0) {
       int shard = fences.readVarInt();
@@ -66,7 +72,7 @@ public record RegionRules(int group, int groups) implements Rules {
       if (assignment < state.assignment()) {
         epochs.writeVarLong(Store.DECLINED);
       } else {
-        ShardState fenced = state.fenced(assignment);
+        ShardState fenced = state.fenced(assignment, leastEpoch);
         writer.fence(shard, fenced);
         epochs.writeVarLong(fenced.epoch());
       }
@@ -75,14 +81,14 @@ public record RegionRules(int group, int groups) implements Rules {
   }
 
   @Override
-  public byte[] check(Input commit, Tables tables) {
+  public byte[] check(long term, Input commit, Tables tables) {
     IntList stale = new IntArrayList();
     Commit.accept(
         commit,
         new Commit.Visitor() {
           @Override
           public boolean batch(int shard, long epoch, long sequence) {
-            if (!current(epoch, tables.state(own(shard)))) {
+            if (!current(epoch, leastEpoch(term), tables.state(own(shard)))) {
               stale.add(shard);
             }
             return true;
@@ -148,8 +154,8 @@ public record RegionRules(int group, int groups) implements Rules {
     return reached ? Standing.ANSWERED : Standing.BEHIND;
   }
 
-  private static boolean current(long epoch, ShardState state) {
-    return epoch == state.epoch() && epoch != Store.DECLINED;
+  private static boolean current(long epoch, long leastEpoch, ShardState state) {
+    return epoch == state.epoch() && epoch >= leastEpoch && epoch != Store.DECLINED;
   }
 
   private static byte[] writeStale(IntList shards, Output answer) {
@@ -197,9 +203,11 @@ public record RegionRules(int group, int groups) implements Rules {
     private final Tables tables;
     private final Tables.Writer writer;
     private final IntList stale = new IntArrayList();
+    private final long leastEpoch;
     private boolean tooEarly;
 
-    Application(Tables tables, Tables.Writer writer) {
+    Application(long leastEpoch, Tables tables, Tables.Writer writer) {
+      this.leastEpoch = leastEpoch;
       this.tables = tables;
       this.writer = writer;
     }
@@ -207,7 +215,7 @@ public record RegionRules(int group, int groups) implements Rules {
     @Override
     public boolean batch(int shard, long epoch, long sequence) {
       ShardState state = tables.state(shard);
-      if (!current(epoch, state)) {
+      if (!current(epoch, leastEpoch, state)) {
         stale.add(shard);
         return false;
       }

@@ -21,11 +21,13 @@ public sealed interface Rules permits RegionRules, DirectoryRules {
    */
   void validate(Input entry);
 
-  /** Applies a valid entry, and returns what its proposer is told. */
-  byte[] apply(Input entry, Tables tables, Tables.Writer writer) throws IOException;
+  /** Applies a valid entry of a term, and returns what its proposer is told. */
+  byte[] apply(long term, Input entry, Tables tables, Tables.Writer writer) throws IOException;
 
-  /** Answers from memory, without blocking, a question that has waited for a read barrier. */
-  byte[] check(Input question, Tables tables);
+  /**
+   * Answers from memory, without blocking, a question that has waited for a read barrier in a term.
+   */
+  byte[] check(long term, Input question, Tables tables);
 
   /** Answers a question that any replica may take. It may read the disk. */
   Standing answer(Input question, Tables tables, Output answer) throws IOException;

@@ -47,15 +47,15 @@ public final class TableMachine implements Machine {
   }
 
   @Override
-  public byte[] apply(long index, Input entry) throws IOException {
+  public byte[] apply(long index, long term, Input entry) throws IOException {
     Tables open = open();
-    return open.apply(index, writer -> rules.apply(entry, open, writer));
+    return open.apply(index, writer -> rules.apply(term, entry, open, writer));
   }
 
   /** As {@link Rules#check}, or null if the machine is closed. */
-  public byte @Nullable [] check(Input question) {
+  public byte @Nullable [] check(long term, Input question) {
     Tables open = tables;
-    return open == null ? null : rules.check(question, open);
+    return open == null ? null : rules.check(term, question, open);
   }
 
   /** As {@link Rules#answer}. A closed machine is behind. */

@@ -66,8 +66,11 @@ public final class ReplicaService {
         group.replica().propose(request.body(), replying(group, id, done, respond));
       }
       // The machine is the one from before the barrier: one that was opened since may be behind it.
-      case CHECK ->
-          group.replica().barrier(replying(group, id, none -> check(machine, request), respond));
+      case CHECK -> {
+        long term = group.replica().servingTerm();
+        Function<byte[], Reply> done = none -> check(machine, term, request);
+        group.replica().barrier(replying(group, id, done, respond));
+      }
       case LIST_MEMBERS ->
           group.replica().barrier(replying(group, id, none -> members(group, id), respond));
     }
@@ -88,9 +91,12 @@ public final class ReplicaService {
     return Reply.refusal(id, group.replica().leads() ? Verdict.LATER : Verdict.ELSEWHERE, reason);
   }
 
-  private static Reply check(TableMachine machine, Request request) {
+  private static Reply check(TableMachine machine, long term, Request request) {
+    if (term == 0) {
+      return Reply.refusal(request.id(), Verdict.LATER, "this replica had only just been elected");
+    }
     try {
-      byte[] stale = machine.check(new Input(request.body()));
+      byte[] stale = machine.check(term, new Input(request.body()));
       return stale == null
           ? Reply.refusal(request.id(), Verdict.ELSEWHERE, "the replica was closed")
           : new Reply(request.id(), Verdict.DONE, stale);

@@ -9,8 +9,8 @@ package dev.tern.store.raft.table;
 public record ShardState(long epoch, long assignment, long sequence) {
   static final ShardState UNFENCED = new ShardState(0, 0, 0);
 
-  public ShardState fenced(long byAssignment) {
-    return new ShardState(epoch + 1, byAssignment, 0);
+  public ShardState fenced(long byAssignment, long leastEpoch) {
+    return new ShardState(Math.max(epoch + 1, leastEpoch), byAssignment, 0);
   }
 
   public ShardState advanced() {

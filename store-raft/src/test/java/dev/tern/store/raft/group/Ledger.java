@@ -51,7 +51,7 @@ final class Ledger implements Machine {
   }
 
   @Override
-  public synchronized byte[] apply(long index, Input entry) throws IOException {
+  public synchronized byte[] apply(long index, long term, Input entry) throws IOException {
     if (diskFull.getAsBoolean()) {
       throw new IOException("No space left on device");
     }

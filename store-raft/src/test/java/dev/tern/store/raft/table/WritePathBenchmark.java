@@ -179,7 +179,7 @@ final class WritePathBenchmark {
   }
 
   private void apply(byte[] entry) throws IOException {
-    machine.apply(++index, new Input(entry));
+    machine.apply(++index, 1, new Input(entry));
     logBytes += entry.length;
     if (logBytes >= 256 << 20 && snapshot.isDone()) {
       logBytes = 0;

@@ -28,7 +28,12 @@ public record Guard(Address self, Roster founders) {
 
   /** Whether a loss was accepted after the one log ended, so that it may hold what was given up. */
   public static boolean predatesLoss(Position log, Position newer) {
-    return log.term() / TERMS_BETWEEN_LOSSES < newer.term() / TERMS_BETWEEN_LOSSES;
+    return lossesBefore(log.term()) < lossesBefore(newer.term());
+  }
+
+  /** How many losses were accepted before a term. */
+  public static long lossesBefore(long term) {
+    return term / TERMS_BETWEEN_LOSSES;
   }
 
   /**
@@ -142,7 +147,7 @@ public record Guard(Address self, Roster founders) {
     if (nothingLeft || answers.values().stream().noneMatch(Standing::lossAccepted)) {
       return loss;
     }
-    long nextTerm = (admit.mark().term() / TERMS_BETWEEN_LOSSES + 1) * TERMS_BETWEEN_LOSSES;
+    long nextTerm = (lossesBefore(admit.mark().term()) + 1) * TERMS_BETWEEN_LOSSES;
     return new Verdict.Admit(
         Math.max(admit.term(), nextTerm), admit.mark(), admit.roster(), admit.leaderless());
   }
