@@ -14,6 +14,8 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [The caller](caller.md)
 - [An actor that many clients call](many-clients.md)
 - [Membership: who coordinates, when a host is dead, and where its shards go](membership.md)
+- [Tasks: a log makes a retry the same run](tasks.md)
+- [Keys of regions that never joined](unknown-regions.md)
 - [Effects: letters, reminders and deletion live in the header](effects.md)
 - [Watching: a standing query, and a mark that the watcher keeps](watching.md)
 

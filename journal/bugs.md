@@ -73,6 +73,9 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | seed 1146079, of 100,000 new ones | A `deleteAfter` of a few seconds came 20 s late. The actor had moved to a shard whose clock was long unsaved, and that shard then changed hosts. | An arrival saves the clock, as setting a term does. | that seed only |
 | seeds 1127217 and 1195136 | Not Tern but the checker. The simulated network delivered a call twice; the first was lost with its epoch, and the twin was accepted in the next. That is [a lost update sent again](resent-updates.md), but the checker counted one sending. | A repeated call that two epochs each accepted counts as two attempts. The checks are unchanged. A first try excused any repeated call before a failover, and was withdrawn as too loose. | those seeds only |
 | a new check, at seed 371 | A deposed copy took a push that answered updates which only its successor had accepted. Nothing of it could be committed. | A push from beyond the journal is ignored. | the planted bug `copy-takes-successors-verdicts` |
+| a task with two branches, retried (A6) | The retry **applied one update twice, dropped another, and was confirmed**. A task numbered its calls in the order that timing gave them. A retry also went another way if a query's answer had changed, and a task could make up for a refused update that had been applied. | Each task has a [log](tasks.md). A retry is told the same answers in the same order, and is refused any other call. | `TaskReplayTest` |
+| the same (A7) | The retry minted a new key, so 50 gold became 100. | Keys come from a seed in that log. | `TaskReplayTest` |
+| a key made up by a player (B6) | An update or letter to a minted key of a region that never joined was accepted and retried for ever. It blocked a leave. | The update is refused. The letter is rejected once a linearizable read of the directory shows no such region. | `UnknownRegionTest` |
 
 ## Known, and not fixed
 

@@ -1,16 +1,24 @@
 package dev.tern.api;
 
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
 /**
- * The way from a task, a static method that awaits actors, to those actors. Ids of the calls made
- * through it derive from the task's own, so a task that is retried applies each of them once. It
- * may be used only on the thread that starts the task and completes its calls.
+ * The way from a task, a static method that awaits actors, to those actors. A task that is retried
+ * is told the same answers in the same order, and mints the same keys, so it carries on where it
+ * stopped. It may be used only on the thread that starts the task and completes its calls.
  */
 public interface TaskContext extends Tern {
   /** The key of the actor that the task was called on. */
   String key();
+
+  /** When the task was first started. A retry sees the same time. */
+  Instant now();
+
+  /** Random numbers from a seed that the host draws, and that a retry takes over. */
+  RandomGenerator random();
 
   /** One of the application's {@link Services}. */
   <S> S service(Class<S> type);
@@ -18,7 +26,8 @@ public interface TaskContext extends Tern {
   /**
    * Runs work that blocks, such as a query or a web request, on a thread of its own. The future
    * completes on the task's thread, so calls may be chained to it. A task that is retried may do
-   * the work again, so make that harmless.
+   * the work again, so make that harmless. Once an update rests on its result, a retry is given
+   * that result if it is null, a Boolean, an Integer, a Long, a String or a byte array.
    */
   <T> CompletableFuture<T> blocking(Callable<T> work);
 }

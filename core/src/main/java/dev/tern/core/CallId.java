@@ -24,9 +24,13 @@ public record CallId(boolean named, long client, long sequence) {
   }
 
   public static CallId named(String idempotencyKey) {
+    return digestOf(idempotencyKey.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** The named id that is the hash of these bytes. */
+  public static CallId digestOf(byte[] content) {
     try {
-      byte[] text = idempotencyKey.getBytes(StandardCharsets.UTF_8);
-      Input digest = new Input(MessageDigest.getInstance("SHA-256").digest(text));
+      Input digest = new Input(MessageDigest.getInstance("SHA-256").digest(content));
       return new CallId(true, digest.readLong(), digest.readLong());
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);

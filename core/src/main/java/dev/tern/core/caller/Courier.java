@@ -174,6 +174,7 @@ final class Courier {
         refused(exchange, refused);
       } else {
         exchange.doubtful = true;
+        exchange.doubt = answer;
         retry(exchange);
       }
     }
@@ -334,7 +335,9 @@ final class Courier {
   private void giveUp(Exchange exchange) {
     land(exchange, null);
     Answer refusal = exchange.refusal == null ? TIMED_OUT : exchange.refusal;
-    finish(exchange, exchange.writes() && exchange.doubtful ? IN_DOUBT : refusal, 0);
+    // A task's host knows why it is in doubt, and whether a retry can help.
+    Answer doubt = exchange.isTask() && exchange.doubt != null ? exchange.doubt : IN_DOUBT;
+    finish(exchange, exchange.writes() && exchange.doubtful ? doubt : refusal, 0);
   }
 
   private void tick() {

@@ -39,6 +39,9 @@ abstract class Exchange {
   /** Whether some attempt may have been applied. Nothing but a real answer undoes this. */
   boolean doubtful;
 
+  /** The last answer that said so. */
+  @Nullable Answer doubt;
+
   Answer.@Nullable Refused refusal;
 
   Exchange(ActorId actor, @Nullable Request request) {
@@ -53,6 +56,10 @@ abstract class Exchange {
   /** Whether any incarnation of the region could tell a repeat from a new call. */
   boolean outlivesRegion() {
     return !writes();
+  }
+
+  boolean isTask() {
+    return request != null && request.method().kind() == ActorMethod.Kind.TASK;
   }
 
   abstract CallMessage message(long ticket);

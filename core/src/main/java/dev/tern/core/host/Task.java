@@ -1,259 +1,378 @@
 package dev.tern.core.host;
 
-import dev.tern.api.Instances;
-import dev.tern.api.Refused;
-import dev.tern.api.Rejected;
 import dev.tern.api.Services;
-import dev.tern.api.TaskContext;
-import dev.tern.api.spi.ActorMethod;
-import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
-import dev.tern.api.spi.Request;
-import dev.tern.core.ActorId;
-import dev.tern.core.CallId;
+import dev.tern.core.Check;
 import dev.tern.core.Limits;
-import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
-import dev.tern.core.port.Loop;
+import dev.tern.core.host.TaskCall.Kind;
+import dev.tern.core.host.TaskCall.State;
+import dev.tern.core.host.TaskStep.Told;
 import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.LiveState;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One run of a method that awaits other actors. It holds no actor and no state, so it blocks
- * nothing. Its updates take ids derived from its own, so running it again applies none of them
- * twice.
+ * One run of a method that awaits other actors. It holds no lock and no state, so it blocks
+ * nothing.
+ *
+ * <p>No update leaves until the {@link TaskLog} durably holds the answers that led to it, in their
+ * order. A later run is first told those same answers, and goes on only if it has then made the
+ * same calls. So all runs of a task are one run, or the caller is told that they are not.
  */
-final class Task implements TaskContext {
+final class Task {
   private static final Logger LOG = LoggerFactory.getLogger(Task.class);
 
   /** Any later, an update that another run of the task made may have been forgotten. */
-  private static final long MAY_UPDATE_FOR_MS = 3 * 60_000;
+  static final long LONGEST_RUN_MS = 3 * 60_000;
 
-  private static final Answer TOO_LATE =
-      new Answer.Refused(
-          Answer.Cause.TIMED_OUT, "a task may make updates for three minutes; split the work");
+  /** With the longest run on top, this is still less than the time that an outcome is kept. */
+  private static final long REPEATABLE_FOR_S = 16 * 60;
+
+  private static final Answer INTERRUPTED =
+      new Answer.InDoubt(
+          "an actor or service that the task called did not answer; retry with the same id");
+  private static final Answer CUT_SHORT =
+      new Answer.InDoubt("the task could not go on at this host; retry with the same id");
+  private static final Answer.InDoubt DIVERGED =
+      new Answer.InDoubt(
+          "the task is part done, and this retry would not make the same calls; give it the same"
+              + " arguments, and have it take time and chance only from its context");
+  private static final Answer.InDoubt STRANDED =
+      new Answer.InDoubt(
+          "the task is part done, and cannot safely repeat an update that it sent from another"
+              + " region or over 16 minutes ago; look at the actors that it calls");
 
   private final Shard shard;
-  private final Caller caller;
-  private final Services services;
-  private final SlowTasks slowTasks;
-  private final Attempt attempt;
-  private final CallMessage.Call call;
+  private final Attempt first;
+  private final TaskLog log;
+  private final TaskCalls code;
+  private final Runnable onEnd;
   private final long beganMs;
-  private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
+  private final List<Attempt> attempts = new ArrayList<>(1);
 
-  /** The highest version of the task's own actor that it has seen. */
-  private long version;
+  /** By number, the calls whose last answer the code has not been told. */
+  private final Map<Integer, TaskCall> open = new LinkedHashMap<>();
 
-  /** Whether some call ended with no outcome, so that a failure of the task need not be final. */
+  /** The calls that wait for the next step to be logged, and the answers that it will hold. */
+  private List<TaskCall> unlogged = new ArrayList<>();
+
+  private List<Told> heard = new ArrayList<>();
+  private boolean replaying = true;
+  private boolean advancing;
+  private boolean ended;
+
+  /**
+   * Whether the code was told of a failure that is not in the log, and that a retry may not meet.
+   */
   private boolean interrupted;
 
-  /** Null until the task has finished; then the attempts that waited for it besides its own. */
-  private @Nullable List<Attempt> retries;
+  /** What the code's future came to. */
+  private @Nullable Answer result;
 
-  Task(Shard shard, Caller caller, Services services, SlowTasks slowTasks, Attempt attempt) {
+  Task(
+      Shard shard, Caller caller, Services services, Attempt attempt, TaskLog log, Runnable onEnd) {
     this.shard = shard;
-    this.caller = caller;
-    this.services = services;
-    this.slowTasks = slowTasks;
-    this.attempt = attempt;
-    this.call = attempt.call();
+    this.first = attempt;
+    this.log = log;
+    this.onEnd = onEnd;
+    this.code = new TaskCalls(shard.site().loop(), caller, services, log, attempt, this::asked);
     this.beganMs = shard.site().loop().millis();
   }
 
+  int method() {
+    return first.call().method();
+  }
+
+  long ageMs() {
+    return shard.site().loop().millis() - beganMs;
+  }
+
   void start() {
-    shard.site().stats().add(Stats.Event.TASK);
-    if (call.ifVersion() != Request.ANY_VERSION) {
-      attempt.answer(
-          new Answer.Invalid(
-              Answer.Flaw.MALFORMED, "a task is not atomic; put ifVersion on one of its updates"));
-      return;
-    }
-    if (shard.clock().longUnconfirmed()) {
-      shard.confirmClock(() -> unlessRemembered(this::run));
-    } else {
-      unlessRemembered(this::run);
-    }
-  }
-
-  @Override
-  public String key() {
-    return call.actor().key();
-  }
-
-  @Override
-  public void call(Request asked, Consumer<Answer> listener) {
-    Request request = asked.withTrace(call.trace());
-    ActorType<?> type = request.method().type();
-    ActorId callee = ActorId.of(type.id(), request.key());
-    Consumer<Answer> watched =
-        answer -> {
-          interrupted |= answer instanceof Answer.Refused || answer instanceof Answer.InDoubt;
-          if (answer instanceof Answer.Confirmed it && callee.equals(call.actor())) {
-            version = Math.max(version, it.version());
+    count(Stats.Event.TASK);
+    join(first);
+    log.load(
+        outcome -> {
+          if (outcome != null) {
+            count(Stats.Event.CALL_REPEATED);
+            end(Attempt::answerAfterCommit, outcome);
+          } else if (!ended) {
+            run();
           }
-          listener.accept(answer);
-        };
-    boolean query = request.method().kind() == ActorMethod.Kind.QUERY;
-    if (!query && shard.site().loop().millis() - beganMs > MAY_UPDATE_FOR_MS) {
-      shard.site().loop().execute(() -> watched.accept(TOO_LATE));
-      return;
-    }
-    if (query || request.idempotencyKey() != null) {
-      caller.call(request, watched);
-      return;
-    }
-    CallId id = call.id().child(call.actor(), updatesByCallee.merge(callee, 1, Integer::sum));
-    // A tentative update may outlive the task, and so must not depend on the floor of the task's
-    // caller.
-    boolean named = id.named() || type.instances() == Instances.MULTI;
-    caller.call(request, new CallId(named, id.client(), id.sequence()), call.floor(), watched);
+        });
   }
 
-  @Override
-  public void inquire(String receipt, Consumer<Answer> listener) {
-    caller.inquire(receipt, listener);
+  /** Has an attempt wait for this run, which tries again the updates that got no answer. */
+  void join(Attempt attempt) {
+    attempt.expose();
+    attempts.removeIf(Attempt::answered);
+    attempts.add(attempt);
+    open.values().stream().filter(it -> it.state == State.STALLED).toList().forEach(this::send);
   }
 
-  @Override
-  public String mintKey() {
-    return caller.mintKey();
-  }
-
-  @Override
-  public <S> S service(Class<S> type) {
-    return services.get(type);
-  }
-
-  @Override
-  public <T> CompletableFuture<T> blocking(Callable<T> work) {
-    Loop loop = shard.site().loop();
-    CompletableFuture<T> done = new CompletableFuture<>();
-    Runnable errand =
-        () -> {
-          try {
-            T result = work.call();
-            loop.execute(() -> done.complete(result));
-          } catch (Throwable e) {
-            loop.execute(() -> failed(done, e));
-          }
-        };
-    if (retries == null) {
-      slowTasks.begin(call);
-    }
-    if (!loop.offload(errand)) {
-      failed(done, new Refused(Answer.Cause.OVERLOADED, "too much blocking work is under way"));
-    }
-    return done;
-  }
-
-  /** Only a {@link Rejected} is the work's last word. A retry may fare better with the rest. */
-  private void failed(CompletableFuture<?> work, Throwable cause) {
-    if (!(cause instanceof Rejected)) {
-      LOG.warn("blocking work of {} failed: {}", attempt.method(), cause.toString());
-      interrupted = true;
-    }
-    work.completeExceptionally(cause);
+  /** Ends the run. From here on it logs nothing, and its code is told nothing. */
+  void abandon() {
+    end(Attempt::answer, CUT_SHORT);
   }
 
   private void run() {
-    if (attempt.answered()) {
-      return;
-    }
-    attempt.expose();
-    if (slowTasks.join(attempt)) {
-      return;
-    }
     CompletableFuture<byte[]> running;
     try {
-      running = attempt.method().type().start(call.method(), new Input(call.arguments()), this);
+      running = first.method().type().start(method(), new Input(first.call().arguments()), code);
     } catch (Malformed e) {
-      attempt.answer(
-          new Answer.Invalid(
-              Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage()));
+      end(
+          Attempt::answer,
+          log.earlier().isEmpty()
+              ? new Answer.Invalid(
+                  Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage())
+              : DIVERGED);
       return;
     } catch (Throwable e) {
       running = CompletableFuture.failedFuture(e);
     }
     var _ =
         running.whenComplete(
-            (result, failure) ->
-                shard.site().loop().execute(() -> shard.run(() -> finish(result, failure))));
+            (value, failure) ->
+                shard.site().loop().execute(() -> shard.run(() -> returned(value, failure))));
+    replay(0, 0);
   }
 
-  private void finish(byte @Nullable [] result, @Nullable Throwable failure) {
-    retries = slowTasks.end(call);
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
-    if (cause != null && interrupted) {
-      tell(
-          Attempt::answer,
-          new Answer.InDoubt(
-              "an actor or service that the task called did not answer; retry with the same id"));
+  /** Tells the code what earlier runs were told, from one answer of one step on. */
+  private void replay(int fromStep, int fromAnswer) {
+    List<TaskStep> steps = log.earlier();
+    for (int at = fromStep; at < steps.size(); at++) {
+      TaskStep step = steps.get(at);
+      for (int i = at == fromStep ? fromAnswer : 0; i < step.heard().size(); i++) {
+        Told told = step.heard().get(i);
+        TaskCall call = open.get(told.call());
+        if (call == null) {
+          cannotGoOn(Stats.Event.TASK_DIVERGED, DIVERGED);
+          return;
+        }
+        if (call.kind == Kind.BLOCKING
+            && told.answer() instanceof Answer.Confirmed it
+            && it.result() == null) {
+          redo(call, at, i + 1);
+          return;
+        }
+        tell(call, told.answer());
+      }
+      if (step.fingerprint() != code.fingerprint()) {
+        cannotGoOn(Stats.Event.TASK_DIVERGED, DIVERGED);
+        return;
+      }
+      adopt(step, shard.clockS() - log.keptAtS(at) > REPEATABLE_FOR_S);
+    }
+    resume();
+  }
+
+  /** Does again some blocking work whose result the log could not hold. */
+  private void redo(TaskCall work, int step, int nextAnswer) {
+    count(Stats.Event.TASK_WORK_REDONE);
+    work.sender.accept(
+        answer ->
+            shard.run(
+                () -> {
+                  if (work.undecidedBy(answer)) {
+                    end(Attempt::answer, INTERRUPTED);
+                  } else if (!ended) {
+                    tell(work, answer);
+                    replay(step, nextAnswer);
+                  }
+                }));
+  }
+
+  /** Takes over the calls of a step that an earlier run logged, and so may have sent. */
+  private void adopt(TaskStep step, boolean old) {
+    boolean abroad = step.region() != shard.site().cluster().region();
+    for (TaskCall call : unlogged) {
+      call.repeated = true;
+      if (call.updates() && (old || (abroad && call.kind == Kind.REGIONAL_UPDATE))) {
+        call.state = State.STRANDED;
+      }
+    }
+    unlogged.clear();
+  }
+
+  private void resume() {
+    replaying = false;
+    List<TaskCall> unsent = open.values().stream().filter(TaskCall::underWay).toList();
+    if (log.earlier().isEmpty()) {
+      unsent.stream().filter(it -> it.kind == Kind.READ).forEach(this::send);
+    } else {
+      count(Stats.Event.TASK_RESUMED);
+      // The last step may have been read before it was confirmed.
+      shard.afterCommit(() -> unsent.forEach(this::send));
+    }
+    advance();
+  }
+
+  private void asked(TaskCall call) {
+    open.put(call.number, call);
+    if (call.kind != Kind.READ) {
+      unlogged.add(call);
+      advanceSoon();
+    } else if (!replaying) {
+      send(call);
+    }
+  }
+
+  private void send(TaskCall call) {
+    if (ageMs() > LONGEST_RUN_MS) {
+      abandon();
       return;
     }
-    Answer answer = cause == null ? success(result) : LiveState.rejection(cause);
-    if (!call.id().named()) {
-      tell(Attempt::answer, answer);
+    call.repeated |= call.state == State.STALLED;
+    call.state = State.SENT;
+    call.sender.accept(answer -> shard.run(() -> answered(call, answer)));
+  }
+
+  /**
+   * The code never learns that an update got no answer. It might make up for an update that another
+   * attempt, of this run or an earlier one, has applied or still will.
+   */
+  private void answered(TaskCall call, Answer answer) {
+    if (ended || (call.tentative && answer instanceof Answer.Tentative)) {
       return;
     }
-    unlessRemembered(
-        () -> {
-          shard.memories().keep(memoryKey(), call.method(), answer);
-          tell(Attempt::answerAfterCommit, answer);
-        });
+    if (!call.undecidedBy(answer)) {
+      hear(call, answer);
+    } else {
+      call.state = call.updates() ? State.STALLED : State.FAILED;
+      call.failure = answer;
+    }
+    advanceSoon();
   }
 
-  private void tell(BiConsumer<Attempt, Answer> how, Answer answer) {
-    how.accept(attempt, answer);
-    if (retries != null) {
-      retries.forEach(retry -> how.accept(retry, answer));
+  private void hear(TaskCall call, Answer answer) {
+    heard.add(new Told(call.number, answer));
+    tell(call, answer);
+  }
+
+  private void tell(TaskCall call, Answer answer) {
+    call.tentative = call.updates() && answer instanceof Answer.Tentative;
+    if (!call.tentative) {
+      open.remove(call.number);
+    }
+    try {
+      call.listener.accept(answer);
+    } catch (RuntimeException e) {
+      LOG.error("A listener in {} threw", first.method(), e);
     }
   }
 
-  private Answer success(byte @Nullable [] result) {
-    return result != null && result.length > Limits.RESULT_BYTES
-        ? LiveState.RESULT_TOO_LARGE
-        : new Answer.Confirmed(version, result);
+  private void returned(byte @Nullable [] value, @Nullable Throwable failure) {
+    if (failure != null) {
+      boolean wrapped = failure instanceof CompletionException && failure.getCause() != null;
+      result = LiveState.rejection(wrapped ? failure.getCause() : failure);
+    } else if (value != null && value.length > Limits.RESULT_BYTES) {
+      result = LiveState.RESULT_TOO_LARGE;
+    } else {
+      result = new Answer.Confirmed(code.version(), value);
+    }
+    advance();
   }
 
-  private void unlessRemembered(Runnable otherwise) {
-    if (!call.id().named()) {
-      otherwise.run();
+  /** In a turn of its own, so that answers which arrive together share a step. */
+  private void advanceSoon() {
+    if (!advancing && !replaying) {
+      advancing = true;
+      shard.site().loop().execute(() -> shard.run(this::advance));
+    }
+  }
+
+  private void advance() {
+    advancing = false;
+    if (ended || replaying) {
       return;
     }
-    shard
-        .memories()
-        .recall(
-            memoryKey(),
-            memory -> {
-              if (memory == null) {
-                otherwise.run();
-              } else {
-                tell(Attempt::answerAfterCommit, memory.answerTo(call));
-              }
-            });
+    if (!unlogged.isEmpty() && !logStep()) {
+      abandon();
+    } else if (result != null
+        && open.values().stream().noneMatch(it -> it.updates() && !it.tentative)) {
+      finish(result);
+    } else if (!open.isEmpty() && open.values().stream().noneMatch(TaskCall::underWay)) {
+      nothingUnderWay();
+    }
   }
 
-  private byte[] memoryKey() {
-    return Keys.memory(call.actor(), shard.site().cluster().region(), call.id());
+  private boolean logStep() {
+    if (!log.append(new TaskStep(heard, code.fingerprint(), shard.site().cluster().region()))) {
+      return false;
+    }
+    List<TaskCall> logged = unlogged;
+    unlogged = new ArrayList<>();
+    heard = new ArrayList<>();
+    interrupted = false;
+    shard.afterCommit(() -> logged.forEach(this::send));
+    return true;
+  }
+
+  /**
+   * A failed read is told only now. Any sooner, another branch's next step would log the failure,
+   * and every retry would have to meet it again.
+   */
+  private void nothingUnderWay() {
+    for (TaskCall call : open.values()) {
+      if (call.state == State.STALLED) {
+        // A task that this one called may be unable to go on, and the caller should learn why.
+        Answer why = Objects.requireNonNull(call.failure);
+        end(Attempt::answer, why.equals(DIVERGED) || why.equals(STRANDED) ? why : INTERRUPTED);
+        return;
+      }
+    }
+    for (TaskCall call : open.values()) {
+      if (call.state == State.FAILED) {
+        interrupted = true;
+        hear(call, Objects.requireNonNull(call.failure));
+        advanceSoon();
+        return;
+      }
+    }
+    cannotGoOn(Stats.Event.TASK_STRANDED, STRANDED);
+  }
+
+  private void finish(Answer outcome) {
+    Check.that(unlogged.isEmpty(), "a task ends with calls that are not in its log");
+    if (interrupted && outcome instanceof Answer.Rejected) {
+      end(Attempt::answer, INTERRUPTED);
+    } else if (log.finish(outcome)) {
+      end(Attempt::answerAfterCommit, outcome);
+    } else {
+      abandon();
+    }
+  }
+
+  private void cannotGoOn(Stats.Event event, Answer.InDoubt why) {
+    count(event);
+    LOG.warn("{} of '{}': {}", first.method(), code.key(), why.reason());
+    end(Attempt::answer, why);
+  }
+
+  private void end(BiConsumer<Attempt, Answer> how, Answer answer) {
+    if (!ended) {
+      ended = true;
+      onEnd.run();
+      attempts.forEach(attempt -> how.accept(attempt, answer));
+      log.release();
+    }
+  }
+
+  private void count(Stats.Event event) {
+    shard.site().stats().add(event);
   }
 }

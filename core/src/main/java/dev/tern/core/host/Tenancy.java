@@ -27,6 +27,7 @@ import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Outbox;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.sight.Dossier;
 import dev.tern.core.watch.Topics;
 import java.util.List;
@@ -37,8 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class Tenancy {
   private final Shard shard;
   private final Catalog catalog;
-  private final Caller caller;
-  private final SlowTasks slowTasks;
+  private final RunningTasks tasks;
   private final Ownership ownership;
   private final Activations<Copy> copies;
   private final EstateTransfer estate;
@@ -53,9 +53,8 @@ final class Tenancy {
   Tenancy(Shard shard, Catalog catalog, Caller caller, List<Outbox.Sender> senders) {
     this.shard = shard;
     this.catalog = catalog;
-    this.caller = caller;
-    this.slowTasks = new SlowTasks(shard.site().loop());
-    this.ownership = new Ownership(shard, catalog, caller);
+    this.tasks = new RunningTasks(shard, caller, catalog.services());
+    this.ownership = new Ownership(shard, catalog, caller, tasks::call);
     this.copies = new Activations<>(shard, Keys.Role.COPY, Copy::new);
     this.estate = new EstateTransfer(shard);
     for (Outbox.Sender sender : senders) {
@@ -80,20 +79,30 @@ final class Tenancy {
     CallMessage.Call call = attempt.call();
     ActorType<?> type = attempt.method().type();
     attempt.enter(shard);
+    boolean task = attempt.method().kind() == ActorMethod.Kind.TASK;
+    // A key may be repeated through any region, so a task that has one runs where its actor is.
+    boolean atOwner =
+        type.instances() == Instances.SINGLE
+            || (task && call.id().named())
+            || (attempt.isQuery() && call.view() == View.LATEST);
     if (!attempt.forwarded() && !isFor(call.region())) {
       attempt.refuse(
           Answer.Cause.NOT_OWNER,
           "the call is for an earlier region at these addresses; try again");
-    } else if (attempt.method().kind() == ActorMethod.Kind.TASK) {
-      new Task(shard, caller, catalog.services(), slowTasks, attempt).start();
-    } else if (type.instances() == Instances.SINGLE
-        || (attempt.isQuery() && call.view() == View.LATEST)) {
+    } else if (atOwner) {
       ownership.call(attempt);
     } else if (attempt.forwarded()) {
       // A copy here would issue a receipt that the caller's region knows nothing of.
       attempt.refuse(
           Answer.Cause.REGION_UNREACHABLE,
           "this actor is multi-instance in its own region; deploy that build here too");
+    } else if (shard.site().cluster().topology().lacks(call.actor().birthRegion())) {
+      // No sequencer might ever give a verdict. But the region may have joined unheard of here.
+      attempt.refuse(
+          Answer.Cause.REGION_UNREACHABLE,
+          "the key names a region that this one has not heard of; use a key as it was minted");
+    } else if (task) {
+      tasks.call(attempt, () -> TaskStorage.inRegion(shard, call.actor()));
     } else if (shard.site().cluster().mayBeReplaced()) {
       // A tentative answer passes no fence, so here it could miss what a successor has accepted.
       attempt.refuse(Answer.Cause.NOT_OWNER, "this host is cut off from its region; call another");

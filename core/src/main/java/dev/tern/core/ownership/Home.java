@@ -1,6 +1,7 @@
 package dev.tern.core.ownership;
 
 import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
@@ -50,12 +51,14 @@ public final class Home extends Activation {
     if (attempt.answered()) {
       return;
     }
-    if (standing == Standing.RESIDENT) {
+    if (standing != Standing.RESIDENT) {
+      learn(attempt.believed());
+      ownership.forwarding().route(this, attempt);
+    } else if (attempt.method().kind() == ActorMethod.Kind.TASK) {
+      ownership.startTask(attempt, this, resident());
+    } else {
       resident().call(attempt);
-      return;
     }
-    learn(attempt.believed());
-    ownership.forwarding().route(this, attempt);
   }
 
   /** Makes this the home of an actor that no other region holds any more, unless it has been. */

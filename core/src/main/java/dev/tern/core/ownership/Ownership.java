@@ -18,24 +18,31 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Chores;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** The homes of one shard, and the way to them for calls and messages. */
 public final class Ownership {
   private final Shard shard;
   private final Catalog catalog;
   private final Post post;
+  private final BiConsumer<Attempt, Supplier<TaskStorage>> tasks;
   private final Activations<Home> homes;
   private final Transfers transfers;
   private final Forwarding forwarding;
   private final Long2ObjectOpenHashMap<Runnable> bequests = new Long2ObjectOpenHashMap<>(2);
 
-  public Ownership(Shard shard, Catalog catalog, Tern caller) {
+  /** {@code tasks} takes the calls of tasks whose actors are here. */
+  public Ownership(
+      Shard shard, Catalog catalog, Tern caller, BiConsumer<Attempt, Supplier<TaskStorage>> tasks) {
+    this.tasks = tasks;
     this.shard = shard;
     this.catalog = catalog;
     this.homes =
@@ -122,6 +129,10 @@ public final class Ownership {
 
   Forwarding forwarding() {
     return forwarding;
+  }
+
+  void startTask(Attempt attempt, Home home, Resident resident) {
+    tasks.accept(attempt, () -> new OwnedTaskStorage(shard, home, resident));
   }
 
   Post post() {

@@ -119,7 +119,19 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
   }
 
   boolean hasMemories() {
-    return memoriesUntilS >= shard.clockS() || clientele.hasAnnex();
+    return memoriesUntilS >= shard.clockS() || clientele.hasAnnex() || sequencer != null;
+  }
+
+  /**
+   * Says that a task has kept a memory. A sequencer's header may be saved only with its state, so
+   * such an actor is always taken to have some.
+   */
+  void noteMemory() {
+    long untilS = shard.clockS() + Outcomes.KEPT_S;
+    if (sequencer == null && memoriesUntilS < untilS) {
+      memoriesUntilS = untilS;
+      home.write(savedState(), Image.NO_BYTES);
+    }
   }
 
   /** Runs a call of a single-instance actor, or a linearizable query of a multi-instance one. */
@@ -249,7 +261,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     }
   }
 
-  private byte[] outcomeKey(CallId call) {
+  byte[] outcomeKey(CallId call) {
     return Keys.outcome(id, home.location().era(), call);
   }
 

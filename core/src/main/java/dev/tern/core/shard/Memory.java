@@ -13,6 +13,10 @@ import dev.tern.core.state.Outcomes;
  * @param keptAtS on the shard's clock
  */
 public record Memory(long keptAtS, int method, Answer answer) {
+  public static final Answer OTHER_METHOD =
+      new Answer.Invalid(
+          Answer.Flaw.MALFORMED, "this idempotency key was used for another method; use a new key");
+
   public static Memory read(byte[] value) {
     Input in = new Input(value);
     return new Memory(in.readVarLong(), in.readInt(), Answers.read(in));
@@ -26,11 +30,7 @@ public record Memory(long keptAtS, int method, Answer answer) {
 
   /** What a repeat of the call is told. */
   public Answer answerTo(CallMessage.Call repeat) {
-    return repeat.method() == method
-        ? answer
-        : new Answer.Invalid(
-            Answer.Flaw.MALFORMED,
-            "this idempotency key was used for another method; use a new key");
+    return repeat.method() == method ? answer : OTHER_METHOD;
   }
 
   /** An update still tentative is kept until its verdict, however long that takes. */

@@ -12,6 +12,7 @@ public final class Operation {
   private final String region;
   private final long startNanos;
   private final List<Heard> heard = new ArrayList<>(2);
+  private String sentFrom;
   private int attempts;
   private boolean byTask;
   private boolean named;
@@ -21,6 +22,7 @@ public final class Operation {
     this.subject = subject;
     this.intent = intent;
     this.region = region;
+    this.sentFrom = region;
     this.startNanos = startNanos;
   }
 
@@ -34,6 +36,15 @@ public final class Operation {
 
   public String region() {
     return region;
+  }
+
+  /** The region from which the call was first sent: its client's, or where its task ran. */
+  public String sentFrom() {
+    return sentFrom;
+  }
+
+  public void markSentFrom(String taskRegion) {
+    sentFrom = taskRegion;
   }
 
   public long startNanos() {

@@ -24,7 +24,7 @@ final class TentativeViews implements Invariant {
   /** Where a region's copy placed an update that was sent to it just once. */
   private record Place(Update update, long epoch, long position, long heardNanos) {
     String region() {
-      return update.first().region();
+      return update.first().sentFrom();
     }
   }
 
@@ -83,7 +83,7 @@ final class TentativeViews implements Invariant {
     for (long tag : suffix) {
       Update update = actor.updates().get(tag);
       require(
-          update != null && history.answersFor(viewer.region(), update.first().region()),
+          update != null && history.answersFor(viewer.region(), update.first().sentFrom()),
           "%s shows the foreign tentative update %s",
           viewer,
           update);

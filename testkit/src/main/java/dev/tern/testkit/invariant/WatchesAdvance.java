@@ -57,7 +57,7 @@ public record WatchesAdvance(List<Vigil> vigils) implements Invariant {
     for (long tag : log.subList(version, log.size())) {
       ActorHistory.Update update = actor.updates().get(tag);
       require(
-          update != null && history.answersFor(pushed.region(), update.first().region()),
+          update != null && history.answersFor(pushed.region(), update.first().sentFrom()),
           "%s shows the foreign tentative update %d",
           pushed,
           tag);

@@ -15,12 +15,15 @@ import dev.tern.testkit.history.Operation;
 import dev.tern.testkit.history.Subject;
 import dev.tern.testkit.history.Unanswered;
 import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.Sight;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -38,6 +41,10 @@ final class Recorder {
   private final World world;
   private final Map<Subject, List<Operation>> operations = new LinkedHashMap<>();
   private final IdentityHashMap<Request, Operation> byRequest = new IdentityHashMap<>();
+
+  /** By their arguments, the appends to multi probes that tasks have yet to send. */
+  private final Map<ByteBuffer, Operation> unsentByTasks = new HashMap<>();
+
   private final List<Unanswered> unanswered = new ArrayList<>();
   private final ClientStreams streams = new ClientStreams();
   private final List<Issued> receipts = new ArrayList<>();
@@ -99,11 +106,23 @@ final class Recorder {
             begin(client, new Subject(Instances.SINGLE, single), Intent.Append.plain(tag + 1)),
             begin(client, new Subject(Instances.MULTI, multi), Intent.Append.plain(tag + 2)));
     appends.forEach(Operation::markByTask);
+    unsentByTasks.putIfAbsent(
+        ByteBuffer.wrap(MultiProbeRef.Requests.append(multi, tag + 2, 0).arguments()),
+        appends.getLast());
     client
         .caller()
         .call(
             options.apply(SingleProbeRef.Requests.relay(key, tag, single, multi)),
             answer -> relayed(appends, answer));
+  }
+
+  /** A task runs where its actor is, which only the network can tell. */
+  void sent(SimProcess from, CallMessage.Call call) {
+    if (call.method() == MultiProbeType.APPEND.id()
+        && from.role() == SimProcess.Role.NODE
+        && unsentByTasks.remove(ByteBuffer.wrap(call.arguments())) instanceof Operation append) {
+      append.markSentFrom(from.region());
+    }
   }
 
   /**

@@ -25,6 +25,7 @@ import dev.tern.testkit.market.Market;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.Sight;
 import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.tasks.TaskWorkload;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,7 @@ public final class Simulation {
   private final Audience audience;
   final Nemesis nemesis;
   private @Nullable Market market;
+  private @Nullable TaskWorkload tasks;
 
   public Simulation(long seed) {
     this(seed, Wiring.DIRECT);
@@ -82,13 +84,14 @@ public final class Simulation {
     this.seed = seed;
     this.world = new World(seed);
     this.shape = resize.apply(Shape.draw(world.random()));
-    this.cluster = new SimCluster(world, hasMarket(seed) ? PROBES_AND_TRADERS : PROBES, wiring);
+    this.cluster = new SimCluster(world, catalog(), wiring);
     SizeDraw.applyTo(cluster);
     if (seed % 2 != 0) {
       // One subject for all, because the clients repeat each other's keys and ask after receipts.
       cluster.secure(List.of(), Pass.until(Long.MAX_VALUE, Identity.of("game", "service")));
     }
     this.recorder = new Recorder(world);
+    cluster.internet().onCall(recorder::sent);
     this.workload = new Workload(world, recorder, shape.magnitude());
     this.audience = new Audience(world, recorder, workload::clients);
     this.nemesis = new Nemesis(cluster, shape, workload::connect);
@@ -97,6 +100,18 @@ public final class Simulation {
   /** Whether the seed's run also tests letters, reminders and deletion. */
   static boolean hasMarket(long seed) {
     return seed % 4 == 3;
+  }
+
+  /** Whether the seed's run also tests tasks that branch, mint keys and are retried. */
+  static boolean hasTasks(long seed) {
+    return seed % 8 == 1 || seed % 8 == 2;
+  }
+
+  private Catalog catalog() {
+    if (hasTasks(seed)) {
+      return TaskWorkload.catalog(PROBES, world);
+    }
+    return hasMarket(seed) ? PROBES_AND_TRADERS : PROBES;
   }
 
   /** Has the run describe every message, store request, fault, call and answer. */
@@ -119,6 +134,7 @@ public final class Simulation {
       settle();
       auditMarket();
       check(readBack());
+      auditTasks();
       auditMarket();
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
@@ -144,6 +160,10 @@ public final class Simulation {
     if (hasMarket(seed)) {
       market = new Market(cluster, workload::clients);
       market.runUntilMs(world.millis() + 1000 + shape.stormMs());
+    }
+    if (hasTasks(seed)) {
+      tasks = new TaskWorkload(world, workload::clients);
+      tasks.runUntilMs(world.millis() + 1000 + shape.stormMs());
     }
     world.runForMs(1000);
     nemesis.onStarve(node -> workload.rush(node.region()));
@@ -229,6 +249,14 @@ public final class Simulation {
     if (market != null) {
       world.trace(() -> "PHASE audit the market");
       market.audit(shape.faults().contains(Fault.CLOCK_STEP));
+      checkAlarms();
+    }
+  }
+
+  private void auditTasks() {
+    if (tasks != null) {
+      world.trace(() -> "PHASE audit the tasks");
+      tasks.audit();
       checkAlarms();
     }
   }

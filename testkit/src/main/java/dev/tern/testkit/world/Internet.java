@@ -48,6 +48,7 @@ public final class Internet {
   private final Revivals revivals = new Revivals();
   private final Output scratch = new Output(4096);
   private BiConsumer<SimProcess, Message> sendListener = (_, _) -> {};
+  private BiConsumer<SimProcess, CallMessage.Call> callListener = (_, _) -> {};
 
   public Internet(World world, Links links) {
     this.world = world;
@@ -67,6 +68,11 @@ public final class Internet {
   /** Sets the one listener that is shown each message, and its sender, as it leaves. */
   public void onSend(BiConsumer<SimProcess, Message> listener) {
     sendListener = listener;
+  }
+
+  /** As {@link #onSend}, for calls alone. */
+  public void onCall(BiConsumer<SimProcess, CallMessage.Call> listener) {
+    callListener = listener;
   }
 
   /** Gives a loop of the process its network, and the address to it. */
@@ -252,6 +258,9 @@ public final class Internet {
       }
       revivals.sent(to.address, message);
       sendListener.accept(from.process, message);
+      if (message instanceof CallMessage.Call call) {
+        callListener.accept(from.process, call);
+      }
       message.write(scratch.truncate(0));
       if (scratch.size() > Limits.MESSAGE_BYTES) {
         throw new IllegalArgumentException("a message has " + scratch.size() + " bytes");

@@ -1,0 +1,91 @@
+package dev.tern.core.host;
+
+import dev.tern.api.Services;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.TaskStorage;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * The tasks under way in one shard, at most one run of each. A retry waits for that run, or ends it
+ * before starting another. With the shard's fence, this gives each task's log a single writer.
+ */
+final class RunningTasks {
+  /** A run that has taken longer may be stuck, and a retry starts another. */
+  private static final long PATIENCE_MS = 60_000;
+
+  private static final long SWEEP_EVERY_MS = 10_000;
+
+  private record Name(ActorId actor, CallId id) {}
+
+  private final Shard shard;
+  private final Caller caller;
+  private final Services services;
+
+  /** Oldest first. */
+  private final Map<Name, Task> runs = new LinkedHashMap<>();
+
+  private boolean sweeping;
+
+  RunningTasks(Shard shard, Caller caller, Services services) {
+    this.shard = shard;
+    this.caller = caller;
+    this.services = services;
+  }
+
+  void call(Attempt attempt, Supplier<TaskStorage> storage) {
+    CallMessage.Call call = attempt.call();
+    if (call.ifVersion() != Request.ANY_VERSION) {
+      attempt.answer(
+          new Answer.Invalid(
+              Answer.Flaw.MALFORMED, "a task is not atomic; put ifVersion on one of its updates"));
+      return;
+    }
+    if (shard.storeTrouble() instanceof Answer.Refused trouble) {
+      attempt.answer(trouble);
+      return;
+    }
+    Name name = new Name(call.actor(), call.id());
+    Task earlier = runs.get(name);
+    if (earlier != null && earlier.method() != call.method()) {
+      attempt.answer(Memory.OTHER_METHOD);
+      return;
+    }
+    if (earlier != null && earlier.ageMs() <= PATIENCE_MS) {
+      earlier.join(attempt);
+      return;
+    }
+    if (earlier != null) {
+      earlier.abandon();
+    }
+    TaskLog log = new TaskLog(shard, storage.get(), call);
+    Task run = new Task(shard, caller, services, attempt, log, () -> runs.remove(name));
+    runs.put(name, run);
+    if (!sweeping) {
+      sweeping = true;
+      shard.schedule(SWEEP_EVERY_MS, this::sweep);
+    }
+    run.start();
+  }
+
+  /** A run whose future never completes would otherwise keep its actor in memory for ever. */
+  private void sweep() {
+    runs.values().stream()
+        .takeWhile(run -> run.ageMs() > Task.LONGEST_RUN_MS)
+        .toList()
+        .forEach(Task::abandon);
+    sweeping = !runs.isEmpty();
+    if (sweeping) {
+      shard.schedule(SWEEP_EVERY_MS, this::sweep);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tern.core.host;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.call.Answers;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One thing that a task's code has asked for, until it has been told the last answer. */
+final class TaskCall {
+  enum Kind {
+    /** A query, or an inquiry after a receipt. It alone may leave before it is in the log. */
+    READ,
+    BLOCKING,
+    /** An update or another task, whose id holds in every region. */
+    UPDATE,
+    /** An update or another task, whose id holds only in the region where it was first sent. */
+    REGIONAL_UPDATE
+  }
+
+  enum State {
+    UNSENT,
+    SENT,
+    /** An update with no answer that could be relied on. Only sending it again can bring one. */
+    STALLED,
+    /** An update that an earlier run may have made, and that this run cannot safely repeat. */
+    STRANDED,
+    /** A read or blocking work that failed, of which the code has yet to be told. */
+    FAILED
+  }
+
+  final int number;
+  final Kind kind;
+
+  /** Makes the call, and passes on each of its answers in a later turn. */
+  final Consumer<Consumer<Answer>> sender;
+
+  final Consumer<Answer> listener;
+  State state = State.UNSENT;
+
+  /** Whether the code has been told a tentative answer, which a verdict follows. */
+  boolean tentative;
+
+  /** Whether it may have been sent before, by this run or another. */
+  boolean repeated;
+
+  /** What left it stalled or failed. */
+  @Nullable Answer failure;
+
+  TaskCall(int number, Kind kind, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
+    this.number = number;
+    this.kind = kind;
+    this.sender = sender;
+    this.listener = listener;
+  }
+
+  boolean updates() {
+    return kind == Kind.UPDATE || kind == Kind.REGIONAL_UPDATE;
+  }
+
+  boolean underWay() {
+    return state == State.UNSENT || state == State.SENT;
+  }
+
+  /** Whether an answer leaves open what became of the call. */
+  boolean undecidedBy(Answer answer) {
+    return answer instanceof Answer.Refused
+        || answer instanceof Answer.InDoubt
+        || (updates() && repeated && Answers.turnedAway(answer));
+  }
+}

@@ -1,0 +1,164 @@
+package dev.tern.core.host;
+
+import dev.tern.api.Instances;
+import dev.tern.api.Services;
+import dev.tern.api.TaskContext;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.host.TaskCall.Kind;
+import dev.tern.core.port.Loop;
+import dev.tern.core.shard.Attempt;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a task's code sees of Tern. It numbers the code's calls, gives them ids and keeps their
+ * fingerprint, but sends none: the {@link Task} decides when that is safe.
+ */
+final class TaskCalls implements TaskContext {
+  private final Loop loop;
+  private final Caller caller;
+  private final Services services;
+  private final TaskLog log;
+  private final CallMessage.Call call;
+  private final ActorMethod method;
+  private final Consumer<TaskCall> onCall;
+  private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
+  private int count;
+  private int mintedKeys;
+  private long fingerprint;
+  private @Nullable RandomGenerator random;
+
+  /** The highest version of the task's own actor that it has seen. */
+  private long version;
+
+  TaskCalls(
+      Loop loop,
+      Caller caller,
+      Services services,
+      TaskLog log,
+      Attempt attempt,
+      Consumer<TaskCall> onCall) {
+    this.loop = loop;
+    this.caller = caller;
+    this.services = services;
+    this.log = log;
+    this.call = attempt.call();
+    this.method = attempt.method();
+    this.onCall = onCall;
+  }
+
+  /** A hash of the calls so far and their order. It is odd once there is any. */
+  long fingerprint() {
+    return fingerprint;
+  }
+
+  long version() {
+    return version;
+  }
+
+  @Override
+  public String key() {
+    return call.actor().key();
+  }
+
+  @Override
+  public Instant now() {
+    return Instant.ofEpochMilli(log.startedWallMs());
+  }
+
+  @Override
+  public RandomGenerator random() {
+    if (random == null) {
+      random = log.stream("draws");
+    }
+    return random;
+  }
+
+  @Override
+  public String mintKey() {
+    return log.mintedKey(mintedKeys++);
+  }
+
+  @Override
+  public <S> S service(Class<S> type) {
+    return services.get(type);
+  }
+
+  @Override
+  public void call(Request asked, Consumer<Answer> listener) {
+    Request request = asked.withTrace(call.trace());
+    ActorId callee = ActorId.of(request.method().type().id(), request.key());
+    Consumer<Answer> watched =
+        answer -> {
+          if (answer instanceof Answer.Confirmed it && callee.equals(call.actor())) {
+            version = Math.max(version, it.version());
+          }
+          listener.accept(answer);
+        };
+    Output content = new Output(request.arguments().length + 128).writeBytes(callee.bytes());
+    content.writeInt(request.method().id()).writeLong(request.ifVersion());
+    content.writeString(Objects.requireNonNullElse(request.idempotencyKey(), ""));
+    content.writeByte(request.view().ordinal()).writeRaw(request.arguments());
+    if (request.method().kind() == ActorMethod.Kind.QUERY) {
+      add(Kind.READ, content, then -> caller.call(request, then), watched);
+      return;
+    }
+    boolean multi = request.method().type().instances() == Instances.MULTI;
+    boolean toCopy = multi && request.method().kind() == ActorMethod.Kind.UPDATE;
+    CallId id =
+        request.idempotencyKey() != null
+            ? CallId.named(request.idempotencyKey())
+            : childId(callee, toCopy);
+    add(
+        toCopy || (multi && !id.named()) ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
+        content,
+        then -> caller.call(request, id, call.floor(), then),
+        watched);
+  }
+
+  @Override
+  public void inquire(String receipt, Consumer<Answer> listener) {
+    add(
+        Kind.READ,
+        new Output().writeString(receipt),
+        then -> caller.inquire(receipt, then),
+        listener);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> blocking(Callable<T> work) {
+    BlockingCall<T> blocking = new BlockingCall<>(loop, method, work);
+    add(Kind.BLOCKING, new Output(), blocking::start, blocking::tell);
+    return blocking.future;
+  }
+
+  /**
+   * A tentative update may outlive the task, and so must not depend on the floor of the task's
+   * caller.
+   */
+  private CallId childId(ActorId callee, boolean mayBeTentative) {
+    CallId id = log.childId(updatesByCallee.merge(callee, 1, Integer::sum));
+    return new CallId(id.named() || mayBeTentative, id.client(), id.sequence());
+  }
+
+  private void add(
+      Kind kind, Output content, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
+    content.writeByte(kind.ordinal()).writeLong(fingerprint);
+    fingerprint = CallId.digestOf(content.toBytes()).client() | 1;
+    onCall.accept(new TaskCall(count++, kind, sender, listener));
+  }
+}

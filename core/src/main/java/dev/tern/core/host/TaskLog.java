@@ -1,0 +1,168 @@
+package dev.tern.core.host;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.Limits;
+import dev.tern.core.call.Answers;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Site;
+import dev.tern.core.shard.TaskStorage;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the runs of one task have done: its origin, its steps and at last its outcome. Each is a
+ * record of its own that is written once, so a late copy from another region can undo nothing.
+ */
+final class TaskLog {
+  /** Larger answers are left out of a step, and a retry cannot get past it. */
+  private static final int MOST_STEP_BYTES = Limits.RESULT_BYTES;
+
+  /** The fingerprint of such a step. No run's calls come to it. */
+  private static final long UNREPEATABLE = 0;
+
+  /** What the first run drew or read, and every later run takes over. */
+  private record Origin(long seed, long wallMs, int birthRegion) {}
+
+  private final Shard shard;
+  private final TaskStorage storage;
+  private final CallMessage.Call call;
+  private final List<TaskStep> earlier = new ArrayList<>(0);
+  private final List<Long> keptAtS = new ArrayList<>(0);
+  private Origin origin;
+  private int length;
+
+  TaskLog(Shard shard, TaskStorage storage, CallMessage.Call call) {
+    this.shard = shard;
+    this.storage = storage;
+    this.call = call;
+    Site site = shard.site();
+    this.origin =
+        new Origin(
+            site.loop().random().nextLong(),
+            site.loop().wallMs(),
+            Caller.birthRegion(site.cluster().region(), site.cluster().topology()));
+  }
+
+  /** Reads what earlier runs left, and passes on the task's answer if that is settled. */
+  void load(Consumer<@Nullable Answer> then) {
+    storage.recall(
+        outcomeId(),
+        outcome -> {
+          if (outcome != null) {
+            then.accept(outcome.answerTo(call));
+          } else {
+            loadStep(then);
+          }
+        });
+  }
+
+  /** The steps that {@link #load} found. */
+  List<TaskStep> earlier() {
+    return earlier;
+  }
+
+  /** When one of those was written, on the shard's clock. */
+  long keptAtS(int step) {
+    return keptAtS.get(step);
+  }
+
+  /** Adds a step to the open batch, or returns false if that cannot be done here and now. */
+  boolean append(TaskStep step) {
+    Output out = new Output();
+    if (length == 0) {
+      out.writeLong(origin.seed()).writeLong(origin.wallMs()).writeVarLong(origin.birthRegion());
+    }
+    long bytes = 0;
+    for (TaskStep.Told told : step.heard()) {
+      bytes += Answers.payloadBytes(told.answer());
+    }
+    (bytes > MOST_STEP_BYTES ? new TaskStep(List.of(), UNREPEATABLE, step.region()) : step)
+        .write(out);
+    return keep(stepId(length++), new Answer.Confirmed(0, out.toBytes()));
+  }
+
+  /** As {@link #append}, for the outcome. */
+  boolean finish(Answer outcome) {
+    return keep(outcomeId(), outcome);
+  }
+
+  void release() {
+    storage.release();
+  }
+
+  long startedWallMs() {
+    return origin.wallMs();
+  }
+
+  String mintedKey(int ordinal) {
+    return ActorId.mintKey(origin.birthRegion(), stream("key " + ordinal));
+  }
+
+  /** Random numbers that are the same in every run. One stream gives away nothing of another. */
+  RandomGenerator stream(String purpose) {
+    byte[] name = purpose.getBytes(StandardCharsets.UTF_8);
+    return new SplittableRandom(
+        CallId.digestOf(new Output().writeLong(origin.seed()).writeRaw(name).toBytes()).client());
+  }
+
+  /**
+   * The id of the task's {@code ordinal}th update of one callee. An idempotency key that has been
+   * forgotten may be used again, and that task must not meet the outcomes of this one's updates.
+   */
+  CallId childId(int ordinal) {
+    CallId id = call.id();
+    return (id.named() ? id.withClient(id.client() ^ origin.seed()) : id)
+        .child(call.actor(), ordinal);
+  }
+
+  private void loadStep(Consumer<@Nullable Answer> then) {
+    storage.recall(
+        stepId(length),
+        memory -> {
+          if (memory == null) {
+            then.accept(null);
+          } else if (memory.answerTo(call) instanceof Answer.Confirmed stored) {
+            Input in = new Input(Objects.requireNonNull(stored.result()));
+            if (length++ == 0) {
+              origin = new Origin(in.readLong(), in.readLong(), in.readVarInt());
+            }
+            earlier.add(TaskStep.read(in));
+            keptAtS.add(memory.keptAtS());
+            loadStep(then);
+          } else {
+            then.accept(memory.answerTo(call));
+          }
+        });
+  }
+
+  private boolean keep(CallId id, Answer value) {
+    return !shard.batchFull() && storage.keep(id, call.method(), value);
+  }
+
+  private CallId outcomeId() {
+    return call.id().named() ? call.id() : recordId(0, -1);
+  }
+
+  /** Later steps hang on the seed, so those of a forgotten task are never taken for this one's. */
+  private CallId stepId(int index) {
+    return recordId(index == 0 ? 0 : origin.seed(), index);
+  }
+
+  private CallId recordId(long seed, int index) {
+    Output out = new Output().writeLong(seed).writeInt(index);
+    call.id().write(out);
+    return CallId.digestOf(out.toBytes());
+  }
+}

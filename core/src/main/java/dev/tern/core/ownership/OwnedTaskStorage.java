@@ -1,0 +1,47 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.CallId;
+import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.TaskStorage;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task's records, kept like its actor's outcomes so that a handover takes them along. None is
+ * written once the actor has been given up, so the next region's runs know all that this one did.
+ */
+final class OwnedTaskStorage implements TaskStorage {
+  private final Shard shard;
+  private final Home home;
+  private final Resident resident;
+  private final Runnable unpin;
+
+  OwnedTaskStorage(Shard shard, Home home, Resident resident) {
+    this.shard = shard;
+    this.home = home;
+    this.resident = resident;
+    this.unpin = home.pinned(() -> {});
+  }
+
+  @Override
+  public void recall(CallId id, Consumer<@Nullable Memory> then) {
+    shard.memories().recall(resident.outcomeKey(id), then);
+  }
+
+  @Override
+  public boolean keep(CallId id, int method, Answer value) {
+    if (!home.houses(resident)) {
+      return false;
+    }
+    shard.memories().keep(resident.outcomeKey(id), method, value);
+    resident.noteMemory();
+    return true;
+  }
+
+  @Override
+  public void release() {
+    unpin.run();
+  }
+}

@@ -1,0 +1,39 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Where one run of a task keeps its records, among the memories of its actor. */
+public interface TaskStorage {
+  /** Finds a record, which may be unconfirmed. */
+  void recall(CallId id, Consumer<@Nullable Memory> then);
+
+  /** Adds a record to the open batch, or returns false if the actor has moved away. */
+  boolean keep(CallId id, int method, Answer value);
+
+  /** Says that the run has ended. */
+  void release();
+
+  /** Records that stay in this region, for a task that cannot be retried through another. */
+  static TaskStorage inRegion(Shard shard, ActorId actor) {
+    int region = shard.site().cluster().region();
+    return new TaskStorage() {
+      @Override
+      public void recall(CallId id, Consumer<@Nullable Memory> then) {
+        shard.memories().recall(Keys.memory(actor, region, id), then);
+      }
+
+      @Override
+      public boolean keep(CallId id, int method, Answer value) {
+        shard.memories().keep(Keys.memory(actor, region, id), method, value);
+        return true;
+      }
+
+      @Override
+      public void release() {}
+    };
+  }
+}

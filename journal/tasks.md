@@ -1,0 +1,49 @@
+# Tasks: a log makes a retry the same run
+
+**The problem.** A task is ordinary code that awaits other actors, and a retry runs it again from its start. Its updates took ids from
+the task's id, the callee and a count. That is right only if every run makes the same calls in the same order, and three things
+broke it, each shown in the simulator by `TaskReplayTest` on the old code:
+
+- Branches end in the order that timing gives them. A levy of 60 gold was confirmed with 50 paid in.
+- A retry is told other things. A task that pays out a balance found it empty, and was confirmed with the gold nowhere.
+  Minted keys and the results of blocking work were new each time.
+- A task could catch the failure of an update and make up for it, although the update had been applied. That made 5 gold from nothing.
+
+## Options
+
+These were reasoned through. Only the last was built.
+
+| option | commits more, for two rounds of updates | why not |
+| --- | --- | --- |
+| Take an update's id from its callee, method and arguments | 0 | It mends the order of branches, but a retry that computes another amount then applies both. That is worse than before. |
+| Tell the code its answers in the order that it made the calls | 0 | It mends the order too, but one slow call holds up every branch, and queries, blocking work and refusals still differ. |
+| Have each callee keep a hash of the arguments with the outcome | 0 | It cannot see a retry that calls another actor, or makes fewer calls. |
+| Log only once a task has been told something that could differ | 0 to 3 | A task that reads a clock of its own looks like any other. The promise would keep its "provided that". |
+| **Log before every round of updates, and log the outcome** | 3 | Chosen. |
+
+## The design
+
+A **step** holds the answers that the code was told since the last step, in order, and a fingerprint of all the calls that it has made.
+An update, a nested task or blocking work leaves only once its step is confirmed. Queries leave at once. The first step also holds a seed,
+a time and a region, from which come minted keys, `random()` and `now()`.
+
+A retry replays the steps, compares the fingerprint after each, and then sends again the calls that have no logged answer. If a fingerprint
+differs it sends nothing, and its caller is told *in doubt* with the reason. It is not told *rejected*: that invites a new call, which would pay twice.
+
+The log has one writer. A task runs on the shard that owns its actor, and its steps are kept like that actor's outcomes, so the fence stops
+a deposed host, a handover takes them along, and a retry through any region finds them. Within a shard, a retry joins the run under way.
+Tasks used to run in their caller's region. Keeping that, with the log at the actor, would have cost a trip between regions for every step.
+Only a task of a multi-instance actor with no idempotency key still runs there, since nobody can retry it elsewhere.
+
+The code is never told that an update was refused or is in doubt. Another attempt may have applied it, so that is not a fact to act on. A failed
+query is told, but only when nothing else is under way. Otherwise another branch's step would log the failure, and no retry could fare better.
+
+Steps are separate records, each written once. One record that grows would be read back before each write, and a late page of an
+old handover could overwrite it with a shorter one.
+
+## What is left
+
+- An update of a multi-instance actor has an id in one region. If the task's actor moves while such an update is unanswered, the retry
+  cannot repeat it, and says so.
+- A result of blocking work that is not a number, text or bytes has no encoding. The work is done again, and the fingerprint judges what follows.
+- The records stay for 20 minutes, even when a Java client has taken the answer.

@@ -1,0 +1,44 @@
+package dev.tern.testkit.tasks;
+
+import java.util.List;
+
+/**
+ * What a task is to do. All its branches start at once.
+ *
+ * @param path tells a nested task's steps from its parent's
+ */
+public record Job(long id, String path, List<Branch> branches) {
+  /** Each kind is a way in which one run of a task could differ from another. */
+  public enum Kind {
+    /** Posts to a wallet, and then posts the answer to the task's own. */
+    COLLECT,
+    /** Makes the very same update twice, and then posts each answer. */
+    TWINS,
+    /** Chooses a wallet by a query's answer, or by its failure. */
+    CHOOSE,
+    /** Mints a key once another update is answered, and posts to it. */
+    MINT,
+    /** Posts the context's time and a draw. */
+    DRAW,
+    /** Posts what blocking work gave, which is new each time and may fail. */
+    LOOK_UP,
+    /** Posts what blocking work gave, which never changes but cannot be logged. */
+    LOOK_UP_OBJECT,
+    /** Calls a task of another actor. */
+    NEST,
+    /** Posts to a multi-instance actor, whose ids hold in one region only. */
+    POOL,
+    /** Calls a task of a multi-instance actor. */
+    NEST_IN_POOL,
+    /** Breaks the rules: chooses its calls by chance from outside the context. */
+    GAMBLE
+  }
+
+  /** One chain of calls, and the two wallets that it may use. */
+  public record Branch(Kind kind, String wallet, String other) {}
+
+  /** Whether Tern may rightly find that a retry cannot go on. */
+  boolean mayStayPartDone() {
+    return branches.stream().anyMatch(it -> it.kind().compareTo(Kind.POOL) >= 0);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.tern.testkit.tasks;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.api.Lost;
+import dev.tern.api.TaskContext;
+import dev.tern.api.Tentative;
+import dev.tern.testkit.tasks.Job.Branch;
+import dev.tern.testkit.tasks.Job.Kind;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
+
+/** The code of the tasks. It notes postings in the order that their answers come. */
+final class JobRun {
+  static final String POOL = "pool";
+  static final String MINTED = "minted ";
+
+  private final TaskContext context;
+  private final Job job;
+  private final List<Posting> made = new ArrayList<>();
+
+  JobRun(TaskContext context, Job job) {
+    this.context = context;
+    this.job = job;
+  }
+
+  CompletableFuture<List<Posting>> start() {
+    CompletableFuture<?>[] branches = new CompletableFuture<?>[job.branches().size()];
+    for (int i = 0; i < branches.length; i++) {
+      branches[i] = branch(job.path() + i, job.branches().get(i));
+    }
+    return CompletableFuture.allOf(branches).thenApply(_ -> made);
+  }
+
+  private CompletableFuture<?> branch(String step, Branch it) {
+    RandomGenerator outside = context.service(OutsideWorld.class).random();
+    return switch (it.kind()) {
+      case COLLECT -> post(step, it.wallet(), "").thenCompose(count -> own(step + "a", count));
+      case TWINS ->
+          CompletableFuture.allOf(
+              post(step + "=", it.wallet(), "").thenCompose(count -> own(step + "a", count)),
+              post(step + "=", it.wallet(), "").thenCompose(count -> own(step + "b", count)));
+      case CHOOSE ->
+          WalletRef.of(context, it.wallet())
+              .count()
+              .exceptionally(_ -> -1)
+              .thenCompose(count -> post(step, count % 2 == 0 ? it.wallet() : it.other(), count))
+              .thenCompose(count -> own(step + "a", count));
+      case MINT ->
+          post(step, it.wallet(), "")
+              .thenApply(_ -> context.mintKey())
+              .thenCompose(
+                  key -> own(step + "a", MINTED + key).thenCompose(_ -> post(step + "b", key, "")));
+      case DRAW ->
+          post(step, it.wallet(), context.now())
+              .thenCompose(_ -> post(step + "a", it.other(), context.random().nextInt()));
+      case LOOK_UP ->
+          context
+              .blocking(() -> lookUp(outside))
+              .thenCompose(found -> post(step, it.wallet(), found))
+              .thenCompose(count -> own(step + "a", count));
+      case LOOK_UP_OBJECT ->
+          context.blocking(() -> it).thenCompose(found -> post(step, found.wallet(), ""));
+      case NEST ->
+          WalletRef.of(context, it.wallet()).work(nested(step, it)).thenAccept(made::addAll);
+      case POOL -> pool(step).thenCompose(count -> own(step + "a", count));
+      case NEST_IN_POOL ->
+          SharedWalletRef.of(context, POOL).work(nested(step, it)).thenAccept(made::addAll);
+      case GAMBLE ->
+          outside.nextInt(4) == 0
+              ? completedFuture(0)
+              : post(step, outside.nextBoolean() ? it.wallet() : it.other(), "");
+    };
+  }
+
+  private static long lookUp(RandomGenerator outside) throws IOException {
+    if (outside.nextInt(20) == 0) {
+      throw new IOException("the database is away");
+    }
+    return outside.nextLong();
+  }
+
+  private Job nested(String step, Branch it) {
+    return new Job(
+        job.id(),
+        step + ".",
+        List.of(
+            new Branch(Kind.COLLECT, it.other(), it.wallet()),
+            new Branch(Kind.MINT, it.wallet(), it.other())));
+  }
+
+  private CompletableFuture<Integer> own(String step, Object note) {
+    return post(step, context.key(), note);
+  }
+
+  private CompletableFuture<Integer> post(String step, String wallet, Object note) {
+    Posting posting = new Posting(job.id(), step, wallet, note.toString());
+    return WalletRef.of(context, wallet).post(posting).thenApply(count -> note(posting, count));
+  }
+
+  private CompletableFuture<Integer> pool(String step) {
+    Posting posting = new Posting(job.id(), step, POOL, "");
+    return SharedWalletRef.of(context, POOL)
+        .tentatively()
+        .post(posting)
+        .thenCompose(Tentative::verdict)
+        .thenApply(verdict -> note(posting, verdict.result()))
+        .exceptionally(
+            failure -> {
+              if (failure.getCause() instanceof Lost) {
+                return -1;
+              }
+              throw new CompletionException(failure.getCause());
+            });
+  }
+
+  private int note(Posting posting, int count) {
+    made.add(posting);
+    return count;
+  }
+}

@@ -1,0 +1,242 @@
+package dev.tern.testkit.tasks;
+
+import dev.tern.api.Services;
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.tasks.Job.Branch;
+import dev.tern.testkit.tasks.Job.Kind;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Clients that start jobs, repeat them and move their actors, and the audit that follows. */
+public final class TaskWorkload {
+  private static final long PATIENCE_MS = 60_000;
+  private static final int RETRIES_IN_STORM = 4;
+
+  private static final Comparator<Posting> BY_STEP = Comparator.comparing(Posting::toString);
+
+  /** One job, and all that its callers were told for good. */
+  private static final class Submitted {
+    final Job job;
+    final Request request;
+    final List<List<Posting>> confirmations = new ArrayList<>();
+    @Nullable Answer last;
+
+    Submitted(Job job, Request request) {
+      this.job = job;
+      this.request = request;
+    }
+
+    boolean keyed() {
+      return request.idempotencyKey() != null;
+    }
+  }
+
+  private final World world;
+  private final Supplier<List<SimClient>> clients;
+  private final List<String> wallets;
+  private final List<Kind> kinds;
+  private final List<Submitted> jobs = new ArrayList<>();
+  private final double gapMs;
+  private final double moveShare;
+
+  public TaskWorkload(World world, Supplier<List<SimClient>> clients) {
+    this.world = world;
+    this.clients = clients;
+    this.wallets = IntStream.range(0, world.random().nextInt(2, 9)).mapToObj(i -> "w" + i).toList();
+    this.kinds =
+        Stream.of(Kind.values()).filter(it -> it == Kind.COLLECT || world.chance(0.5)).toList();
+    this.gapMs = 60L << world.random().nextInt(3);
+    this.moveShare = world.random().nextBoolean() ? 0 : world.random().nextDouble(0.4);
+  }
+
+  /** A build with the wallets and their service added. */
+  public static Catalog catalog(Catalog base, World world) {
+    List<ActorType<?>> types = new ArrayList<>(base.types());
+    types.addAll(List.of(WalletType.INSTANCE, SharedWalletType.INSTANCE));
+    return new Catalog(
+        types, List.of(), Services.NONE.with(OutsideWorld.class, new OutsideWorld(world.random())));
+  }
+
+  /** Keeps starting jobs until the time is up. */
+  public void runUntilMs(long endMs) {
+    long gapNanos = (long) (world.random().nextExponential() * gapMs * World.MS);
+    if (world.nanos() + gapNanos < endMs * World.MS) {
+      world.after(
+          gapNanos,
+          () -> {
+            step();
+            runUntilMs(endMs);
+          });
+    }
+  }
+
+  /**
+   * Repeats each job that has a key until it is confirmed, or said to be unable to go on. Then
+   * checks that no step was posted twice, and that a confirmed job left just what it reported.
+   */
+  public void audit() {
+    List<Submitted> open = new ArrayList<>(jobs.stream().filter(Submitted::keyed).toList());
+    for (Submitted it : List.copyOf(open)) {
+      insist(it.request, answer -> settles(it, answer) && open.remove(it));
+    }
+    if (!world.runUntil(open::isEmpty, PATIENCE_MS)) {
+      throw new Violation(
+          "TasksFinish", open.getFirst().job + " is still answered " + open.getFirst().last);
+    }
+    Map<Long, List<Posting>> byJob = new LinkedHashMap<>();
+    List<Posting> postings = read(Stream.concat(wallets.stream(), Stream.of(JobRun.POOL)).toList());
+    postings.addAll(read(mintedIn(postings)));
+    postings.forEach(it -> byJob.computeIfAbsent(it.job(), _ -> new ArrayList<>()).add(it));
+    jobs.forEach(it -> check(it, byJob.getOrDefault(it.job.id(), List.of())));
+  }
+
+  private void check(Submitted it, List<Posting> found) {
+    for (Posting posting : found) {
+      long times = found.stream().filter(other -> other.step().equals(posting.step())).count();
+      if (times > (posting.step().endsWith("=") ? 2 : 1)) {
+        throw new Violation("TaskRunsOnce", it.job + " repeated " + posting + ", in " + found);
+      }
+    }
+    for (List<Posting> told : it.confirmations) {
+      if (!told.equals(it.confirmations.getFirst())
+          || !told.stream()
+              .sorted(BY_STEP)
+              .toList()
+              .equals(found.stream().sorted(BY_STEP).toList())) {
+        throw new Violation(
+            "TaskRunsOnce",
+            it.job + " was confirmed as " + it.confirmations + ", but left " + found);
+      }
+    }
+    boolean finished = it.last instanceof Answer.Confirmed;
+    if (it.keyed()
+        && !finished
+        && !(it.last instanceof Answer.InDoubt && it.job.mayStayPartDone())) {
+      throw new Violation("TasksFinish", it.job + " was answered " + it.last);
+    }
+  }
+
+  private void step() {
+    if (clients.get().isEmpty()) {
+      return;
+    }
+    if (world.chance(moveShare)) {
+      client().caller().call(WalletRef.Requests.count(pick(wallets)).withMoveHere(), _ -> {});
+      return;
+    }
+    List<Branch> branches = new ArrayList<>();
+    for (int i = world.random().nextInt(1, 5); i > 0; i--) {
+      branches.add(new Branch(pick(kinds), pick(wallets), pick(wallets)));
+    }
+    Job job = new Job(jobs.size(), "", branches);
+    Request request =
+        world.chance(0.15)
+            ? SharedWalletRef.Requests.work(JobRun.POOL, job)
+            : WalletRef.Requests.work(pick(wallets), job);
+    Submitted submitted =
+        new Submitted(
+            job, world.chance(0.6) ? request.withIdempotencyKey("job-" + job.id()) : request);
+    jobs.add(submitted);
+    submit(submitted, submitted.keyed() ? world.random().nextInt(RETRIES_IN_STORM) : 0);
+    if (submitted.keyed() && world.chance(0.3)) {
+      world.after(world.random().nextLong(500 * World.MS), () -> submit(submitted, 0));
+    }
+  }
+
+  private void submit(Submitted it, int retries) {
+    if (!clients.get().isEmpty()) {
+      client()
+          .caller()
+          .call(
+              it.request,
+              answer -> {
+                if (!settles(it, answer) && retries > 0) {
+                  submit(it, retries - 1);
+                }
+              });
+    }
+  }
+
+  /** Notes an answer, and returns whether there is no use in asking again. */
+  private boolean settles(Submitted it, Answer answer) {
+    world.trace(() -> "JOB " + it.job + " is answered " + answer);
+    it.last = answer;
+    if (answer instanceof Answer.Confirmed confirmed) {
+      it.confirmations.add(WalletType.WORK.decode(Objects.requireNonNull(confirmed.result())));
+    }
+    return switch (answer) {
+      case Answer.Refused _ -> false;
+      case Answer.InDoubt doubt -> doubt.reason().startsWith("the task is part done");
+      default -> true;
+    };
+  }
+
+  private static List<String> mintedIn(List<Posting> postings) {
+    return postings.stream()
+        .map(Posting::note)
+        .filter(note -> note.startsWith(JobRun.MINTED))
+        .map(note -> note.substring(JobRun.MINTED.length()))
+        .distinct()
+        .toList();
+  }
+
+  /** The pool's key names both a wallet, for the pool's own tasks, and the pool. */
+  private List<Posting> read(List<String> keys) {
+    List<Request> open = new ArrayList<>(keys.stream().map(WalletRef.Requests::postings).toList());
+    if (keys.contains(JobRun.POOL)) {
+      open.add(SharedWalletRef.Requests.postings(JobRun.POOL).withView(View.LATEST));
+    }
+    List<Posting> found = new ArrayList<>();
+    for (Request read : List.copyOf(open)) {
+      insist(
+          read,
+          answer -> {
+            if (answer instanceof Answer.Confirmed it) {
+              found.addAll(WalletType.POSTINGS.decode(Objects.requireNonNull(it.result())));
+              open.remove(read);
+            }
+            return answer instanceof Answer.Confirmed;
+          });
+    }
+    if (!world.runUntil(open::isEmpty, PATIENCE_MS)) {
+      throw new Violation("Progress", "the wallet " + open.getFirst().key() + " cannot be read");
+    }
+    return found;
+  }
+
+  private void insist(Request request, Predicate<Answer> enough) {
+    client()
+        .caller()
+        .call(
+            request,
+            answer -> {
+              if (!enough.test(answer)) {
+                world.after(100 * World.MS, () -> insist(request, enough));
+              }
+            });
+  }
+
+  private SimClient client() {
+    return pick(clients.get());
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(world.random().nextInt(choices.size()));
+  }
+}

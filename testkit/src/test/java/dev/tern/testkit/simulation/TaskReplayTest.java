@@ -1,0 +1,202 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Services;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.api.spi.TypedMethod;
+import dev.tern.core.Catalog;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.treasury.TreasuryRef;
+import dev.tern.testkit.treasury.TreasuryType;
+import dev.tern.testkit.world.Links;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A task stops half-way, and its retry meets a world in which it would go another way. */
+final class TaskReplayTest {
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+
+  /** What the tasks' service answers, one for each time that it is asked. */
+  private final Deque<Long> outside = new ArrayDeque<>();
+
+  @BeforeEach
+  void settleTheTreasuries() {
+    Supplier<Long> service = outside::remove;
+    scenario.deploy(
+        new Catalog(
+            List.of(TreasuryType.INSTANCE),
+            List.of(),
+            Services.NONE.with(Supplier.class, service)));
+    confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 0));
+    confirmed(scenario.inEast, TreasuryRef.Requests.change("far", 0));
+    assertThat(balance("far")).isZero();
+  }
+
+  @Test
+  void branchesThatEndInAnotherOrderEachPayInOnce() {
+    // Each payer is silent in turn, so in one round the retry hears them the other way round.
+    SimRegion south = scenario.cluster.start(new RegionShape("south", 1, 1, 1, 1 << 20));
+    SimClient inSouth = south.connect(CallerSettings.defaults());
+    assertThat(scenario.cluster.awaitReady(20_000)).isTrue();
+    scenario.world.runForMs(12_000);
+    confirmed(inSouth, TreasuryRef.Requests.change("other", 0));
+    assertThat(balance("other")).isZero();
+    for (String silent : List.of("south", "east")) {
+      Request levy =
+          TreasuryRef.Requests.levy("crown", List.of("other", "far")).withIdempotencyKey(silent);
+      Links.Cut cut = (from, to) -> from.region().equals(silent) != to.region().equals(silent);
+      scenario.cluster.links().add(cut);
+      scenario.world.runForMs(3000);
+      assertThat(scenario.call(scenario.inWest, levy).getFirst())
+          .isInstanceOf(Answer.InDoubt.class);
+      scenario.world.runForMs(3000);
+      scenario.cluster.links().remove(cut);
+      scenario.world.runForMs(10_000);
+      confirmed(scenario.inWest, levy);
+    }
+
+    assertThat(List.of(balance("crown"), balance("other"), balance("far")))
+        .containsExactly(60L, -20L, -40L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"crash", "pause"})
+  void tasksUnderWayAtAHostThatIsReplacedArePaidOnce(String fault) {
+    SimRegion north = scenario.cluster.start(new RegionShape("north", 3, 1, 1, 1 << 20));
+    SimClient client = north.connect(CallerSettings.defaults().withRetries(1500, 8, 100, false));
+    assertThat(scenario.cluster.awaitReady(20_000)).isTrue();
+    scenario.world.runForMs(15_000);
+    Consumer<SimNode> strike =
+        fault.equals("crash") ? SimNode::crash : node -> node.process().pause(4000);
+    List<List<String>> parties = new ArrayList<>();
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      List<String> keys = IntStream.range(0, 4).mapToObj(_ -> client.caller().mintKey()).toList();
+      parties.add(keys);
+      client
+          .caller()
+          .call(TreasuryRef.Requests.levy(keys.getFirst(), keys.subList(1, 4)), answers::add);
+      if (i == 200) {
+        strike.accept(north.nodes().getLast());
+      }
+      scenario.world.runForMs(i % 4 == 0 ? 1 : 0);
+    }
+    scenario.world.runForMs(20_000);
+
+    assertThat(answers).hasSize(300).allMatch(Answer.Confirmed.class::isInstance);
+    for (List<String> keys : parties) {
+      assertThat(keys.stream().map(key -> confirmed(client, TreasuryRef.Requests.balance(key))))
+          .containsExactly(60L, -10L, -20L, -30L);
+    }
+  }
+
+  @Test
+  void aRetryMintsTheSameKey() {
+    Request spinOff = TreasuryRef.Requests.spinOff("crown", "far").withIdempotencyKey("once");
+    stopHalfWay(spinOff);
+
+    Object key = confirmed(scenario.inEast, spinOff);
+
+    for (String holder : List.of("crown", "far")) {
+      assertThat(confirmed(scenario.inWest, TreasuryRef.Requests.subsidiaries(holder)))
+          .isEqualTo(List.of(key));
+    }
+    assertThat(List.of(balance("crown"), balance((String) key))).containsExactly(-7L, 7L);
+  }
+
+  @Test
+  void aRetryAfterItsActorHasMovedIsToldWhatTheFirstRunRead() {
+    confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
+    Request payOut = TreasuryRef.Requests.payOutAll("crown", "far").withIdempotencyKey("once");
+    stopHalfWay(payOut);
+    assertThat(confirmed(scenario.inEast, TreasuryRef.Requests.balance("crown").withMoveHere()))
+        .isEqualTo(0L);
+
+    assertThat(confirmed(scenario.inEast, payOut)).isEqualTo(90L);
+
+    assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
+  }
+
+  @Test
+  void aRetryIsToldWhatBlockingWorkGaveTheFirstRun() {
+    outside.addAll(List.of(3L, 4L, 5L, 6L, 7L, 8L));
+    Request pay = TreasuryRef.Requests.payQuote("crown", "far").withIdempotencyKey("once");
+    stopHalfWay(pay);
+
+    assertThat(confirmed(scenario.inWest, pay)).isEqualTo(3L);
+
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-3L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 4})
+  void aRetryThatWouldMakeFewerOrOtherCallsIsToldSoAndMakesNone(long laterSum) {
+    outside.add(3L);
+    IntStream.range(0, 20).forEach(_ -> outside.add(laterSum));
+    Request pay = TreasuryRef.Requests.payWhim("crown", "far").withIdempotencyKey("once");
+    stopHalfWay(pay);
+
+    assertThat(scenario.call(scenario.inWest, pay).getFirst())
+        .isInstanceOfSatisfying(
+            Answer.InDoubt.class, it -> assertThat(it.reason()).contains("the same calls"));
+
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-3L, 0L);
+  }
+
+  @Test
+  void aTaskCannotMakeUpForAnUpdateThatWasAppliedUnheard() {
+    Request pay = TreasuryRef.Requests.payOrUndo("crown", "far").withIdempotencyKey("once");
+    Links.Cut noAnswers = (from, to) -> from.region().equals("east") && to.region().equals("west");
+    scenario.cluster.links().add(noAnswers);
+    scenario.call(scenario.inWest, pay);
+    scenario.world.runForMs(5000);
+    scenario.cluster.links().remove(noAnswers);
+    scenario.world.runForMs(10_000);
+
+    confirmed(scenario.inWest, pay);
+
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-5L, 5L);
+  }
+
+  /**
+   * Runs the task while the east is cut off, and then has its host forget all but what it saved.
+   */
+  private void stopHalfWay(Request task) {
+    scenario.partition();
+    scenario.world.runForMs(3000);
+    assertThat(scenario.call(scenario.inWest, task).getFirst()).isInstanceOf(Answer.InDoubt.class);
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.heal();
+    scenario.world.runForMs(15_000);
+  }
+
+  private long balance(String key) {
+    return (Long) confirmed(scenario.inWest, TreasuryRef.Requests.balance(key));
+  }
+
+  private Object confirmed(SimClient client, Request request) {
+    Answer answer = scenario.call(client, request).getFirst();
+    assertThat(answer).isInstanceOf(Answer.Confirmed.class);
+    return ((TypedMethod<?>) request.method())
+        .decode(Objects.requireNonNull(((Answer.Confirmed) answer).result()));
+  }
+}

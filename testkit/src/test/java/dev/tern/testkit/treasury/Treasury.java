@@ -1,0 +1,117 @@
+package dev.tern.testkit.treasury;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Instances;
+import dev.tern.api.Query;
+import dev.tern.api.Task;
+import dev.tern.api.TaskContext;
+import dev.tern.api.Update;
+import dev.tern.api.UpdateContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A balance that may go below zero, so that all balances together should always make zero. */
+@Actor(Instances.SINGLE)
+public class Treasury {
+  private long balance;
+  private List<String> subsidiaries = new ArrayList<>();
+
+  /** Returns the opposite change, for another treasury to make. */
+  @Update
+  public long change(long by) {
+    balance += by;
+    return -by;
+  }
+
+  @Update
+  public void adopt(String subsidiary) {
+    subsidiaries.add(subsidiary);
+  }
+
+  /** Sends gold in a letter, and takes it back if that is rejected. */
+  @Update
+  public void mail(UpdateContext context, String to, long gold) {
+    balance -= gold;
+    context.send(TreasuryRef.to(to).change(gold).orElse(TreasuryRef.self().change(gold)));
+  }
+
+  @Query
+  public long balance() {
+    return balance;
+  }
+
+  @Query
+  public List<String> subsidiaries() {
+    return subsidiaries;
+  }
+
+  /** Takes 10, 20, 30 and so on from the payers at once, and pays each sum in as it comes. */
+  @Task
+  public static CompletableFuture<Void> levy(TaskContext context, List<String> payers) {
+    CompletableFuture<?>[] paid = new CompletableFuture<?>[payers.size()];
+    for (int i = 0; i < paid.length; i++) {
+      paid[i] = move(context, payers.get(i), context.key(), 10L * (i + 1));
+    }
+    return CompletableFuture.allOf(paid);
+  }
+
+  /** Endows a subsidiary under a minted key, and tells a witness. */
+  @Task
+  public static CompletableFuture<String> spinOff(TaskContext context, String witness) {
+    String key = context.mintKey();
+    return TreasuryRef.of(context, context.key())
+        .adopt(key)
+        .thenCompose(_ -> move(context, context.key(), key, 7))
+        .thenCompose(_ -> TreasuryRef.of(context, witness).adopt(key))
+        .thenApply(_ -> key);
+  }
+
+  /** Pays out whatever there is, and so nothing if it were run again from the start. */
+  @Task
+  public static CompletableFuture<Long> payOutAll(TaskContext context, String to) {
+    return TreasuryRef.of(context, context.key())
+        .balance()
+        .thenCompose(
+            gold ->
+                gold <= 0
+                    ? CompletableFuture.completedFuture(0L)
+                    : move(context, context.key(), to, gold).thenApply(_ -> gold));
+  }
+
+  /** Pays a sum that blocking work names. */
+  @Task
+  public static CompletableFuture<Long> payQuote(TaskContext context, String to) {
+    Supplier<?> quotes = context.service(Supplier.class);
+    return context
+        .blocking(() -> (Long) quotes.get())
+        .thenCompose(gold -> move(context, context.key(), to, gold).thenApply(_ -> gold));
+  }
+
+  /** Breaks the rules: takes the sum from outside its context, and pays nothing if that is 0. */
+  @Task
+  public static CompletableFuture<Long> payWhim(TaskContext context, String to) {
+    long gold = (Long) context.service(Supplier.class).get();
+    return gold == 0
+        ? CompletableFuture.completedFuture(0L)
+        : move(context, context.key(), to, gold).thenApply(_ -> gold);
+  }
+
+  /** Pays 5, and takes it back if the receiver's update fails. */
+  @Task
+  public static CompletableFuture<Long> payOrUndo(TaskContext context, String to) {
+    TreasuryRef own = TreasuryRef.of(context, context.key());
+    return own.change(-5)
+        .thenCompose(
+            gold ->
+                TreasuryRef.of(context, to).change(gold).exceptionallyCompose(_ -> own.change(5)));
+  }
+
+  private static CompletableFuture<Long> move(
+      TaskContext context, String from, String to, long gold) {
+    return TreasuryRef.of(context, from)
+        .change(-gold)
+        .thenCompose(TreasuryRef.of(context, to)::change);
+  }
+}
