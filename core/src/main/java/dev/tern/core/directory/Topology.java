@@ -91,6 +91,11 @@ public record Topology(long version, List<Region> regions) {
     return id >= 1 && id <= regions.size() ? regions.get(id - 1) : null;
   }
 
+  /** Whether an id, such as a minted key names, is beyond those of the regions that have joined. */
+  public boolean lacks(int id) {
+    return id > regions.size();
+  }
+
   public boolean is(int id, Standing standing) {
     Region region = region(id);
     return region != null && region.standing() == standing;

@@ -66,6 +66,12 @@ public record Delivery(
           in.readVarLong(), in.readList(Input::readVarLong), in.readVarLong());
     }
 
+    /** As if the receiver had rejected every letter of a delivery. */
+    static Acknowledgement rejecting(Delivery sent) {
+      List<Long> numbers = sent.items().stream().map(Item::number).toList();
+      return new Acknowledgement(numbers.isEmpty() ? 0 : numbers.getLast(), numbers, 0);
+    }
+
     byte[] toBytes() {
       return new Output()
           .writeVarLong(through)

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -155,21 +156,51 @@ final class Mailbag {
   }
 
   private void deliver(ActorType<?> type, Channel channel, Delivery delivery) {
+    if (shard.site().cluster().topology().lacks(channel.to.birthRegion())) {
+      returnIfNoSuchRegion(channel, delivery);
+      return;
+    }
     post.caller()
         .call(
             delivery.toRequest(type, channel.to),
             activation.<Answer>pinned(answer -> answered(channel, delivery, answer)));
   }
 
+  /**
+   * A region that has not joined by now can have been given none of these letters, so they count as
+   * rejected. That says nothing of later letters, by when it may have joined.
+   */
+  private void returnIfNoSuchRegion(Channel channel, Delivery sent) {
+    Consumer<Boolean> checked =
+        neverJoined -> {
+          if (neverJoined) {
+            shard.site().stats().add(Stats.Event.LETTER_MISADDRESSED, sent.items().size());
+            acknowledged(channel, sent, Acknowledgement.rejecting(sent));
+          } else {
+            failed(channel);
+          }
+        };
+    shard.site().regionCheck().neverJoined(channel.to.birthRegion(), activation.pinned(checked));
+  }
+
   /** No failure is final, because an earlier attempt may have got through. */
   private void answered(Channel channel, Delivery sent, Answer answer) {
-    underWay--;
     if (answer instanceof Answer.Confirmed it && it.result() instanceof byte[] result) {
-      replies.add(new Reply(channel, sent, Acknowledgement.of(result)));
-      onReply.run();
+      acknowledged(channel, sent, Acknowledgement.of(result));
     } else {
-      shard.site().stats().add(Stats.Event.DELIVERY_FAILED);
-      channel.failed(shard.site().loop().millis());
+      failed(channel);
     }
+  }
+
+  private void acknowledged(Channel channel, Delivery sent, Acknowledgement acknowledgement) {
+    underWay--;
+    replies.add(new Reply(channel, sent, acknowledgement));
+    onReply.run();
+  }
+
+  private void failed(Channel channel) {
+    underWay--;
+    shard.site().stats().add(Stats.Event.DELIVERY_FAILED);
+    channel.failed(shard.site().loop().millis());
   }
 }

@@ -10,6 +10,7 @@ import dev.tern.core.caller.Slumber;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.Tenant;
 import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.RegionCheck;
 import dev.tern.core.link.Envelope;
 import dev.tern.core.link.Links;
 import dev.tern.core.ownership.Exodus;
@@ -77,6 +78,7 @@ public final class Host implements Tenant {
             new Reads(loop),
             new Silence(loop),
             new Silence(loop),
+            new RegionCheck(loop, directory),
             stats,
             new Shelf(memory * 3 / 4),
             new Budget(Math.min(memory / 16, MOST_LINGERING_BYTES)),

@@ -3,6 +3,7 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.Output;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.RegionCheck;
 import dev.tern.core.link.Links;
 import dev.tern.core.port.Loop;
 import dev.tern.core.store.Store;
@@ -28,6 +29,7 @@ public record Site(
     Reads reads,
     Silence ofLookUps,
     Silence ofClaims,
+    RegionCheck regionCheck,
     Stats stats,
     Shelf resting,
     Budget lingering,

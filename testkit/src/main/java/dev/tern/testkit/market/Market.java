@@ -30,6 +30,9 @@ public final class Market {
           MayflyType.INSTANCE,
           ArchiveType.INSTANCE);
 
+  /** A key of a region that never joins. Gifts to it must come back. */
+  private static final String NOWHERE = "~99~nobody";
+
   private static final int LONGEST_DELAY_MS = 8000;
 
   /** Enough for the last reminder, and then for a letter and both its fallbacks. */
@@ -135,8 +138,11 @@ public final class Market {
     double draw = world.random().nextDouble();
     if (draw < closeShare) {
       close(client, key);
+    } else if (draw < closeShare + 0.02) {
+      // If the client's region has only just joined, others may not have heard of it.
+      traders.add(client.caller().mintKey() + (world.chance(0.3) ? "-multi" : ""));
     } else if (draw < 0.55) {
-      String to = pick(traders);
+      String to = world.chance(0.03) ? NOWHERE : pick(traders);
       for (int i = world.chance(0.2) ? world.random().nextInt(2, 8) : 1; i > 0; i--) {
         give(client, key, to);
       }
