@@ -76,10 +76,8 @@ final class Task {
   private boolean advancing;
   private boolean ended;
 
-  /**
-   * Whether the code was told of a failure that is not in the log, and that a retry may not meet.
-   */
-  private boolean interrupted;
+  /** How many failures the code was told that are not in the log, and that a retry may not meet. */
+  private int unloggedFailures;
 
   /** What the code's future came to. */
   private @Nullable Answer result;
@@ -300,7 +298,10 @@ final class Task {
     if (ended || replaying) {
       return;
     }
-    if (!unlogged.isEmpty() && !logStep()) {
+    if (!unlogged.isEmpty() && unloggedFailures > 1) {
+      // Only the last is known to be caught. Logging one that is not would doom every retry.
+      end(Attempt::answer, INTERRUPTED);
+    } else if (!unlogged.isEmpty() && !logStep()) {
       abandon();
     } else if (result != null
         && open.values().stream().noneMatch(it -> it.updates() && !it.tentative)) {
@@ -317,7 +318,7 @@ final class Task {
     List<TaskCall> logged = unlogged;
     unlogged = new ArrayList<>();
     heard = new ArrayList<>();
-    interrupted = false;
+    unloggedFailures = 0;
     shard.afterCommit(() -> logged.forEach(this::send));
     return true;
   }
@@ -337,7 +338,7 @@ final class Task {
     }
     for (TaskCall call : open.values()) {
       if (call.state == State.FAILED) {
-        interrupted = true;
+        unloggedFailures++;
         hear(call, Objects.requireNonNull(call.failure));
         advanceSoon();
         return;
@@ -348,7 +349,7 @@ final class Task {
 
   private void finish(Answer outcome) {
     Check.that(unlogged.isEmpty(), "a task ends with calls that are not in its log");
-    if (interrupted && outcome instanceof Answer.Rejected) {
+    if (unloggedFailures > 0 && outcome instanceof Answer.Rejected) {
       end(Attempt::answer, INTERRUPTED);
     } else if (log.finish(outcome)) {
       end(Attempt::answerAfterCommit, outcome);
