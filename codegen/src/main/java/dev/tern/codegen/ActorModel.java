@@ -13,6 +13,7 @@ import javax.lang.model.element.TypeElement;
  * An actor class in which no mistake was found.
  *
  * @param cleanRejecters the updates proved to throw only before they change anything
+ * @param alwaysReadsBack whether {@link ReadBackProof} holds
  * @param structs the actor itself, and every record and class that its state and methods reach
  */
 record ActorModel(
@@ -20,6 +21,7 @@ record ActorModel(
     Instances instances,
     List<Method> methods,
     Set<String> cleanRejecters,
+    boolean alwaysReadsBack,
     List<StructModel> structs,
     Lifecycle lifecycle) {
 

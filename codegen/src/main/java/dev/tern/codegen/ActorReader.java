@@ -118,11 +118,26 @@ final class ActorReader {
     }
     Set<String> cleanRejecters =
         mistakes.any() ? Set.of() : trees().map(this::readBodies).orElse(Set.of());
+    boolean alwaysReadsBack =
+        !mistakes.any()
+            && trees()
+                .filter(
+                    it ->
+                        ReadBackProof.holds(
+                            it, environment.getElementUtils(), types.structs(), lifecycle))
+                .isPresent();
     Instances instances = actor.getAnnotation(Actor.class).value();
     return mistakes.any()
         ? Optional.empty()
         : Optional.of(
-            new ActorModel(actor, instances, methods, cleanRejecters, types.structs(), lifecycle));
+            new ActorModel(
+                actor,
+                instances,
+                methods,
+                cleanRejecters,
+                alwaysReadsBack,
+                types.structs(),
+                lifecycle));
   }
 
   /**

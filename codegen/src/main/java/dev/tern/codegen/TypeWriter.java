@@ -63,6 +63,10 @@ final class TypeWriter {
             .addMethods(identity())
             .addMethods(methodTable())
             .addMethod(writeState())
+            .addMethod(
+                override("alwaysReadsBack", TypeName.BOOLEAN)
+                    .addStatement("return $L", model.alwaysReadsBack())
+                    .build())
             .addMethod(invoke())
             .addMethod(start());
     new LifecycleWriter(model, constants).addTo(type);

@@ -63,6 +63,13 @@ public interface ActorType<A> {
   A readState(Input in);
 
   /**
+   * Whether the compiler proved that {@link #readState} takes all that {@link #writeState} gives.
+   */
+  default boolean alwaysReadsBack() {
+    return false;
+  }
+
+  /**
    * Runs an update or a query.
    *
    * @throws Malformed if the arguments do not fit the method, which has then not run

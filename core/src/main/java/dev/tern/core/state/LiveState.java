@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 /**
  * An actor as an object that runs. An update that throws is undone by decoding the last checkpoint
  * and running the good updates since, so one that succeeds pays for no defensive copy.
+ *
+ * <p>A checkpoint is known to be readable before it is taken, and nothing that the actor's code
+ * throws gets out of this class.
  */
 public final class LiveState {
   public static final Answer RESULT_TOO_LARGE =
@@ -65,6 +68,9 @@ public final class LiveState {
 
   private long carefulBytes;
   private int failedCheckpointAt;
+
+  /** Why the state that was last written could not be read back, if it could not. */
+  private @Nullable Throwable readBackFailure;
 
   /** Whether the object is yet to have its first update. */
   private boolean newborn;
@@ -142,7 +148,7 @@ public final class LiveState {
         actor();
       }
       return null;
-    } catch (RuntimeException | LinkageError e) {
+    } catch (Throwable e) {
       String reason =
           "this build of "
               + type.name()
@@ -194,7 +200,7 @@ public final class LiveState {
     if (carefulBytes > MAX_CAREFUL_BYTES) {
       return new Answer.Refused(
           Answer.Cause.OVERLOADED,
-          "another update overfilled the actor, and too many came with it to try each; submit it again");
+          "another update left a state that cannot be saved, and too many came with it to try each; submit it again");
     }
     int effectsBefore = effects.size();
     Answer answer = apply(update);
@@ -203,14 +209,25 @@ public final class LiveState {
       version--;
       sinceCheckpoint.removeLast();
       carefulBytes += scratch.size();
+      answer = whyUnsaved();
       undo();
+    }
+    return answer;
+  }
+
+  private Answer whyUnsaved() {
+    if (readBackFailure == null) {
       return new Answer.Invalid(
           Answer.Flaw.TOO_LARGE,
           "the state would pass "
               + Limits.STATE_BYTES
               + " bytes or nest too deeply to be saved; split the actor");
     }
-    return answer;
+    return rejection(
+        new Rejected(
+            "the update would leave a state that cannot be read back ("
+                + readBackFailure
+                + "); have it check what the constructors and @OnLoad require"));
   }
 
   /**
@@ -267,6 +284,7 @@ public final class LiveState {
     if (sinceCheckpoint.isEmpty()) {
       return checkpoint.length <= maxBytes;
     }
+    readBackFailure = null;
     try {
       if (deleted) {
         scratch.truncate(0).writeRaw(DELETED);
@@ -275,12 +293,12 @@ public final class LiveState {
         scratch.setUnknownFields(unknownFields);
         type.writeState(whole, scratch.truncate(0));
       }
-    } catch (RuntimeException | StackOverflowError e) {
+    } catch (Throwable e) {
       return false;
     } finally {
       scratch.setUnknownFields(null);
     }
-    if (scratch.size() > maxBytes) {
+    if (scratch.size() > maxBytes || !(deleted || type.alwaysReadsBack() || readsBack())) {
       return false;
     }
     checkpoint = scratch.toBytes();
@@ -288,10 +306,22 @@ public final class LiveState {
     return true;
   }
 
+  private boolean readsBack() {
+    try {
+      type.readState(new Input(scratch.array(), 0, scratch.size()));
+      return true;
+    } catch (Throwable e) {
+      readBackFailure = e;
+      return false;
+    }
+  }
+
   private Answer invoke(Update turn, boolean updating) {
-    if (deleted) {
+    // After an undo the checkpoint is read again, and the actor's code need not take it twice.
+    Answer objection = deleted ? WAS_DELETED : actor == null ? unreadable() : null;
+    if (objection != null) {
       context.tainted = false;
-      return WAS_DELETED;
+      return objection;
     }
     Object target = actor();
     context.begin(turn);
