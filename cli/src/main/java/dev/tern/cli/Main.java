@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       DownCommand.class,
       FaultCommand.class,
       RegionCommand.class,
+      CheckCommand.class,
       UpgradeCommand.class,
       BackupCommand.class,
       LoseCommand.class,

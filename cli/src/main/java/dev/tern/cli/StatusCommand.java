@@ -31,6 +31,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 final class StatusCommand implements Callable<Integer> {
   private static final int UNWELL = 3;
+  private static final String OVERVIEW = "/v1/cluster";
 
   @ArgGroup(multiplicity = "1")
   CallCommand.Where where;
@@ -50,7 +51,8 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     Optional<byte[]> report =
         where.dir == null
-            ? Optional.of(fetch(NodeHttp.at(Objects.requireNonNull(where.url), authority)))
+            ? Optional.of(
+                fetch(NodeHttp.at(Objects.requireNonNull(where.url), authority), OVERVIEW))
             : askLocal(LocalCluster.open(where.dir));
     if (report.isEmpty()) {
       command.commandLine().getErr().println("No node runs. Start the cluster with 'tern up'.");
@@ -78,12 +80,12 @@ final class StatusCommand implements Callable<Integer> {
             .findFirst()
             .orElse(running.getFirst())
             .http();
-    return Optional.of(fetch(NodeHttp.in(cluster, node, Role.OBSERVER)));
+    return Optional.of(fetch(NodeHttp.in(cluster, node, Role.OBSERVER), OVERVIEW));
   }
 
-  private static byte[] fetch(NodeHttp http) throws InterruptedException {
+  static byte[] fetch(NodeHttp http, String path) throws InterruptedException {
     try {
-      HttpResponse<byte[]> response = http.send("GET", "/v1/cluster");
+      HttpResponse<byte[]> response = http.send("GET", path);
       if (response.statusCode() != 200) {
         throw http.refusal(response);
       }

@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "upgrade",
-    description = "Restart a local cluster's nodes one by one on a new build, while it serves.")
+    description =
+        "Restart a local cluster's nodes one by one on a new build, while it serves. Refuses a build that would lose or strand data.")
 final class UpgradeCommand extends ClusterCommand implements Runnable {
   @Option(
       names = "--app",
@@ -32,7 +33,9 @@ final class UpgradeCommand extends ClusterCommand implements Runnable {
     LocalCluster cluster = cluster();
     List<LocalNode> chosen =
         nodes.isEmpty() ? cluster.nodes() : nodes.stream().map(cluster::node).toList();
-    cluster.rollout().stage(apps.stream().map(Project::jarOf).toList());
+    List<Path> jars = apps.stream().map(Project::jarOf).toList();
+    cluster.rollout().check().requireFit(jars).forEach(this::say);
+    cluster.rollout().stage(jars);
     for (LocalNode node : chosen) {
       cluster.rollout().restart(node.name());
       say(node.name() + " runs the new build.");

@@ -28,6 +28,7 @@ record ActorModel(
   /** An update, query or task. Its parameters leave out the context. */
   record Method(
       String name,
+      String storedName,
       ActorMethod.Kind kind,
       boolean takesContext,
       boolean hasEffects,
@@ -35,7 +36,7 @@ record ActorModel(
       ValueType result,
       String javadoc) {
     int id() {
-      return Names.hash(name);
+      return Names.hash(storedName);
     }
 
     /** The name of the constant that describes it. */

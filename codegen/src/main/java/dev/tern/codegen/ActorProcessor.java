@@ -88,7 +88,7 @@ public final class ActorProcessor extends AbstractProcessor {
 
   private boolean hasOwnId(TypeElement actor) {
     String name = actor.getQualifiedName().toString();
-    String other = actorsById.putIfAbsent(Names.hash(actor.getSimpleName().toString()), name);
+    String other = actorsById.putIfAbsent(Names.hash(StoredNames.of(actor)), name);
     if (other != null) {
       report(
           actor,

@@ -225,6 +225,7 @@ final class ActorReader {
     String javadoc = environment.getElementUtils().getDocComment(method);
     return new ActorModel.Method(
         method.getSimpleName().toString(),
+        StoredNames.of(method),
         kind,
         takesContext,
         hasEffects,
@@ -281,7 +282,8 @@ final class ActorReader {
         .anyMatch(hook -> method.getAnnotation(hook) != null)) {
       mistakes.report(method, name + " is both a hook and open to callers", "Split it in two");
     }
-    if (RESERVED.contains(name) || Names.hash(name) < FIRST_METHOD_ID) {
+    StoredNames.checkNotDropped(StoredNames.of(method) + "()", actor, mistakes);
+    if (RESERVED.contains(name) || Names.hash(StoredNames.of(method)) < FIRST_METHOD_ID) {
       mistakes.report(
           method, "Generated code needs the name '" + name + "' for itself", "Rename the method");
     }

@@ -77,10 +77,16 @@ final class Constants {
           wrap(type, "boxed", new ValueType.Primitive(primitive));
       case ValueType.Maybe(ValueType value) -> wrap(type, "optional", value);
       case ValueType.OrNull(ValueType value) -> wrap(type, "orNull", value);
-      case ValueType.Enumeration(ClassName name) ->
+      case ValueType.Enumeration(ClassName name, List<String> stored, List<String> dropped) ->
           declareCodec(
               type,
-              CodeBlock.of("new $T<>($S, $T.values())", EnumCodec.class, name.simpleName(), name));
+              CodeBlock.of(
+                  "new $T<>($S, $T.values(),$W$L,$W$L)",
+                  EnumCodec.class,
+                  name.simpleName(),
+                  name,
+                  StoredNames.literal(stored),
+                  StoredNames.literal(dropped)));
       case ValueType.Struct(ClassName name) ->
           declareCodec(type, CodeBlock.of("new $T()", codecClass(name)));
       case ValueType.Container container -> container(container);

@@ -18,7 +18,8 @@ record StructModel(TypeElement element, List<Member> members) {
    * @param owner the class that declares it
    * @param refilled whether it is a final collection, which is read into and never assigned
    */
-  record Member(String name, ValueType type, ClassName owner, boolean refilled) {}
+  record Member(
+      String name, String storedName, ValueType type, ClassName owner, boolean refilled) {}
 
   ClassName name() {
     return ClassName.get(element);
@@ -33,7 +34,7 @@ record StructModel(TypeElement element, List<Member> members) {
     return members.stream()
         .sorted(
             Comparator.<Member>comparingInt(member -> member.type().rank())
-                .thenComparing(Member::name))
+                .thenComparing(Member::storedName))
         .toList();
   }
 }

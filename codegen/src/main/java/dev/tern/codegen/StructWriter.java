@@ -57,10 +57,11 @@ final class StructWriter {
     String label = name.simpleName() + "_" + member.name();
     CodeBlock field =
         CodeBlock.of(
-            "$T.of($S, $S, $L.shape())",
+            "$T.of($S, $S, $S, $L.shape())",
             Field.class,
             name.simpleName(),
             member.name(),
+            member.storedName(),
             codec(member));
     fields.put(member, constants.declare(ClassName.get(Field.class), label, field));
     if (!struct.isRecord()) {
@@ -81,11 +82,12 @@ final class StructWriter {
   private MethodSpec shapeMethod() {
     return TypeWriter.override("shape", TypeName.get(Shape.class))
         .addStatement(
-            "return new $T($S, () -> $T.of($L))",
+            "return new $T($S, () -> $T.of($L),$W$L)",
             Shape.Struct.class,
             name.simpleName(),
             List.class,
-            struct.members().stream().map(fields::get).collect(CodeBlock.joining(",$W")))
+            struct.members().stream().map(fields::get).collect(CodeBlock.joining(",$W")),
+            StoredNames.literal(StoredNames.droppedBy(struct.element())))
         .build();
   }
 
@@ -146,8 +148,8 @@ final class StructWriter {
         .beginControlFlow("switch ($T.idIn(tag))", Field.class);
     for (Member member : struct.storedOrder()) {
       method
-          .beginControlFlow("case $L ->", Field.idOf(member.name()))
-          .addStatement("$L.readHeader(tag, in)", fields.get(member))
+          .beginControlFlow("case $L ->", Field.idOf(member.storedName()))
+          .addStatement("$T from = $L.open(tag, in)", Input.class, fields.get(member))
           .addStatement(set(member))
           .endControlFlow();
     }
@@ -181,13 +183,13 @@ final class StructWriter {
 
   private CodeBlock set(Member member) {
     if (struct.isRecord()) {
-      return CodeBlock.of("$L = $L.read(in, depth + 1)", local(member), codec(member));
+      return CodeBlock.of("$L = $L.read(from, depth + 1)", local(member), codec(member));
     } else if (member.refilled()) {
-      return CodeBlock.of("$L.refill($L, in, depth + 1)", codec(member), get(member));
+      return CodeBlock.of("$L.refill($L, from, depth + 1)", codec(member), get(member));
     }
     // Without the cast a handle would be given a box, and take its slow way of converting it.
     return CodeBlock.of(
-        "$L.set(value, ($T) $L.read(in, depth + 1))",
+        "$L.set(value, ($T) $L.read(from, depth + 1))",
         handles.get(member),
         member.type().java(),
         codec(member));

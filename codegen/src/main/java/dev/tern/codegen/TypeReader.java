@@ -125,12 +125,30 @@ final class TypeReader {
       return unsupported(
           type, where, "Make it public, or package-private in the actor's own package");
     } else if (element.getKind() == ElementKind.ENUM) {
-      enums.add(element);
-      return new ValueType.Enumeration(name);
+      return enumeration(element);
     } else if (isFromJdk(element)) {
       return unsupported(type, where, SUPPORTED);
     }
     return struct(element, where);
+  }
+
+  private ValueType enumeration(TypeElement element) {
+    List<String> constants =
+        element.getEnclosedElements().stream()
+            .filter(it -> it.getKind() == ElementKind.ENUM_CONSTANT)
+            .map(StoredNames::of)
+            .toList();
+    if (enums.add(element)) {
+      constants.forEach(it -> StoredNames.checkNotDropped(it, element, mistakes));
+      if (Set.copyOf(constants).size() < constants.size()) {
+        mistakes.report(
+            element,
+            "Two constants of " + element.getSimpleName() + " would be stored under one name",
+            "Rename the newer one");
+      }
+    }
+    return new ValueType.Enumeration(
+        ClassName.get(element), constants, StoredNames.droppedBy(element));
   }
 
   /** Reads the actor's own class, whose constructor takes these services. */
@@ -213,13 +231,18 @@ final class TypeReader {
           "Remove final, which suits only collections, or make it static if it is a constant");
     }
     return new StructModel.Member(
-        field.getSimpleName().toString(), type, ClassName.get(owner), isFinal);
+        field.getSimpleName().toString(),
+        StoredNames.of(field),
+        type,
+        ClassName.get(owner),
+        isFinal);
   }
 
   private void checkIds(List<StructModel.Member> members, TypeElement struct) {
     Map<Integer, String> byId = new HashMap<>();
     for (StructModel.Member member : members) {
-      String other = byId.put(Field.idOf(member.name()), member.name());
+      StoredNames.checkNotDropped(member.storedName(), struct, mistakes);
+      String other = byId.put(Field.idOf(member.storedName()), member.name());
       if (other != null) {
         mistakes.report(
             struct,

@@ -22,6 +22,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.api.spi.codec.Names;
+import dev.tern.api.spi.codec.Shape;
 import dev.tern.codegen.ActorModel.Method;
 import dev.tern.codegen.ActorModel.Parameter;
 import java.util.ArrayList;
@@ -99,9 +100,10 @@ final class TypeWriter {
     TypeName type = generic(TypedMethod.class, method.result().boxed());
     return FieldSpec.builder(type, method.constant(), PUBLIC, STATIC, FINAL)
         .initializer(
-            "new $T<>(INSTANCE, $S, $L, $T.$L, $L,$W$T.of($L),$W$L)",
+            "new $T<>(INSTANCE, $S, $S, $L, $T.$L, $L,$W$T.of($L),$W$L)",
             TypedMethod.class,
             method.name(),
+            method.storedName(),
             method.id(),
             ActorMethod.Kind.class,
             method.kind(),
@@ -115,10 +117,18 @@ final class TypeWriter {
   /** A service loader makes instances of its own, so all instances are equal. */
   private List<MethodSpec> identity() {
     String name = model.actor().simpleName();
+    String storedName = StoredNames.of(model.element());
     TypeName string = TypeName.get(String.class);
     return List.of(
         override("name", string).addStatement("return $S", name).build(),
-        override("id", TypeName.INT).addStatement("return $L", Names.hash(name)).build(),
+        override("storedName", string).addStatement("return $S", storedName).build(),
+        override("id", TypeName.INT).addStatement("return $L", Names.hash(storedName)).build(),
+        override("state", TypeName.get(Shape.Struct.class))
+            .addStatement(
+                "return ($T) $L.shape()",
+                Shape.Struct.class,
+                constants.codec(new ValueType.Struct(model.actor())))
+            .build(),
         override("instances", TypeName.get(Instances.class))
             .addStatement("return $T.$L", Instances.class, model.instances())
             .build(),

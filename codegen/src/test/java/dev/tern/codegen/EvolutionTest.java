@@ -157,6 +157,97 @@ class EvolutionTest {
         .hasMessageContaining("Hero.loot was written as " + older + " but is now " + newer);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          byte                   | long                   | -128                                | loot
+          int                    | long                   | Integer.MIN_VALUE                   | loot
+          float                  | double                 | -1.5f                               | loot
+          Short                  | Integer                | null                                | loot
+          short[]                | long[]                 | new short[] {-2, 300}               | Arrays.toString(loot)
+          Optional<Set<Integer>> | Optional<Set<Long>>    | Optional.of(Set.of(-7))             | loot
+          Map<Integer, String>   | Map<Long, String>      | Map.of(70000, "a")                  | loot
+          """)
+  void aWidenedNumberKeepsItsValueWhileBothBuildsWriteIt(
+      String narrow, String wide, String value, String shown) {
+    String show =
+        " String zeal = \"z\"; @Query String show() { return %s + zeal; }".formatted(shown);
+    var older = Compilation.ofHero(narrow + " loot = " + value + ";" + show).load();
+    var newer = Compilation.ofHero(wide + " loot;" + show).load();
+    byte[] stored = older.initialState();
+
+    assertThat(newer.query(stored, "show")).isEqualTo(older.query(stored, "show"));
+    assertThat(older.rewrite(newer.rewrite(stored))).isEqualTo(stored);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"int, long, 1L << 31", "byte, short, -129", "float, double, 0.1"})
+  void aNumberThatDoesNotFitTheNarrowerBuildIsAnError(String narrow, String wide, String value) {
+    byte[] stored = Compilation.ofHero(wide + " loot = " + value + ";").load().initialState();
+    var older = Compilation.ofHero(narrow + " loot;").load();
+
+    assertThatThrownBy(() -> older.rewrite(stored))
+        .isInstanceOf(Malformed.class)
+        .hasMessageContaining("does not fit");
+  }
+
+  @Test
+  void unknownComponentsSurviveTheConversionOfTheirKeys() {
+    var newer =
+        Compilation.ofHero(
+                """
+                record Pet(int age, String name) {}
+                Map<Long, Pet> pets = Map.of(1L, new Pet(1, "Ash"));
+                @Query String show() { return pets.toString(); }
+                """)
+            .load();
+    var older =
+        Compilation.ofHero("record Pet(int age) {} Map<Integer, Pet> pets; @Update void nap() {}")
+            .load();
+
+    assertThat(newer.query(older.update(newer.initialState(), "nap", new Output()), "show"))
+        .isEqualTo("{1=Pet[age=1, name=Ash]}");
+  }
+
+  @Test
+  void aRenamingChangesNoByte() {
+    var renamed =
+        Compilation.ofHero(
+            """
+            enum R { @RenamedFrom("A") Z }
+            record Pet(@RenamedFrom("age") int years, int luck) {}
+            @RenamedFrom("pet") Pet beast = new Pet(3, 4);
+            R rank = R.Z;
+            """);
+    var first =
+        Compilation.ofHero(
+            "enum R { A } record Pet(int age, int luck) {} Pet pet = new Pet(3, 4); R rank = R.A;");
+
+    assertThat(renamed.load().initialState()).isEqualTo(first.load().initialState());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          @Dropped("gold")  | String gold;                                 | has dropped gold
+          @Dropped("gold")  | @RenamedFrom("gold") long coins;             | has dropped gold
+          @Dropped("pay()") | @Update void pay() {}                        | has dropped pay()
+          @Dropped("*")     | long gold;                                   | has dropped gold
+          ''                | @Dropped("A") enum R { A } R r;              | has dropped A
+          ''                | @RenamedFrom("gold") long coins; long gold;  | under one id
+          ''                | enum R { A, @RenamedFrom("A") B } R r;       | under one name
+          """)
+  void aStoredNameMeansOneThingForGood(String annotation, String members, String complaint) {
+    assertThat(
+            Compilation.of(annotation + " @Actor(Instances.SINGLE) class Hero {" + members + "}")
+                .complaints())
+        .anyMatch(it -> it.contains(complaint));
+  }
+
   /** A class of these fields, whose query lists those that are not as expected. */
   private static Compilation.Loaded<?> version(List<Slot> slots, List<Slot> expectedUpdated) {
     Set<Slot> updated = Set.copyOf(expectedUpdated);

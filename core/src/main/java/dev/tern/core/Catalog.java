@@ -6,6 +6,7 @@ import dev.tern.api.Services;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
+import dev.tern.core.schema.Schema;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,6 +21,7 @@ public final class Catalog {
   private final Int2ObjectOpenHashMap<ActorType<?>> byId = new Int2ObjectOpenHashMap<>();
   private final Map<String, ActorType<?>> byName = new TreeMap<>();
   private final Services services;
+  private final Schema schema;
   private boolean hasEffects;
 
   private final List<Interceptor> interceptors;
@@ -48,6 +50,11 @@ public final class Catalog {
       }
       byName.put(type.name(), type);
     }
+    schema = Schema.of(byName.values());
+  }
+
+  public Schema schema() {
+    return schema;
   }
 
   public Services services() {

@@ -48,6 +48,15 @@ record NodeAdmin(LocalNode node) {
     return advance("/v1/admin/node/evict");
   }
 
+  /** The body of {@code GET /v1/status}. */
+  Optional<byte[]> report() {
+    try (InputStream body = open("GET", "/v1/status").getInputStream()) {
+      return Optional.of(body.readAllBytes());
+    } catch (IOException silent) {
+      return Optional.empty();
+    }
+  }
+
   private int status(String path) {
     try {
       HttpURLConnection request = open("GET", path);

@@ -1,5 +1,6 @@
 package dev.tern.local;
 
+import dev.tern.server.BuildCheck;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -15,6 +16,15 @@ public final class Rollout {
     this.cluster = cluster;
     this.folder = folder;
     this.launcher = launcher;
+  }
+
+  /** Judges builds by what the running nodes know to have been deployed. */
+  public BuildCheck check() {
+    return BuildCheck.byStatus(
+        cluster.nodes().stream()
+            .filter(node -> node.state() == NodeState.RUNNING)
+            .flatMap(node -> new NodeAdmin(node).report().stream())
+            .toList());
   }
 
   /** Every node that starts from now on hosts these jars. Those that run keep theirs. */

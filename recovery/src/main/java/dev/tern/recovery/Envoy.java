@@ -10,6 +10,7 @@ import dev.tern.core.port.Protocol;
 import dev.tern.core.recovery.Errand;
 import dev.tern.core.recovery.Finding;
 import dev.tern.core.recovery.RecoveryMessage;
+import dev.tern.core.schema.SchemaHistory;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,6 +69,13 @@ public final class Envoy {
 
   /** Changes the topology, starting again if another change comes first. */
   CompletableFuture<Topology> amend(Function<Topology, List<Topology.Region>> change) {
+    return amend(change, Topology::schemas);
+  }
+
+  /** The same, of both its parts at once. */
+  CompletableFuture<Topology> amend(
+      Function<Topology, List<Topology.Region>> change,
+      Function<Topology, SchemaHistory> changeSchemas) {
     return Persistence.retry(
         loop,
         "change the topology",
@@ -76,10 +84,11 @@ public final class Envoy {
                 .thenCompose(
                     latest -> {
                       List<Topology.Region> regions = change.apply(latest);
+                      SchemaHistory schemas = changeSchemas.apply(latest);
                       Topology next =
-                          regions.equals(latest.regions())
+                          regions.equals(latest.regions()) && schemas.equals(latest.schemas())
                               ? latest
-                              : new Topology(latest.version() + 1, regions);
+                              : new Topology(latest.version() + 1, regions, schemas);
                       return askAnyHost(new Errand.Propose(next))
                           .thenApply(
                               standing -> {

@@ -2,6 +2,7 @@ package dev.tern.recovery;
 
 import dev.tern.core.directory.RestoreAttempt;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.schema.SchemaHistory;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -59,7 +60,7 @@ public final class Restore {
 
   public CompletableFuture<Tally> run(Consumer<String> progress) {
     return envoy
-        .amend(this::begin)
+        .amend(this::begin, this::withBackedUpSchemas)
         .thenCompose(
             frozen ->
                 Sweep.run(envoy.loop(), "restore", shard -> settle(frozen, shard), progress)
@@ -80,6 +81,23 @@ public final class Restore {
     RestoreAttempt attempt =
         new RestoreAttempt(topology.nextEra(), envoy.loop().random().nextLong());
     return Losses.advance(topology, it -> it.restoredBy(attempt, taker.id()));
+  }
+
+  /** The cluster's build must keep what the backups hold, and so must every build after it. */
+  private SchemaHistory withBackedUpSchemas(Topology topology) {
+    SchemaHistory history = topology.schemas();
+    for (Source source : newestFirst) {
+      SchemaHistory backedUp = source.manifest().topology().schemas();
+      String objection =
+          history.includes(backedUp.latest()) ? "" : backedUp.objection(history.latest());
+      if (!objection.isEmpty()) {
+        throw new RecoveryFailed(
+            "%s was written by another build. Found the cluster again with that build, or with one that keeps its data. %s"
+                .formatted(source.folder().path(), objection));
+      }
+      history = history.afterRestoring(backedUp);
+    }
+    return history;
   }
 
   private void requireFit(Source source, Topology topology) {

@@ -4,6 +4,7 @@ import dev.tern.api.Interceptor;
 import dev.tern.api.Services;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.Catalog;
+import dev.tern.core.schema.Schema;
 import dev.tern.server.config.BadConfig;
 import java.io.IOException;
 import java.net.MalformedURLException;
@@ -32,27 +33,34 @@ public final class Apps {
 
   /** As a node would load these jars, but leaving out whatever actors the class path has. */
   public static Catalog loadOnly(List<Path> apps) {
-    URL[] urls = apps.stream().map(Apps::url).toArray(URL[]::new);
-    ClassLoader loader =
-        new URLClassLoader(urls, Apps.class.getClassLoader()) {
-          @Override
-          public Enumeration<URL> getResources(String name) throws IOException {
-            return findResources(name);
-          }
-        };
+    ClassLoader loader = new JarsFirst(apps);
     return load(apps, loader);
+  }
+
+  /** What these jars store. None of their services or interceptors is started. */
+  static Schema schemaOf(List<Path> apps) {
+    try (URLClassLoader loader = new JarsFirst(apps)) {
+      return Schema.of(types(apps, loader));
+    } catch (ServiceConfigurationError | LinkageError | IOException e) {
+      throw new BadConfig("cannot load the actors in " + apps + " (" + e + ")", e);
+    }
+  }
+
+  private static List<ActorType<?>> types(List<Path> apps, ClassLoader loader) {
+    List<ActorType<?>> types = new ArrayList<>();
+    for (ActorType<?> type : ServiceLoader.load(ActorType.class, loader)) {
+      types.add(type);
+    }
+    if (types.isEmpty() && !apps.isEmpty()) {
+      throw new BadConfig(
+          "there are no actors in " + apps + "; compile them with the tern-codegen processor");
+    }
+    return types;
   }
 
   private static Catalog load(List<Path> apps, ClassLoader loader) {
     try {
-      List<ActorType<?>> types = new ArrayList<>();
-      for (ActorType<?> type : ServiceLoader.load(ActorType.class, loader)) {
-        types.add(type);
-      }
-      if (types.isEmpty() && !apps.isEmpty()) {
-        throw new BadConfig(
-            "there are no actors in " + apps + "; compile them with the tern-codegen processor");
-      }
+      List<ActorType<?>> types = types(apps, loader);
       List<Interceptor> interceptors =
           ServiceLoader.load(Interceptor.class, loader).stream()
               .sorted(Comparator.comparing(it -> it.type().getName()))
@@ -72,6 +80,29 @@ public final class Apps {
       return app.toUri().toURL();
     } catch (MalformedURLException e) {
       throw new BadConfig("host.apps names " + app + ", which is not a local file", e);
+    }
+  }
+
+  /** The class path may hold another build of the same classes, as it does of the sample's. */
+  private static final class JarsFirst extends URLClassLoader {
+    JarsFirst(List<Path> apps) {
+      super(apps.stream().map(Apps::url).toArray(URL[]::new), Apps.class.getClassLoader());
+    }
+
+    @Override
+    public Enumeration<URL> getResources(String name) throws IOException {
+      return findResources(name);
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+      if (name.startsWith("dev.tern.api.")
+          || findResource(name.replace('.', '/') + ".class") == null) {
+        return super.loadClass(name, resolve);
+      }
+      synchronized (getClassLoadingLock(name)) {
+        return findLoadedClass(name) instanceof Class<?> loaded ? loaded : findClass(name);
+      }
     }
   }
 }

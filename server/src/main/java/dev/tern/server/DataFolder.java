@@ -12,9 +12,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.StreamSupport;
 
 /** A node's folder, locked against other processes and marked against other nodes. */
 final class DataFolder implements AutoCloseable {
@@ -22,6 +24,7 @@ final class DataFolder implements AutoCloseable {
   private static final String MARK = "belongs-to@";
 
   private static final String FORMAT = "format@";
+  private static final String BUILD = "served-with@";
 
   /** A process that was just killed holds its lock for a moment longer. */
   private static final int LOCK_TRIES = 40;
@@ -125,6 +128,22 @@ final class DataFolder implements AutoCloseable {
     if (found != Formats.DISK.newest()) {
       markDurably(FORMAT + Formats.DISK.newest());
     }
+  }
+
+  /** The fingerprint of the schema that this node last served with. */
+  Optional<String> build() throws IOException {
+    try (DirectoryStream<Path> marks = Files.newDirectoryStream(path, BUILD + "*")) {
+      return StreamSupport.stream(marks.spliterator(), false)
+          .map(mark -> mark.getFileName().toString().substring(BUILD.length()))
+          .findAny();
+    }
+  }
+
+  void markBuild(String fingerprint) throws IOException {
+    for (Optional<String> last = build(); last.isPresent(); last = build()) {
+      Files.delete(path.resolve(BUILD + last.get()));
+    }
+    markDurably(BUILD + fingerprint);
   }
 
   private void markDurably(String mark) throws IOException {

@@ -3,6 +3,7 @@ package dev.tern.server;
 import dev.tern.core.Catalog;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipSettings;
+import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.host.Host;
 import dev.tern.core.host.HostSettings;
 import dev.tern.core.store.Store;
@@ -23,12 +24,18 @@ record HostLoop(
       NodeConfig config,
       Catalog catalog,
       Backing backing,
-      IdentityAgent identity) {
-    return endpoint.submit(() -> wire(endpoint, config, catalog, backing, identity));
+      IdentityAgent identity,
+      NodeBuild build) {
+    return endpoint.submit(() -> wire(endpoint, config, catalog, backing, identity, build));
   }
 
   private static HostLoop wire(
-      Endpoint loop, NodeConfig config, Catalog catalog, Backing backing, IdentityAgent identity) {
+      Endpoint loop,
+      NodeConfig config,
+      Catalog catalog,
+      Backing backing,
+      IdentityAgent identity,
+      NodeBuild build) {
     StoreAdapters stores =
         StoreAdapters.connect(
             loop,
@@ -50,7 +57,7 @@ record HostLoop(
             .withLeaveS(config.host().leaveS());
     Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);
     // A host that cannot reach the store must not be given shards.
-    var _ = identity.known().thenRunAsync(() -> membership.start(host), loop::execute);
+    var _ = identity.known().thenRunAsync(() -> membership.start(host, build), loop::execute);
     return new HostLoop(
         loop, stores, membership, host, new Recorder(loop, membership, stores, host));
   }

@@ -1,21 +1,27 @@
 package dev.tern.server;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Output;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
+import dev.tern.core.schema.SchemaHistory;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.identity.DiskIdentity;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.store.raft.identity.StoreIdentity;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +89,20 @@ record NodeStatus(
     static final ObjectMapper MAPPER =
         new ObjectMapper()
             .registerModule(
-                new SimpleModule().addSerializer(Address.class, ToStringSerializer.instance));
+                new SimpleModule()
+                    .addSerializer(Address.class, ToStringSerializer.instance)
+                    .addSerializer(SchemaHistory.class, new HistoryAsBytes()));
+  }
+
+  /** In base64, for {@code tern check} to read. */
+  private static final class HistoryAsBytes extends JsonSerializer<SchemaHistory> {
+    @Override
+    public void serialize(SchemaHistory history, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      Output out = new Output();
+      history.write(out);
+      json.writeBinary(out.toBytes());
+    }
   }
 
   static NodeStatus of(

@@ -5,6 +5,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.caller.Slumber;
+import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Protocol;
@@ -45,7 +46,12 @@ record Parts(
   private static final int GATEWAY_ENDPOINT = 1001;
 
   static Parts start(
-      NodeConfig config, Transport transport, Catalog catalog, Path storeFolder, Backing backing) {
+      NodeConfig config,
+      Transport transport,
+      Catalog catalog,
+      Path storeFolder,
+      Backing backing,
+      NodeBuild build) {
     Endpoint loop = transport.endpoint(StoreSettings.ENDPOINT);
     StoreSettings settings =
         config
@@ -72,7 +78,8 @@ record Parts(
                         config,
                         catalog,
                         backing,
-                        identity))
+                        identity,
+                        build))
             .toList();
     List<HostLoop> hosts = starting.stream().map(CompletableFuture::join).toList();
     List<Gateway> gateways =

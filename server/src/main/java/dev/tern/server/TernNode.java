@@ -61,7 +61,8 @@ public final class TernNode implements AutoCloseable {
       stops.push(backing::close);
       Transport transport = listen(config, access, backing);
       stops.push(transport::close);
-      Parts parts = Parts.start(config, transport, catalog, folder.store(), backing);
+      BuildMark build = new BuildMark(folder);
+      Parts parts = Parts.start(config, transport, catalog, folder.store(), backing, build);
       if (parts.store() != null) {
         stops.push(() -> await("close the replicas", parts.store().stop(), 15));
       }
@@ -77,7 +78,10 @@ public final class TernNode implements AutoCloseable {
       stops.push(() -> await("finish the HTTP requests", http.finish(), 3));
       stops.push(() -> await("hand over the shards", operations.drainHosts(), 10));
       refusal =
-          parts.identity().mismatch().thenApplyAsync(this::stopFor, Thread.ofPlatform()::start);
+          parts
+              .identity()
+              .mismatch()
+              .applyToEitherAsync(build.refusal(), this::stopFor, Thread.ofPlatform()::start);
     } catch (RuntimeException e) {
       stopAll();
       throw e instanceof UncheckedIOException
@@ -101,7 +105,7 @@ public final class TernNode implements AutoCloseable {
 
   /**
    * Completes with the reason if the node has stopped by itself, having found that its disk, its
-   * settings or its database do not fit its region.
+   * settings or its database do not fit its region, or its build would lose or strand data.
    */
   public CompletableFuture<String> refusal() {
     return refusal.copy();

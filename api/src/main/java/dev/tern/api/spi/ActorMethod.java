@@ -19,7 +19,14 @@ public interface ActorMethod {
 
   String name();
 
-  /** A hash of the name, unique within the type, that stands for the method on wire and disk. */
+  /** The name that it was first deployed under. */
+  default String storedName() {
+    return name();
+  }
+
+  /**
+   * A hash of the stored name, unique within the type, that stands for the method on wire and disk.
+   */
   int id();
 
   Kind kind();

@@ -1,10 +1,13 @@
 package dev.tern.api.spi;
 
 import dev.tern.api.Context;
+import dev.tern.api.Dropped;
 import dev.tern.api.Instances;
 import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
 import dev.tern.api.UpdateContext;
+import dev.tern.api.spi.codec.Names;
+import dev.tern.api.spi.codec.Shape;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 public interface ActorType<A> {
   String name();
 
-  /** A hash of the name that stands for the type on wire and disk. */
+  /** The name that it was first deployed under. */
+  default String storedName() {
+    return name();
+  }
+
+  /** A hash of the stored name that stands for the type on wire and disk. */
   int id();
 
   Instances instances();
@@ -25,6 +33,19 @@ public interface ActorType<A> {
   List<? extends ActorMethod> methods();
 
   @Nullable ActorMethod method(int id);
+
+  /** The fields that are stored, and what the class has {@linkplain Dropped dropped}. */
+  Shape.Struct state();
+
+  /** Whether the id is that of an update which was given up, and so will not come back. */
+  default boolean hasDropped(int methodId) {
+    return state().dropped().stream()
+        .anyMatch(
+            name ->
+                name.equals(Dropped.EVERYTHING)
+                    || (name.endsWith("()")
+                        && Names.hash(name.substring(0, name.length() - 2)) == methodId));
+  }
 
   /** Whether an update may send, remind or delete, or the type expires. */
   default boolean hasEffects() {

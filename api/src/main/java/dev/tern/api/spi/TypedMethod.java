@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record TypedMethod<R extends @Nullable Object>(
     ActorType<?> type,
     String name,
+    String storedName,
     int id,
     Kind kind,
     boolean rejectsCleanly,

@@ -44,6 +44,7 @@ final class Attendance {
   private final Chart chart;
   private final Tenant tenant;
   private final Holdings holdings;
+  private final BuildGate gate;
   private final WakingClock clock;
   private final Election election;
   private final Uplink uplink;
@@ -58,7 +59,8 @@ final class Attendance {
   private long sampledAtMs = Pace.NEVER;
   private long summonedAtMs = Pace.NEVER;
 
-  Attendance(Parts parts, Tenant tenant, Holdings holdings) {
+  Attendance(Parts parts, Tenant tenant, Holdings holdings, BuildGate gate) {
+    this.gate = gate;
     this.parts = parts;
     this.loop = parts.loop();
     this.self = parts.self().address();
@@ -159,6 +161,7 @@ final class Attendance {
             parts.directory(),
             parts.settings(),
             chart,
+            gate,
             election.highestEpoch());
     coordinator = reign;
     reign.start(election.missing());
@@ -253,6 +256,7 @@ final class Attendance {
         chart.known(),
         news,
         draining,
+        !gate.problem().isEmpty(),
         tenant.stalled(),
         deaf,
         loads,

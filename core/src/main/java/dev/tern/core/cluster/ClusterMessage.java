@@ -18,6 +18,7 @@ sealed interface ClusterMessage extends Message {
    *
    * @param news a topology that the host heard of before the coordinator did
    * @param deaf whether the host has long heard from nobody
+   * @param unadmitted whether its build is refused, or has long waited to be recorded
    * @param loads about once a second, else empty
    * @param wanted other regions of which the host's own pings bring no word
    */
@@ -26,6 +27,7 @@ sealed interface ClusterMessage extends Message {
       Known known,
       News news,
       boolean draining,
+      boolean unadmitted,
       boolean stalled,
       boolean deaf,
       List<Load> loads,
@@ -36,6 +38,7 @@ sealed interface ClusterMessage extends Message {
           Member.read(in),
           Known.read(in),
           News.read(in),
+          in.readBoolean(),
           in.readBoolean(),
           in.readBoolean(),
           in.readBoolean(),
@@ -52,7 +55,7 @@ sealed interface ClusterMessage extends Message {
       from.write(out);
       known.write(out);
       news.write(out);
-      out.writeBoolean(draining).writeBoolean(stalled).writeBoolean(deaf);
+      out.writeBoolean(draining).writeBoolean(unadmitted).writeBoolean(stalled).writeBoolean(deaf);
       out.writeList(loads, Load::write).writeList(wanted, Known::write);
     }
   }

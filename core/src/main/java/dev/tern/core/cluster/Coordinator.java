@@ -82,6 +82,7 @@ final class Coordinator {
       Directory directory,
       MembershipSettings settings,
       Chart chart,
+      BuildGate gate,
       long epochHeardOf) {
     this.loop = loop;
     this.clock = clock;
@@ -90,7 +91,7 @@ final class Coordinator {
     this.systemShard = new SystemShard(loop, clock, store);
     this.roll = new Roll(clock);
     this.stallJudge = new StallJudge(clock, store, roll);
-    this.registrar = new Registrar(clock, directory, settings, chart, roll);
+    this.registrar = new Registrar(clock, directory, settings, chart, roll, gate);
     this.startedAtMs = clock.nowMs();
     this.epochHeardOf = epochHeardOf;
   }

@@ -29,7 +29,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
   private static final long UNKNOWN_MS = Integer.MAX_VALUE;
 
   /** What exists only once there is a tenant. */
-  private record Running(Holdings holdings, Attendance attendance) {}
+  private record Running(Holdings holdings, Attendance attendance, BuildGate gate) {}
 
   private final Loop loop;
   private final Member self;
@@ -50,14 +50,27 @@ public final class Membership extends ChartedRoutes implements Cluster {
         new Attendance.Parts(loop, network, store, directory, settings, self, chart, abroad);
   }
 
-  /** Joins the region and starts to direct the tenant. */
+  /** As {@link #start(Tenant, NodeBuild)}, in a process that remembers no build. */
   public void start(Tenant tenant) {
+    start(tenant, NodeBuild.UNREMEMBERED);
+  }
+
+  /** Joins the region, and starts to direct the tenant once its build is admitted. */
+  public void start(Tenant tenant, NodeBuild build) {
     if (running != null) {
       throw new IllegalStateException(
           "This host has already started. Make a new Membership for each run.");
     }
     Holdings holdings = new Holdings(loop, parts.network(), self, tenant);
-    Running started = new Running(holdings, new Attendance(parts, tenant, holdings));
+    BuildGate gate =
+        new BuildGate(
+            loop,
+            parts.directory(),
+            chart,
+            tenant.schema(),
+            build,
+            () -> holdings.apply(chart.assignment()));
+    Running started = new Running(holdings, new Attendance(parts, tenant, holdings, gate), gate);
     running = started;
     parts.network().listen(Protocol.CLUSTER, (from, in) -> receive(started, from, in));
     parts.network().onDisconnect(started.attendance()::disconnected);
@@ -68,7 +81,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
    * Gives this host's shards to others and takes no more. {@code done} runs within five seconds.
    */
   public void drain(Runnable done) {
-    if (running instanceof Running(Holdings holdings, Attendance attendance)) {
+    if (running instanceof Running(Holdings holdings, Attendance attendance, _)) {
       attendance.drain();
       new Drain(loop, holdings, attendance::noVacancy, done).poll();
     } else {
@@ -81,7 +94,9 @@ public final class Membership extends ChartedRoutes implements Cluster {
    * and has come to serve all its shards. Shards that arrive later do not make it flicker.
    */
   public boolean ready() {
-    if (running == null || !chart.assignment().members().contains(self)) {
+    if (running == null
+        || !running.gate().admitted()
+        || !chart.assignment().members().contains(self)) {
       servedAll = false;
       return false;
     }
@@ -106,7 +121,14 @@ public final class Membership extends ChartedRoutes implements Cluster {
         running != null && running.attendance().draining(),
         isolated(),
         left ? Limits.SHARDS : office == null ? 0 : office.emptiedShards(),
-        office == null || office.problem().isEmpty() ? null : office.problem());
+        problem(office));
+  }
+
+  private @Nullable String problem(@Nullable Office office) {
+    if (running != null && !running.gate().problem().isEmpty()) {
+      return running.gate().problem();
+    }
+    return office == null || office.problem().isEmpty() ? null : office.problem();
   }
 
   private List<MembershipStatus.Host> hosts() {
@@ -235,13 +257,15 @@ public final class Membership extends ChartedRoutes implements Cluster {
 
   @Override
   void chartChanged(Known before) {
-    if (running instanceof Running(Holdings holdings, Attendance attendance)) {
+    if (running instanceof Running(Holdings holdings, Attendance attendance, BuildGate gate)) {
       Report report = attendance.report(before);
       attendance.chartChanged(report);
       watchers.tell(report);
       abroad.chartChanged();
       if (topology().lost(region())) {
         holdings.close();
+      } else if (!gate.admitted()) {
+        gate.judge();
       } else if (report.news().assignment() != null) {
         holdings.apply(chart.assignment());
       }

@@ -40,6 +40,7 @@ final class Registrar {
   private final MembershipSettings settings;
   private final Chart chart;
   private final Roll roll;
+  private final BuildGate gate;
   private final BitSet emptied = new BitSet();
   private boolean busy;
   private long nextAtMs = Pace.NEVER;
@@ -47,7 +48,13 @@ final class Registrar {
   private int stuckShard = NO_SHARD;
 
   Registrar(
-      WakingClock clock, Directory directory, MembershipSettings settings, Chart chart, Roll roll) {
+      WakingClock clock,
+      Directory directory,
+      MembershipSettings settings,
+      Chart chart,
+      Roll roll,
+      BuildGate gate) {
+    this.gate = gate;
     this.clock = clock;
     this.directory = directory;
     this.settings = settings;
@@ -98,12 +105,13 @@ final class Registrar {
     }
     Region own = entryOf(topology, token);
     Region wanted = own == null ? application(topology, token) : amendment(topology, own);
-    if (wanted == null) {
+    // A region that could not serve must not join, or the directory would count on its vote.
+    if (wanted == null || gate.refused()) {
       directory.topology(result -> answered(result, POLL_MS));
     } else {
       // Founding regions race for each version, and the losers should try again at once.
       directory.propose(
-          topology.with(wanted),
+          gate.recordedIn(topology.with(wanted)),
           result -> answered(result, result instanceof Result.Ok ? 0 : RETRY_MS));
     }
   }

@@ -37,6 +37,7 @@ final class Roll {
     boolean relayed;
     boolean disconnected;
     boolean draining;
+    boolean unadmitted;
     boolean stalled;
     long stalledAtMs;
     long benchedUntilMs = Pace.NEVER;
@@ -123,6 +124,7 @@ final class Roll {
     entry.relayed = relayed;
     entry.disconnected = false;
     entry.draining |= heartbeat.draining();
+    entry.unadmitted = heartbeat.unadmitted();
     entry.stalled = heartbeat.stalled();
   }
 
@@ -189,7 +191,9 @@ final class Roll {
   /** The hosts that may be given shards. Benched ones count only if there is no other. */
   List<Address> takers() {
     List<Entry> willing =
-        entries.values().stream().filter(entry -> entry.answered && !entry.draining).toList();
+        entries.values().stream()
+            .filter(entry -> entry.answered && !entry.draining && !entry.unadmitted)
+            .toList();
     List<Entry> fit = willing.stream().filter(entry -> !benched(entry)).toList();
     return (fit.isEmpty() ? willing : fit).stream().map(Entry::address).toList();
   }

@@ -1,5 +1,7 @@
 package dev.tern.core.cluster;
 
+import dev.tern.core.schema.Schema;
+
 /** The shards of one host, as membership directs them. */
 public interface Tenant {
   /**
@@ -31,6 +33,11 @@ public interface Tenant {
   /** What has long kept the shard from being emptied, in words for an operator; or nothing. */
   default String obstacle(int shard) {
     return "";
+  }
+
+  /** What its build stores. It is given no shard until the cluster has admitted that. */
+  default Schema schema() {
+    return Schema.EMPTY;
   }
 
   /** Whether this host's commits have stopped going through. */

@@ -3,14 +3,18 @@ package dev.tern.core.directory;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
+import dev.tern.core.schema.SchemaHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Every region that has ever joined, in order of id. At most one is leaving at a time. */
-public record Topology(long version, List<Region> regions) {
-  public static final Topology EMPTY = new Topology(0, List.of());
+/**
+ * Every region that has ever joined, in order of id. At most one is leaving at a time. With them
+ * goes what all regions must know of the builds that have been deployed.
+ */
+public record Topology(long version, List<Region> regions, SchemaHistory schemas) {
+  public static final Topology EMPTY = new Topology(0, List.of(), SchemaHistory.NONE);
 
   public static final int FIRST_REGION = 1;
 
@@ -198,7 +202,8 @@ public record Topology(long version, List<Region> regions) {
         1,
         IntStream.rangeClosed(FIRST_REGION, regions)
             .mapToObj(id -> new Region(id, "former-" + id, Standing.LOST, 0, List.of()))
-            .toList());
+            .toList(),
+        SchemaHistory.NONE);
   }
 
   /** The next version, in which this entry is added, or replaces the one with its id. */
@@ -209,11 +214,17 @@ public record Topology(long version, List<Region> regions) {
     } else {
       next.set(region.id() - 1, region);
     }
-    return new Topology(version + 1, List.copyOf(next));
+    return new Topology(version + 1, List.copyOf(next), schemas);
+  }
+
+  /** The next version, with this history. */
+  public Topology withSchemas(SchemaHistory next) {
+    return new Topology(version + 1, regions, next);
   }
 
   public static Topology read(Input in) {
-    return new Topology(in.readVarLong(), in.readList(Topology::readRegion));
+    return new Topology(
+        in.readVarLong(), in.readList(Topology::readRegion), SchemaHistory.read(in));
   }
 
   private static Region readRegion(Input in) {
@@ -229,6 +240,7 @@ public record Topology(long version, List<Region> regions) {
 
   public void write(Output out) {
     out.writeVarLong(version).writeList(regions, Topology::writeRegion);
+    schemas.write(out);
   }
 
   private static void writeRegion(Region region, Output out) {

@@ -110,10 +110,15 @@ final class Letterbox {
     return letters;
   }
 
-  /** A letter for a method that this build lacks waits for one that has it, as in an upgrade. */
+  /**
+   * A letter for a method that this build lacks waits for one that has it, as in an upgrade. If the
+   * method was dropped it has its turn, and is rejected.
+   */
   boolean canOpen(int method) {
     boolean known =
-        type.method(method) instanceof ActorMethod it && it.kind() == ActorMethod.Kind.UPDATE;
+        type.method(method) instanceof ActorMethod it
+            ? it.kind() == ActorMethod.Kind.UPDATE
+            : type.hasDropped(method);
     if (!known) {
       LOG.warn(
           "a letter awaits an update that this build of {} lacks; deploy one that has it",

@@ -19,6 +19,7 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.recovery.Desk;
 import dev.tern.core.recovery.RecoveryMessage;
+import dev.tern.core.schema.Schema;
 import dev.tern.core.shard.Budget;
 import dev.tern.core.shard.Chores;
 import dev.tern.core.shard.Outbox;
@@ -183,6 +184,11 @@ public final class Host implements Tenant {
   @Override
   public String obstacle(int shard) {
     return slots.serving(shard) instanceof Tenancy tenancy ? tenancy.obstacle() : "";
+  }
+
+  @Override
+  public Schema schema() {
+    return catalog.schema();
   }
 
   @Override

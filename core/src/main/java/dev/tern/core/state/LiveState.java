@@ -132,7 +132,7 @@ public final class LiveState {
 
   /** Whether the update names a method that only another build has. */
   public boolean lacks(Update update) {
-    return type.method(update.method()) == null;
+    return type.method(update.method()) == null && !type.hasDropped(update.method());
   }
 
   public long version() {

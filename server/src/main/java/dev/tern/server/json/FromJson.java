@@ -58,11 +58,11 @@ final class FromJson {
         writePrimitive(primitive, value);
       }
       case Shape.ArrayOf(Primitive element) -> writeArray(element, value);
-      case Shape.EnumOf(_, List<String> constants) -> {
+      case Shape.EnumOf(_, List<String> constants, List<String> storedNames, _) -> {
         if (!value.isTextual() || !constants.contains(value.textValue())) {
           throw mismatch("one of " + constants, value);
         }
-        Codecs.STRING.write(value.textValue(), out, 0);
+        Codecs.STRING.write(storedNames.get(constants.indexOf(value.textValue())), out, 0);
       }
       case Shape.Struct struct -> writeStruct(struct, value);
       case Shape.ListOf(Shape element) -> writeElements(element, value);

@@ -42,7 +42,7 @@ final class JsonSchemas {
           element == Primitive.BYTE
               ? type("string").put("contentEncoding", "base64")
               : array(of(element));
-      case Shape.EnumOf(_, List<String> constants) -> {
+      case Shape.EnumOf(_, List<String> constants, _, _) -> {
         ObjectNode choice = type("string");
         constants.forEach(choice.putArray("enum")::add);
         yield choice;

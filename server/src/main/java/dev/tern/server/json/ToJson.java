@@ -63,7 +63,9 @@ record ToJson(Input in, JsonGenerator json) {
   /** Reads a value that can be the name in an object. */
   private String text(Shape shape) {
     Object value =
-        switch (shape) {
+        switch (shape.bare()) {
+          case Shape.EnumOf it ->
+              Codecs.STRING.read(in, 0) instanceof String stored ? it.constantOf(stored) : null;
           case Shape.Boxed(Primitive primitive) ->
               Sizes.read(in) == Sizes.NULL ? null : whole(primitive);
           case Shape.Scalar.INSTANT -> Codecs.INSTANT.read(in, 0);
@@ -126,9 +128,9 @@ record ToJson(Input in, JsonGenerator json) {
         // The actor's host runs a newer version of the application than this node.
         Field.skip(tag, in);
       } else {
-        field.readHeader(tag, in);
+        Input value = field.open(tag, in);
         json.writeFieldName(field.name());
-        copy(field.shape(), depth + 1);
+        (value == in ? this : new ToJson(value, json)).copy(field.shape(), depth + 1);
       }
     }
     json.writeEndObject();

@@ -99,7 +99,7 @@ public final class TypeScriptTypes {
       case Shape.Boxed(Primitive primitive) -> type(primitive);
       case Shape.ArrayOf(Primitive element) ->
           element == Primitive.BYTE ? "string" : array(element);
-      case Shape.EnumOf(_, List<String> constants) ->
+      case Shape.EnumOf(_, List<String> constants, _, _) ->
           constants.isEmpty()
               ? "never"
               : constants.stream().map(TypeScriptTypes::quote).collect(joining(" | "));

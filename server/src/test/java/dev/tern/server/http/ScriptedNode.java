@@ -10,6 +10,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.schema.SchemaHistory;
 import dev.tern.lanternfall.probe.MultiLogType;
 import dev.tern.lanternfall.probe.SingleLogType;
 import dev.tern.server.Loopback;
@@ -94,7 +95,9 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   @Override
   public Topology topology() {
     return new Topology(
-        1, List.of(new Topology.Region(1, "east", Topology.Standing.ACTIVE, 0, List.of())));
+        1,
+        List.of(new Topology.Region(1, "east", Topology.Standing.ACTIVE, 0, List.of())),
+        SchemaHistory.NONE);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
+import dev.tern.core.schema.SchemaHistory;
 import dev.tern.store.raft.StoreSettings.Node;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,8 +72,8 @@ class DirectoryIT {
 
     assertThat(claim(caller, ANA, 2)).isEqualTo(new Location(3, 3));
     Topology first = admit(caller, "a");
-    assertThat(propose(caller, new Topology(1, List.of()))).isEqualTo(first);
-    assertThat(propose(caller, new Topology(3, List.of()))).isEqualTo(first);
+    assertThat(propose(caller, new Topology(1, List.of(), SchemaHistory.NONE))).isEqualTo(first);
+    assertThat(propose(caller, new Topology(3, List.of(), SchemaHistory.NONE))).isEqualTo(first);
   }
 
   @Test
@@ -117,7 +118,7 @@ class DirectoryIT {
         () -> memberRegions(caller).equals(List.of("east", "home", "west")));
     List<Region> regions = new ArrayList<>(latest(caller).regions());
     regions.set(0, new Region(1, "home", Standing.LEAVING, 2, List.of()));
-    propose(caller, new Topology(4, regions));
+    propose(caller, new Topology(4, regions, SchemaHistory.NONE));
     rig.eventually(
         "none at home", () -> memberRegions(caller).equals(List.of("east", "east", "west")));
     for (Node node : home) {
@@ -138,7 +139,8 @@ class DirectoryIT {
     Topology next =
         new Topology(
             before.version() + 1,
-            Stream.concat(before.regions().stream(), Stream.of(added)).toList());
+            Stream.concat(before.regions().stream(), Stream.of(added)).toList(),
+            SchemaHistory.NONE);
     assertThat(propose(caller, next)).isEqualTo(next);
     return next;
   }

@@ -28,6 +28,7 @@ public final class SimCluster {
   private final List<SimRegion> regions = new ArrayList<>();
 
   Catalog catalog;
+  boolean checksBuilds = true;
   List<Rule> rules = List.of();
   Pass pass = Pass.OPEN;
   int formerRegions;
@@ -61,6 +62,16 @@ public final class SimCluster {
   /** Gives these actor types to every node that starts from now on. */
   public void deploy(Catalog build) {
     catalog = build;
+    checksBuilds = true;
+  }
+
+  /**
+   * The same, but each node takes it for the build that it last served with, and so is admitted
+   * whatever it lacks. That is how a node which an upgrade has left behind meets newer data.
+   */
+  public void deployUnchecked(Catalog build) {
+    catalog = build;
+    checksBuilds = false;
   }
 
   /**

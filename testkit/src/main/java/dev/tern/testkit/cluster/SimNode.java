@@ -4,6 +4,7 @@ import dev.tern.core.access.Policy;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipSettings;
 import dev.tern.core.cluster.MembershipStatus;
+import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.host.Host;
 import dev.tern.core.host.HostSettings;
@@ -27,6 +28,11 @@ public final class SimNode {
   private final String zone;
   private final List<Run> loops = new ArrayList<>();
   private SimProcess process;
+
+  /** As the mark in a node's data folder. */
+  private long lastServed;
+
+  private String refusal = "";
 
   SimNode(SimRegion region, String name, String zone) {
     this.region = region;
@@ -66,6 +72,9 @@ public final class SimNode {
     }
     process = newProcess();
     loops.clear();
+    refusal = "";
+    NodeBuild build =
+        new MarkedBuild(cluster.checksBuilds ? lastServed : cluster.catalog.schema().fingerprint());
     for (int i = 0; i < region.shape.loops(); i++) {
       Loop loop = process.newLoop();
       Internet.Endpoint network = cluster.internet.bind(process, address(i));
@@ -94,8 +103,18 @@ public final class SimNode {
                       .withThresholds(cluster.thresholds)));
       cluster.stats.add(host.stats());
       loops.add(new Run(loop, network, membership));
-      loop.execute(() -> membership.start(host));
+      loop.execute(() -> membership.start(host, build));
     }
+  }
+
+  /** Why its last run ended itself without serving, or nothing. */
+  public String refusal() {
+    return refusal;
+  }
+
+  /** As if its next run were on an empty disk. */
+  public void forgetBuild() {
+    lastServed = 0;
   }
 
   /** Kills the process. Its peers hear their connections break. */
@@ -138,5 +157,29 @@ public final class SimNode {
 
   private SimProcess newProcess() {
     return new SimProcess(cluster.world, region.name(), name, SimProcess.Role.NODE);
+  }
+
+  private final class MarkedBuild implements NodeBuild {
+    private final long marked;
+
+    MarkedBuild(long marked) {
+      this.marked = marked;
+    }
+
+    @Override
+    public boolean lastServed(long fingerprint) {
+      return fingerprint == marked;
+    }
+
+    @Override
+    public void admitted(long fingerprint) {
+      lastServed = fingerprint;
+    }
+
+    @Override
+    public void refused(String objection) {
+      refusal = objection;
+      stop();
+    }
   }
 }

@@ -65,9 +65,9 @@ final class Scenario {
     return client;
   }
 
-  /** Crashes every node, and starts it again with another build. */
+  /** Crashes every node, and starts it again with another build, whatever that lacks. */
   void deploy(Catalog build) {
-    cluster.deploy(build);
+    cluster.deployUnchecked(build);
     cluster.nodes().forEach(SimNode::crash);
     cluster.nodes().forEach(SimNode::start);
     assertThat(cluster.awaitReady(10_000)).isTrue();

@@ -149,7 +149,7 @@ final class UpgradeTest {
   }
 
   private void deploy(SimRegion region, Catalog build) {
-    scenario.cluster.deploy(build);
+    scenario.cluster.deployUnchecked(build);
     region.nodes().forEach(SimNode::crash);
     region.nodes().forEach(SimNode::start);
     scenario.world.runForMs(15_000);

@@ -8,6 +8,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.codec.Shape;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,11 @@ public record Build(Instances instances) implements ActorType<Wayward> {
   @Override
   public @Nullable ActorMethod method(int id) {
     return methods().stream().filter(it -> it.id() == id).findAny().orElse(null);
+  }
+
+  @Override
+  public Shape.Struct state() {
+    return TYPE.state();
   }
 
   @Override

@@ -15,11 +15,11 @@ public final class EnumCodec<E extends Enum<E>> implements Codec<E> {
   private final E[] constants;
   private final byte[][] names;
 
-  public EnumCodec(String name, E[] constants) {
+  public EnumCodec(String name, E[] constants, List<String> storedNames, List<String> dropped) {
     List<String> spelled = Arrays.stream(constants).map(Enum::name).toList();
-    this.shape = new Shape.EnumOf(name, spelled);
+    this.shape = new Shape.EnumOf(name, spelled, storedNames, dropped);
     this.constants = constants;
-    this.names = spelled.stream().map(each -> each.getBytes(UTF_8)).toArray(byte[][]::new);
+    this.names = storedNames.stream().map(each -> each.getBytes(UTF_8)).toArray(byte[][]::new);
   }
 
   @Override

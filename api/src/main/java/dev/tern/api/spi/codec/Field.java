@@ -8,15 +8,22 @@ import java.util.Arrays;
 /**
  * One field of a struct, and the header that goes before its value.
  *
- * @param tag 24 bits of the name's hash, then the first byte of the type's signature
+ * @param storedName the name that it was first deployed under
+ * @param tag 24 bits of the stored name's hash, then the first byte of the type's signature
  * @param typeArguments the rest of the signature, which is empty for most types
  */
-public record Field(String owner, String name, Shape shape, int tag, byte[] typeArguments) {
+public record Field(
+    String owner, String name, String storedName, Shape shape, int tag, byte[] typeArguments) {
 
   public static Field of(String owner, String name, Shape shape) {
+    return of(owner, name, name, shape);
+  }
+
+  public static Field of(String owner, String name, String storedName, Shape shape) {
     byte[] signature = Signatures.write(shape, new Output()).toBytes();
-    int tag = idOf(name) << 8 | signature[0];
-    return new Field(owner, name, shape, tag, Arrays.copyOfRange(signature, 1, signature.length));
+    int tag = idOf(storedName) << 8 | signature[0];
+    return new Field(
+        owner, name, storedName, shape, tag, Arrays.copyOfRange(signature, 1, signature.length));
   }
 
   /** What stands for a field of this name. */
@@ -42,23 +49,42 @@ public record Field(String owner, String name, Shape shape, int tag, byte[] type
     }
   }
 
-  /** Reads the header that follows {@code storedTag}, and fails if the field's type has changed. */
-  public void readHeader(int storedTag, Input in) {
+  /**
+   * Reads the header that follows {@code storedTag}, and returns where to read the value from. That
+   * is the same input, unless numbers were stored in another width and have been converted.
+   *
+   * @throws Malformed if the field's type has changed in any other way
+   */
+  public Input open(int storedTag, Input in) {
     int start = in.position();
-    int available = in.remaining();
     boolean same = storedTag == tag;
     for (int i = 0; same && i < typeArguments.length; i++) {
       same = in.readByte() == typeArguments[i];
     }
-    if (!same) {
-      throw changedType(storedTag, new Input(in.array(), start, available));
-    }
+    return same ? in : convert(storedTag, start, in);
   }
 
-  private Malformed changedType(int storedTag, Input signature) {
-    Shape stored = Signatures.read(storedTag & 0xFF, signature, 0);
+  private Input convert(int storedTag, int start, Input in) {
+    Input rest = new Input(in.array(), start, in.position() - start + in.remaining());
+    Shape stored = Signatures.read(storedTag & 0xFF, rest, 0);
+    if (!Widening.convertible(stored, shape)) {
+      throw changedType(stored, "; restore its type, or give it a new name");
+    }
+    Output converted = new Output();
+    try {
+      Widening.convert(stored, shape, rest, converted);
+    } catch (ArithmeticException e) {
+      throw changedType(stored, ", and " + e.getMessage() + "; restore the wider type");
+    }
+    in.skip(rest.position() - in.position());
+    Input value = new Input(converted.array(), 0, converted.size());
+    value.setUnknownFields(UnknownFields.keptWith(in));
+    return value;
+  }
+
+  private Malformed changedType(Shape stored, String ending) {
     return new Malformed(
-        "%s.%s was written as %s but is now %s; restore its type, or give it a new name"
-            .formatted(owner, name, stored.describe(), shape.describe()));
+        "%s.%s was written as %s but is now %s%s"
+            .formatted(owner, name, stored.describe(), shape.describe(), ending));
   }
 }

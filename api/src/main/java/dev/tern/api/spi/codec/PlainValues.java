@@ -23,7 +23,8 @@ public final class PlainValues {
       case Shape.Scalar.INSTANT -> Codecs.INSTANT.read(in, 0);
       case Shape.Scalar.DURATION -> Codecs.DURATION.read(in, 0);
       case Shape.Scalar.UUID -> Codecs.UNIQUE_ID.read(in, 0);
-      case Shape.Scalar _, Shape.EnumOf _ -> Codecs.STRING.read(in, 0);
+      case Shape.EnumOf it -> it.constantOf(Codecs.STRING.read(in, 0));
+      case Shape.Scalar _ -> Codecs.STRING.read(in, 0);
       case Shape.Boxed(Primitive primitive) -> {
         Sizes.read(in);
         yield primitive(primitive, in);
@@ -90,8 +91,7 @@ public final class PlainValues {
       if (field == null) {
         Field.skip(tag, in);
       } else {
-        field.readHeader(tag, in);
-        values.put(field.name(), read(field.shape(), in, depth + 1));
+        values.put(field.name(), read(field.shape(), field.open(tag, in), depth + 1));
       }
     }
     return values;

@@ -23,6 +23,32 @@ public sealed interface Shape {
     };
   }
 
+  /** The same without {@link OrNull}, which changes no byte. */
+  default Shape bare() {
+    return this instanceof OrNull(Shape value) ? value.bare() : this;
+  }
+
+  /** What a box, an array, a collection or an {@code Optional} holds. */
+  default List<Shape> arguments() {
+    return switch (this) {
+      case Boxed(Primitive primitive) -> List.of(primitive);
+      case ArrayOf(Primitive element) -> List.of(element);
+      case ListOf(Shape element) -> List.of(element);
+      case SetOf(Shape element) -> List.of(element);
+      case MapOf(Shape key, Shape value) -> List.of(key, value);
+      case OptionalOf(Shape value) -> List.of(value);
+      case OrNull(Shape value) -> value.arguments();
+      case Primitive _, Scalar _, EnumOf _, Struct _ -> List.of();
+    };
+  }
+
+  /** Whether the two are the same but for what they hold: both lists, say, or both structs. */
+  default boolean sameKind(Shape other) {
+    return bare() instanceof Enum<?>
+        ? bare().equals(other.bare())
+        : bare().getClass() == other.bare().getClass();
+  }
+
   /** A value of fixed width that cannot be null. */
   enum Primitive implements Shape {
     VOID(0, 0),
@@ -70,11 +96,26 @@ public sealed interface Shape {
   /** A count, and the elements packed little-endian. */
   record ArrayOf(Primitive element) implements Shape {}
 
-  /** The constant's name, as a string. */
-  record EnumOf(String name, List<String> constants) implements Shape {}
+  /**
+   * The constant's stored name, as a string.
+   *
+   * @param storedNames of each of the constants, in their order
+   */
+  record EnumOf(String name, List<String> constants, List<String> storedNames, List<String> dropped)
+      implements Shape {
+    /** The name that a stored constant has now. One that only another build has keeps its own. */
+    public String constantOf(String stored) {
+      int index = storedNames.indexOf(stored);
+      return index < 0 ? stored : constants.get(index);
+    }
+  }
 
   /** A record or a plain class. Its fields are supplied lazily, as they may lead back to it. */
-  record Struct(String name, Supplier<List<Field>> fields) implements Shape {}
+  record Struct(String name, Supplier<List<Field>> fields, List<String> dropped) implements Shape {
+    public Struct(String name, Supplier<List<Field>> fields) {
+      this(name, fields, List.of());
+    }
+  }
 
   /** A count, and the elements. */
   record ListOf(Shape element) implements Shape {}

@@ -46,7 +46,7 @@ final class Signatures {
     return switch (code) {
       case BOXED -> new Shape.Boxed(primitive(in.readByte()));
       case ARRAY -> new Shape.ArrayOf(primitive(in.readByte()));
-      case ENUM -> new Shape.EnumOf("an enum", List.of());
+      case ENUM -> new Shape.EnumOf("an enum", List.of(), List.of(), List.of());
       case STRUCT -> new Shape.Struct("a record or class", List::of);
       case LIST -> new Shape.ListOf(argument(in, depth));
       case SET -> new Shape.SetOf(argument(in, depth));

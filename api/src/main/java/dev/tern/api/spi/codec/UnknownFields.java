@@ -42,11 +42,15 @@ public final class UnknownFields {
   /** Notes with the input what was passed over in reading a struct, and returns the struct. */
   public static <T> T attach(T struct, @Nullable Remainder remainder, Input in) {
     if (remainder != null) {
-      UnknownFields all = in.unknownFields() instanceof UnknownFields it ? it : new UnknownFields();
-      all.remainders.put(struct, remainder);
-      in.setUnknownFields(all);
+      keptWith(in).remainders.put(struct, remainder);
     }
     return struct;
+  }
+
+  static UnknownFields keptWith(Input in) {
+    UnknownFields all = in.unknownFields() instanceof UnknownFields it ? it : new UnknownFields();
+    in.setUnknownFields(all);
+    return all;
   }
 
   @Nullable Remainder of(Object struct) {

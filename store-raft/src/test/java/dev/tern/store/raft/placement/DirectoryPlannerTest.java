@@ -6,6 +6,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Address;
+import dev.tern.core.schema.SchemaHistory;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -71,7 +72,7 @@ class DirectoryPlannerTest {
           planner.heard(new Offer(region.name(), usable, unwanted), nowMs);
         }
       }
-      members = planner.plan(members, new Topology(1, regions), nowMs);
+      members = planner.plan(members, new Topology(1, regions, SchemaHistory.NONE), nowMs);
       assertThat(members).hasSizeGreaterThanOrEqualTo(3).doesNotHaveDuplicates();
     }
     return members.stream().map(Address::region).sorted().toList();

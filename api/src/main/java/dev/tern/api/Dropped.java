@@ -1,0 +1,25 @@
+package dev.tern.api;
+
+import java.lang.annotation.Documented;
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Lists what an actor, record, class or enum once had and has given up on purpose: a field or
+ * constant as {@code "gold"}, and an update as {@code "payRent()"}. Keep the list for good. It
+ * stops the name from being used again, which would bring old values back to life.
+ *
+ * <p>A dropped field is carried along unread. A letter, reminder or journaled update that names a
+ * dropped update is rejected. An actor that still holds a dropped constant refuses calls.
+ */
+@Documented
+@Retention(RetentionPolicy.CLASS)
+@Target(ElementType.TYPE)
+public @interface Dropped {
+  /** Drops a whole type of actor, when it marks an empty class of that name. */
+  String EVERYTHING = "*";
+
+  String[] value();
+}

@@ -1,0 +1,79 @@
+package dev.tern.cli;
+
+import dev.tern.cli.project.Project;
+import dev.tern.local.LocalCluster;
+import dev.tern.server.BuildCheck;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "check",
+    description =
+        "Say whether a build would lose or strand stored data, without deploying it. Exits with 1 if so.",
+    sortOptions = false)
+final class CheckCommand implements Callable<Integer> {
+  static final class Against {
+    @Option(names = "--dir", paramLabel = "D", description = "A local cluster's folder.")
+    @Nullable Path dir;
+
+    @Option(
+        names = "--url",
+        paramLabel = "URL",
+        description = "Any node's HTTP address. A token is taken from $TERN_TOKEN.")
+    @Nullable URI url;
+
+    @Option(
+        names = "--after",
+        paramLabel = "JAR",
+        description = "The build that it follows, if no cluster is at hand. May be repeated.")
+    List<Path> earlier = new ArrayList<>();
+  }
+
+  @Option(
+      names = "--app",
+      required = true,
+      paramLabel = "JAR",
+      description = "The new build of the actors. May be repeated.")
+  List<Path> apps = new ArrayList<>();
+
+  @ArgGroup(multiplicity = "1")
+  Against against;
+
+  @Option(
+      names = "--authority",
+      paramLabel = "PEM",
+      description = "The certificate that vouches for the node at --url.")
+  @Nullable Path authority;
+
+  @Spec CommandSpec command;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    PrintWriter out = command.commandLine().getOut();
+    check().requireFit(apps.stream().map(Project::jarOf).toList()).forEach(out::println);
+    out.println("The build keeps all that is stored.");
+    return ExitCode.OK;
+  }
+
+  private BuildCheck check() throws InterruptedException {
+    if (against.dir != null) {
+      return LocalCluster.open(against.dir).rollout().check();
+    }
+    if (against.url == null) {
+      return BuildCheck.after(against.earlier.stream().map(Project::jarOf).toList());
+    }
+    return BuildCheck.byStatus(
+        List.of(StatusCommand.fetch(NodeHttp.at(against.url, authority), "/v1/status")));
+  }
+}

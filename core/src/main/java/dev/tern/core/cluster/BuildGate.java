@@ -1,0 +1,110 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.core.schema.Schema;
+import dev.tern.core.schema.SchemaHistory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a host from its shards until its build's schema is in the topology, so that nothing is
+ * stored that the topology does not account for. The directory installs one version at a time, so
+ * of two new builds the second is judged against the first.
+ *
+ * <p>A schema that is there already needs no directory. Nor does a restart on the build that the
+ * node last served with, which is no worse than if it had never stopped.
+ */
+final class BuildGate {
+  private static final Logger LOG = LoggerFactory.getLogger(BuildGate.class);
+  private static final long RETRY_MS = 200;
+
+  /** Longer than the directory should take, and shorter than a new host waits for shards. */
+  private static final long PATIENCE_MS = 1000;
+
+  private static final String AWAITING_DIRECTORY =
+      "This build has a new schema, and serves once the directory has recorded it. If the directory cannot be reached, start the node on its last build.";
+
+  private final Loop loop;
+  private final Directory directory;
+  private final Chart chart;
+  private final Schema schema;
+  private final NodeBuild node;
+  private final Runnable opened;
+  private boolean admitted;
+  private String objection = "";
+  private boolean proposing;
+  private boolean overdue;
+
+  BuildGate(
+      Loop loop, Directory directory, Chart chart, Schema schema, NodeBuild node, Runnable opened) {
+    this.loop = loop;
+    this.directory = directory;
+    this.chart = chart;
+    this.schema = schema;
+    this.node = node;
+    this.opened = opened;
+    this.admitted = node.lastServed(schema.fingerprint());
+  }
+
+  boolean admitted() {
+    return admitted;
+  }
+
+  boolean refused() {
+    return !objection.isEmpty();
+  }
+
+  /** What keeps the host from serving for more than a moment, or nothing. */
+  String problem() {
+    return refused() || admitted || !overdue ? objection : AWAITING_DIRECTORY;
+  }
+
+  /** The same version of a topology, with this build's schema in it if that may be. */
+  Topology recordedIn(Topology next) {
+    SchemaHistory history = next.schemas();
+    return history.objection(schema).isEmpty()
+        ? new Topology(next.version(), next.regions(), history.with(schema))
+        : next;
+  }
+
+  /** Call this whenever the chart changes. */
+  void judge() {
+    Topology topology = chart.topology();
+    if (admitted || refused()) {
+      return;
+    }
+    objection = topology.schemas().objection(schema);
+    if (refused()) {
+      LOG.error("{}", objection);
+      node.refused(objection);
+    } else if (topology.schemas().includes(schema)) {
+      admitted = true;
+      topology.schemas().unusedBy(schema).forEach(it -> LOG.warn("Going back: {}.", it));
+      node.admitted(schema.fingerprint());
+      opened.run();
+    } else if (!proposing && chart.region() != 0 && !topology.gone(chart.region())) {
+      propose(topology);
+    }
+  }
+
+  private void propose(Topology last) {
+    proposing = true;
+    loop.scheduleMs(PATIENCE_MS, () -> overdue = true);
+    directory.propose(
+        last.withSchemas(last.schemas().with(schema)),
+        result -> {
+          if (result instanceof Result.Ok<Topology>(Topology standing)) {
+            chart.learn(standing);
+          }
+          loop.scheduleMs(
+              RETRY_MS,
+              () -> {
+                proposing = false;
+                judge();
+              });
+        });
+  }
+}

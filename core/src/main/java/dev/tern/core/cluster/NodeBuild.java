@@ -1,0 +1,17 @@
+package dev.tern.core.cluster;
+
+/** What the process around a host remembers of its builds, and is told of the one it runs. */
+public interface NodeBuild {
+  /** For a process that remembers nothing. */
+  NodeBuild UNREMEMBERED = new NodeBuild() {};
+
+  /** Whether the node last served with a build of this schema, so that this is only a restart. */
+  default boolean lastServed(long fingerprint) {
+    return false;
+  }
+
+  default void admitted(long fingerprint) {}
+
+  /** The host will never serve, and the node should stop. */
+  default void refused(String objection) {}
+}

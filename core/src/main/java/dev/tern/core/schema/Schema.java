@@ -1,0 +1,114 @@
+package dev.tern.core.schema;
+
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Shape;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * All of one build that stored bytes depend on, under the names that it is stored by: each type's
+ * kind and fields, and its updates, since a letter, a reminder or a journal may name any of them.
+ */
+public final class Schema {
+  /** Of a build without actors. */
+  public static final Schema EMPTY = of(List.of());
+
+  record StoredType(String name, Instances kind, Shape.Struct state, List<StoredUpdate> updates) {}
+
+  record StoredUpdate(String name, List<ActorMethod.Parameter> parameters) {}
+
+  /** Most who hold a schema only pass it on, so it is parsed when it is compared. */
+  private final byte[] bytes;
+
+  private final long fingerprint;
+
+  private Schema(byte[] bytes, long fingerprint) {
+    this.bytes = bytes;
+    this.fingerprint = fingerprint;
+  }
+
+  public static Schema of(Collection<? extends ActorType<?>> types) {
+    Output out = new Output();
+    ShapeTable shapes = new ShapeTable();
+    out.writeList(
+        types.stream().sorted(Comparator.comparing(ActorType::storedName)).toList(),
+        (type, _) -> write(type, shapes, out));
+    byte[] bytes = out.toBytes();
+    try {
+      return new Schema(
+          bytes, ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes)).getLong());
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  private static void write(ActorType<?> type, ShapeTable shapes, Output out) {
+    out.writeString(type.storedName()).writeByte(type.instances().ordinal());
+    shapes.writeStruct(type.state(), out);
+    out.writeList(
+        type.methods().stream()
+            .filter(it -> it.kind() == ActorMethod.Kind.UPDATE)
+            .sorted(Comparator.comparing(ActorMethod::storedName))
+            .toList(),
+        (update, _) ->
+            out.writeString(update.storedName())
+                .writeList(
+                    update.parameters(),
+                    (it, _) -> shapes.write(it.shape(), out.writeString(it.name()))));
+  }
+
+  /** The same for all builds that store the same, whatever their code does. */
+  public long fingerprint() {
+    return fingerprint;
+  }
+
+  List<StoredType> types() {
+    ShapeTable shapes = new ShapeTable();
+    return new Input(bytes)
+        .readList(
+            in ->
+                new StoredType(
+                    in.readString(),
+                    in.readEnum(Instances.values()),
+                    shapes.readStruct(in),
+                    in.readList(_ -> readUpdate(shapes, in))));
+  }
+
+  private static StoredUpdate readUpdate(ShapeTable shapes, Input in) {
+    return new StoredUpdate(
+        in.readString(),
+        in.readList(_ -> new ActorMethod.Parameter(in.readString(), shapes.read(in))));
+  }
+
+  static Schema read(Input in) {
+    return new Schema(in.readBytes(), in.readLong());
+  }
+
+  void write(Output out) {
+    out.writeBytes(bytes).writeLong(fingerprint);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Schema it && Arrays.equals(bytes, it.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(fingerprint);
+  }
+
+  @Override
+  public String toString() {
+    return "%016x".formatted(fingerprint);
+  }
+}

@@ -1,0 +1,200 @@
+package dev.tern.core.schema;
+
+import dev.tern.api.Dropped;
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorMethod.Parameter;
+import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.Widening;
+import dev.tern.core.schema.Schema.StoredType;
+import dev.tern.core.schema.Schema.StoredUpdate;
+import dev.tern.core.schema.ShapeTable.StructKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Finds what a build would lose or strand of the data that a recorded schema describes. Records and
+ * classes are matched by where they are held, as their own names are not stored.
+ */
+final class SchemaComparison {
+  /**
+   * One thing that stands in a build's way.
+   *
+   * @param carried whether the data only lies unused, and is whole when a build that knows it is
+   *     back
+   */
+  record Conflict(String problem, String remedy, boolean carried) {}
+
+  private final List<Conflict> conflicts = new ArrayList<>();
+  private final Set<List<StructKey>> compared = new HashSet<>();
+
+  private SchemaComparison() {}
+
+  static List<Conflict> between(Schema recorded, Schema build) {
+    SchemaComparison comparison = new SchemaComparison();
+    List<StoredType> built = build.types();
+    for (StoredType old : recorded.types()) {
+      named(built, StoredType::name, old.name())
+          .ifPresentOrElse(
+              now -> comparison.compareTypes(old, now), () -> comparison.missingType(old));
+    }
+    return comparison.conflicts;
+  }
+
+  private void missingType(StoredType old) {
+    carried(
+        "This build lacks the actor type " + old.name(),
+        "If you renamed the class, mark it @RenamedFrom(\"%1$s\"). To give its actors up, leave in its place: @Actor(Instances.%2$s) @Dropped(Dropped.EVERYTHING) class %1$s {}"
+            .formatted(old.name(), old.kind()));
+  }
+
+  private void compareTypes(StoredType old, StoredType now) {
+    if (old.kind() == Instances.MULTI && now.kind() == Instances.SINGLE) {
+      stranded(
+          old.name() + " is stored as multi-instance, and this build makes it single-instance",
+          "Its copies may hold updates, so keep it Instances.MULTI, or add a type of another name");
+    }
+    compareStructs(old.name(), old.state(), now.state());
+    for (StoredUpdate update : old.updates()) {
+      String path = old.name() + "." + update.name();
+      Optional<StoredUpdate> same = named(now.updates(), StoredUpdate::name, update.name());
+      if (same.isPresent()) {
+        compareParameters(path, update.parameters(), same.get().parameters());
+      } else if (!drops(now.state().dropped(), update.name() + "()")) {
+        carried(
+            "This build lacks the update %s, which letters, reminders and journals may name"
+                .formatted(path),
+            "If you renamed it, mark it @RenamedFrom(\"%1$s\"). To have them rejected, mark %2$s @Dropped(\"%1$s()\")"
+                .formatted(update.name(), now.state().name()));
+      }
+    }
+  }
+
+  /** Arguments are bare values in a row, so not even a number among them can be widened. */
+  private void compareParameters(String path, List<Parameter> old, List<Parameter> now) {
+    List<String> oldNames = old.stream().map(Parameter::name).toList();
+    boolean same = old.size() == now.size();
+    for (int i = 0; same && i < old.size(); i++) {
+      int wasAt = oldNames.indexOf(now.get(i).name());
+      same = (wasAt == i || wasAt < 0) && fits(old.get(i).shape(), now.get(i).shape(), false);
+    }
+    if (!same) {
+      stranded(
+          "Letters, reminders and journals may hold arguments for %s(%s), and this build takes (%s)"
+              .formatted(path, describe(old), describe(now)),
+          "Keep its parameters as they were, and add an update of another name");
+      return;
+    }
+    for (int i = 0; i < old.size(); i++) {
+      compareContents(path + "(" + old.get(i).name() + ")", old.get(i).shape(), now.get(i).shape());
+    }
+  }
+
+  private void compareStructs(String path, Shape.Struct old, Shape.Struct now) {
+    if (!compared.add(List.of(new StructKey(old), new StructKey(now)))) {
+      return;
+    }
+    compareDrops(path, now.name(), old.dropped(), now.dropped());
+    for (Field field : old.fields().get()) {
+      String at = path + "." + field.name();
+      Optional<Field> same = named(now.fields().get(), Field::name, field.name());
+      if (same.isPresent()) {
+        compareFields(at, field, same.get());
+      } else if (!drops(now.dropped(), field.name())) {
+        carried(
+            "This build lacks the field %s, which is stored as %s"
+                .formatted(at, field.shape().describe()),
+            "If you renamed it, mark the new field @RenamedFrom(\"%1$s\"). To give its values up, mark %2$s @Dropped(\"%1$s\")"
+                .formatted(field.name(), now.name()));
+      }
+    }
+  }
+
+  private void compareFields(String path, Field old, Field now) {
+    if (fits(old.shape(), now.shape(), true)) {
+      compareContents(path, old.shape(), now.shape());
+    } else {
+      stranded(
+          "%s is stored as %s, and this build reads it as %s"
+              .formatted(path, old.shape().describe(), now.shape().describe()),
+          "A number may be widened, as from int to long, but no other type may change. Keep the field as it is stored, add one of another name, and move the value over in an update; or, to give its values up, remove it and mark %s @Dropped(\"%s\")"
+              .formatted(now.owner(), old.name()));
+    }
+  }
+
+  /** Whether the outsides agree; what lies within structs and enums is compared afterwards. */
+  private static boolean fits(Shape old, Shape now, boolean widening) {
+    if (old instanceof Shape.Primitive from && now instanceof Shape.Primitive to) {
+      return widening ? Widening.widens(from, to) : from == to;
+    }
+    boolean same = old.sameKind(now);
+    for (int i = 0; same && i < old.arguments().size(); i++) {
+      same = fits(old.arguments().get(i), now.arguments().get(i), widening);
+    }
+    return same;
+  }
+
+  private void compareContents(String path, Shape old, Shape now) {
+    if (old instanceof Shape.Struct from && now instanceof Shape.Struct to) {
+      compareStructs(path, from, to);
+    } else if (old instanceof Shape.EnumOf from && now instanceof Shape.EnumOf to) {
+      compareEnums(path, from, to);
+    }
+    for (int i = 0; i < old.arguments().size(); i++) {
+      compareContents(path, old.arguments().get(i), now.arguments().get(i));
+    }
+  }
+
+  private void compareEnums(String path, Shape.EnumOf old, Shape.EnumOf now) {
+    compareDrops(path, now.name(), old.dropped(), now.dropped());
+    for (String constant : old.constants()) {
+      if (!now.constants().contains(constant) && !drops(now.dropped(), constant)) {
+        stranded(
+            "%s may hold the constant %s, which this build's %s lacks"
+                .formatted(path, constant, now.name()),
+            "If you renamed it, mark the new constant @RenamedFrom(\"%1$s\"). Otherwise keep it; or, if nothing holds it any more, mark %2$s @Dropped(\"%1$s\")"
+                .formatted(constant, now.name()));
+      }
+    }
+  }
+
+  /** The compiler sees to it that a name which is still listed is not in use. */
+  private void compareDrops(String path, String owner, List<String> old, List<String> now) {
+    for (String name : old) {
+      if (!drops(now, name)) {
+        carried(
+            "%s dropped \"%s\", of which data may remain, and this build no longer says so"
+                .formatted(path, name),
+            "Keep @Dropped(\"%s\") on %s, and give anything new another name"
+                .formatted(name, owner));
+      }
+    }
+  }
+
+  private static boolean drops(List<String> dropped, String name) {
+    return dropped.contains(name) || dropped.contains(Dropped.EVERYTHING);
+  }
+
+  private static <T> Optional<T> named(List<T> all, Function<T, String> nameOf, String name) {
+    return all.stream().filter(it -> nameOf.apply(it).equals(name)).findFirst();
+  }
+
+  private static String describe(List<Parameter> parameters) {
+    return parameters.stream()
+        .map(it -> it.shape().describe() + " " + it.name())
+        .collect(Collectors.joining(", "));
+  }
+
+  private void carried(String problem, String remedy) {
+    conflicts.add(new Conflict(problem, remedy, true));
+  }
+
+  private void stranded(String problem, String remedy) {
+    conflicts.add(new Conflict(problem, remedy, false));
+  }
+}

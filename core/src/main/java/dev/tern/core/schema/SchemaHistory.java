@@ -1,0 +1,85 @@
+package dev.tern.core.schema;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.Check;
+import dev.tern.core.schema.SchemaComparison.Conflict;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What has been deployed to a cluster. It is part of the topology.
+ *
+ * @param latest accounts for all that any earlier build may have stored
+ * @param deployed the fingerprints of the schemas that have been admitted, the oldest first
+ */
+public record SchemaHistory(Schema latest, List<Long> deployed) {
+  public static final SchemaHistory NONE = new SchemaHistory(Schema.EMPTY, List.of());
+
+  /** How many changes of the schema a cluster can go back. */
+  private static final int MOST_REMEMBERED = 256;
+
+  /** Whether a build of this schema has been admitted before. */
+  public boolean includes(Schema build) {
+    return deployed.contains(build.fingerprint());
+  }
+
+  /**
+   * Why the build must not serve, with each way out, or nothing if it may. To go back to a build
+   * that was deployed before, it is enough that it carries along what it does not know.
+   */
+  public String objection(Schema build) {
+    boolean goingBack = includes(build);
+    String found =
+        conflicts(build)
+            .filter(it -> !(goingBack && it.carried()))
+            .map(it -> "\n- " + it.problem() + ". " + it.remedy() + ".")
+            .collect(Collectors.joining());
+    return found.isEmpty() ? "" : "The build would lose or strand stored data:" + found;
+  }
+
+  /** What would lie unused under a build that there is no objection to. */
+  public List<String> unusedBy(Schema build) {
+    return conflicts(build).map(Conflict::problem).toList();
+  }
+
+  /** This history, once a build that there is no objection to has been admitted. */
+  public SchemaHistory with(Schema build) {
+    if (includes(build)) {
+      return this;
+    }
+    Check.that(objection(build).isEmpty(), "a schema is recorded only if it keeps the last");
+    return new SchemaHistory(build, join(deployed, List.of(build.fingerprint())));
+  }
+
+  /**
+   * The history of a cluster that takes in the data of a backup, whose own history has no objection
+   * to this one's latest build.
+   */
+  public SchemaHistory afterRestoring(SchemaHistory backup) {
+    if (deployed.containsAll(backup.deployed)) {
+      return this;
+    }
+    return new SchemaHistory(
+        backup.includes(latest) ? backup.latest : latest, join(backup.deployed, deployed));
+  }
+
+  private Stream<Conflict> conflicts(Schema build) {
+    return latest.equals(build) ? Stream.of() : SchemaComparison.between(latest, build).stream();
+  }
+
+  private static List<Long> join(List<Long> older, List<Long> newer) {
+    List<Long> all = Stream.concat(older.stream(), newer.stream()).distinct().toList();
+    return List.copyOf(all.subList(Math.max(0, all.size() - MOST_REMEMBERED), all.size()));
+  }
+
+  public static SchemaHistory read(Input in) {
+    return new SchemaHistory(Schema.read(in), in.readList(Input::readLong));
+  }
+
+  public void write(Output out) {
+    latest.write(out);
+    out.writeList(deployed, (fingerprint, _) -> out.writeLong(fingerprint));
+  }
+}

@@ -1,0 +1,115 @@
+package dev.tern.core.schema;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Shape;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Writes or reads the shapes of one schema. A struct is spelled out where it first occurs, and is a
+ * number after that, since it may lead back to itself.
+ */
+final class ShapeTable {
+  private enum Kind {
+    PRIMITIVE,
+    SCALAR,
+    BOXED,
+    ARRAY,
+    ENUM,
+    STRUCT,
+    LIST,
+    SET,
+    MAP,
+    OPTIONAL
+  }
+
+  /** Generated code makes a new {@link Shape.Struct} each time, but always of the same fields. */
+  record StructKey(String name, List<Field> fields, List<String> dropped) {
+    StructKey(Shape.Struct struct) {
+      this(struct.name(), struct.fields().get(), struct.dropped());
+    }
+  }
+
+  private final Map<StructKey, Integer> written = new HashMap<>();
+  private final List<Shape.Struct> read = new ArrayList<>();
+
+  void write(Shape shape, Output out) {
+    switch (shape) {
+      case Shape.Primitive it -> begin(Kind.PRIMITIVE, out).writeByte(it.ordinal());
+      case Shape.Scalar it -> begin(Kind.SCALAR, out).writeByte(it.ordinal());
+      case Shape.Boxed it -> begin(Kind.BOXED, out).writeByte(it.primitive().ordinal());
+      case Shape.ArrayOf it -> begin(Kind.ARRAY, out).writeByte(it.element().ordinal());
+      case Shape.EnumOf it -> {
+        writeNames(it.storedNames(), begin(Kind.ENUM, out).writeString(it.name()));
+        writeNames(it.dropped(), out);
+      }
+      case Shape.Struct it -> writeStruct(it, begin(Kind.STRUCT, out));
+      case Shape.ListOf it -> write(it.element(), begin(Kind.LIST, out));
+      case Shape.SetOf it -> write(it.element(), begin(Kind.SET, out));
+      case Shape.MapOf it -> {
+        write(it.key(), begin(Kind.MAP, out));
+        write(it.value(), out);
+      }
+      case Shape.OptionalOf it -> write(it.value(), begin(Kind.OPTIONAL, out));
+      case Shape.OrNull it -> write(it.value(), out);
+    }
+  }
+
+  void writeStruct(Shape.Struct struct, Output out) {
+    Integer earlier = written.putIfAbsent(new StructKey(struct), written.size());
+    out.writeVarLong(earlier == null ? written.size() - 1 : earlier);
+    if (earlier == null) {
+      writeNames(struct.dropped(), out.writeString(struct.name()));
+      out.writeList(
+          struct.fields().get().stream().sorted(Comparator.comparing(Field::storedName)).toList(),
+          (field, _) -> write(field.shape(), out.writeString(field.storedName())));
+    }
+  }
+
+  Shape read(Input in) {
+    return switch (in.readEnum(Kind.values())) {
+      case PRIMITIVE -> in.readEnum(Shape.Primitive.values());
+      case SCALAR -> in.readEnum(Shape.Scalar.values());
+      case BOXED -> new Shape.Boxed(in.readEnum(Shape.Primitive.values()));
+      case ARRAY -> new Shape.ArrayOf(in.readEnum(Shape.Primitive.values()));
+      case ENUM -> {
+        String name = in.readString();
+        List<String> constants = in.readList(Input::readString);
+        yield new Shape.EnumOf(name, constants, constants, in.readList(Input::readString));
+      }
+      case STRUCT -> readStruct(in);
+      case LIST -> new Shape.ListOf(read(in));
+      case SET -> new Shape.SetOf(read(in));
+      case MAP -> new Shape.MapOf(read(in), read(in));
+      case OPTIONAL -> new Shape.OptionalOf(read(in));
+    };
+  }
+
+  Shape.Struct readStruct(Input in) {
+    int number = in.readVarInt();
+    if (number > read.size()) {
+      throw new Malformed("a schema refers to a struct that it has not described");
+    }
+    if (number == read.size()) {
+      String name = in.readString();
+      List<Field> fields = new ArrayList<>();
+      read.add(new Shape.Struct(name, () -> fields, in.readList(Input::readString)));
+      fields.addAll(in.readList(_ -> Field.of(name, in.readString(), read(in))));
+    }
+    return read.get(number);
+  }
+
+  private static Output begin(Kind kind, Output out) {
+    return out.writeByte(kind.ordinal());
+  }
+
+  private static void writeNames(List<String> names, Output out) {
+    out.writeList(names.stream().sorted().toList(), (name, _) -> out.writeString(name));
+  }
+}

@@ -1,0 +1,63 @@
+package dev.tern.server;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tern.api.spi.Input;
+import dev.tern.core.schema.Schema;
+import dev.tern.core.schema.SchemaHistory;
+import dev.tern.server.config.BadConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Judges a build as a node would, without starting one. */
+public final class BuildCheck {
+  private final SchemaHistory history;
+
+  private BuildCheck(SchemaHistory history) {
+    this.history = history;
+  }
+
+  /** As in a cluster that has only ever run these jars. */
+  public static BuildCheck after(List<Path> apps) {
+    return new BuildCheck(SchemaHistory.NONE.with(Apps.schemaOf(apps)));
+  }
+
+  /** By the newest that any of these nodes knows. Each is the body of {@code GET /v1/status}. */
+  public static BuildCheck byStatus(List<byte[]> statuses) {
+    long newest = 0;
+    SchemaHistory history = SchemaHistory.NONE;
+    try {
+      for (byte[] status : statuses) {
+        JsonNode topology = new ObjectMapper().readTree(status).path("region").path("topology");
+        if (topology.path("version").asLong() > newest) {
+          newest = topology.path("version").asLong();
+          history = SchemaHistory.read(new Input(topology.required("schemas").binaryValue()));
+        }
+      }
+    } catch (IOException e) {
+      throw new BadConfig("A node's status cannot be read (" + e + "). Is it a node of Tern?", e);
+    }
+    if (newest == 0) {
+      throw new BadConfig(
+          "No node has said what was deployed before, so the build cannot be checked. Try again once the cluster serves.");
+    }
+    return new BuildCheck(history);
+  }
+
+  /**
+   * Returns what would lie unused, if these jars go back to an earlier build.
+   *
+   * @throws BadConfig if they would lose or strand data
+   */
+  public List<String> requireFit(List<Path> apps) {
+    Schema build = Apps.schemaOf(apps);
+    String objection = history.objection(build);
+    if (!objection.isEmpty()) {
+      throw new BadConfig(objection);
+    }
+    return history.unusedBy(build).stream()
+        .map(it -> "Going back: " + it + ". Its data is kept, unused.")
+        .toList();
+  }
+}

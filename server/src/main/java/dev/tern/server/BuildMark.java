@@ -1,0 +1,60 @@
+package dev.tern.server;
+
+import dev.tern.core.cluster.NodeBuild;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Remembers in the data folder which schema a node last served with. All its hosts share one. */
+final class BuildMark implements NodeBuild {
+  private static final Logger LOG = LoggerFactory.getLogger(BuildMark.class);
+
+  private final DataFolder folder;
+  private final String last;
+  private final AtomicBoolean marked = new AtomicBoolean();
+  private final CompletableFuture<String> refusal = new CompletableFuture<>();
+
+  BuildMark(DataFolder folder) {
+    this.folder = folder;
+    try {
+      this.last = folder.build().orElse("");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Completes with the reason if the cluster will not have this build. */
+  CompletableFuture<String> refusal() {
+    return refusal;
+  }
+
+  @Override
+  public boolean lastServed(long fingerprint) {
+    return last.equals(Long.toHexString(fingerprint));
+  }
+
+  @Override
+  public void admitted(long fingerprint) {
+    if (!marked.getAndSet(true)) {
+      Thread.ofPlatform().name("tern-build-mark").start(() -> mark(fingerprint));
+    }
+  }
+
+  @Override
+  public void refused(String objection) {
+    refusal.complete(objection);
+  }
+
+  private void mark(long fingerprint) {
+    try {
+      folder.markBuild(Long.toHexString(fingerprint));
+    } catch (IOException e) {
+      LOG.warn(
+          "Cannot note the build in the data folder ({}); it is checked again at the next start",
+          e.toString());
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.schema.Schema;
+import dev.tern.core.schema.SchemaHistory;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which builds may follow which. Text before {@code ::} annotates the actor's class. */
+final class SchemaHistoryTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          long gold;  | long coins;                       | Hero.gold, which is stored as long. If you renamed it, mark the new field @RenamedFrom("gold")
+          long gold;  | transient long gold;              | mark Hero @Dropped("gold")
+          long gold;  | @RenamedFrom("glod") long coins;  | lacks the field Hero.gold
+          long gold;  | String gold;                      | Hero.gold is stored as long, and this build reads it as String
+          long gold;  | int gold;                         | stored as long, and this build reads it as int
+          long gold;  | double gold;                      | stored as long, and this build reads it as double
+          long gold;  | Long gold;                        | stored as long, and this build reads it as boxed long
+          List<String> tags;        | Set<String> tags;         | Hero.tags is stored as List<String>
+          Map<String, long[]> runs; | Map<String, int[]> runs;  | Hero.runs is stored as Map<String, long[]>
+          record Pet(int age, List<Pet> young) {} Map<String, Pet> pets; | record Pet(int years, List<Pet> young) {} Map<String, Pet> pets; | mark Pet @Dropped("age")
+          static class Bag { long gold; } Optional<Bag> bag; | static class Bag { UUID gold; } Optional<Bag> bag; | Hero.bag.gold is stored as long
+          record A(int x) {} A one; A two;   | record A(int x) {} record B(int y) {} A one; B two; | lacks the field Hero.two.x
+          enum Rank { LOW, HIGH } Set<Rank> ranks; | enum Rank { LOW, TOP } Set<Rank> ranks; | Hero.ranks may hold the constant HIGH
+          @Update void payRent() {}          | @Update void pay() {}               | mark Hero @Dropped("payRent()")
+          @Update void payRent() {}          | @Query int payRent() { return 1; }  | lacks the update Hero.payRent
+          @Update void pay(int gold) {}      | @Update void pay(long gold) {}      | Hero.pay(int gold), and this build takes (long gold)
+          @Update void pay(int gold) {}      | @Update void pay(int gold, int tip) {} | Hero.pay(int gold)
+          @Update void pay(String from, String to) {} | @Update void pay(String to, String from) {} | Hero.pay(String from, String to)
+          record Bill(int gold) {} @Update void pay(Bill bill) {} | record Bill(int coins) {} @Update void pay(Bill bill) {} | Hero.pay(bill).gold
+          @Dropped("gold") :: long gems;     | long gems; long gold;               | Keep @Dropped("gold") on Hero
+          @Dropped("pay()") :: long gems;    | long gems; @Update void pay() {}    | Keep @Dropped("pay()") on Hero
+          @Dropped("*") ::                   | long gold;                          | Hero dropped "*"
+          @Dropped("B") enum R { A } R r;    | enum R { A, B } R r;                | Keep @Dropped("B") on R
+          """)
+  void aBuildThatWouldLoseOrStrandDataIsToldWhatAndTheWayOut(String old, String now, String said) {
+    assertThat(after(old).objection(hero(now))).contains(said);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          long gold;  | long gems; long gold;
+          long gold;  | @RenamedFrom("gold") long coins;
+          long gold;  | @Dropped("gold") ::
+          int gold;   | @RenamedFrom("gold") long coins;
+          float luck; Map<Short, List<byte[]>> runs; | double luck; Map<Long, List<int[]>> runs;
+          String name; | @org.jspecify.annotations.Nullable String name;
+          record Pet(int age, List<Pet> young) {} Pet pet; | static class Beast { @RenamedFrom("age") long years; List<Beast> young; } Beast pet;
+          record Pet(int age, int xp) {} Pet pet; | @Dropped("xp") record Pet(@RenamedFrom("age") int years) {} Pet pet;
+          enum R { A, B, C } R r; | @Dropped("C") enum Rank { D, @RenamedFrom("B") BETTER, A } Rank r;
+          @Update void payRent(int gold) {} | @RenamedFrom("payRent") @Update void pay(UpdateContext context, int coins) {}
+          @Update void payRent() {} | @Dropped("payRent()") ::
+          record Bill(int gold) {} @Update void pay(Bill bill) {} | record Bill(long gold, int tip) {} @Update void pay(Bill bill) {}
+          @Query int look(int depth) { return 1; } | long gold;
+          @Dropped("gems") :: long gold; @Update void pay() {} | @Dropped(Dropped.EVERYTHING) ::
+          """)
+  void aBuildThatKeepsTheDataOrGivesItUpOnPurposeIsAdmitted(String old, String now) {
+    assertThat(after(old).objection(hero(now))).isEmpty();
+  }
+
+  @Test
+  void aTypeMayBeRenamedOnlyBySayingSo() {
+    SchemaHistory history = after("long gold;");
+
+    assertThat(history.objection(of(type("", "Knight", Instances.SINGLE))))
+        .contains("lacks the actor type Hero", "@RenamedFrom(\"Hero\")", "Dropped.EVERYTHING");
+    ActorType<?> renamed = type("@RenamedFrom(\"Hero\")", "Knight", Instances.SINGLE);
+    assertThat(history.objection(of(renamed))).isEmpty();
+    assertThat(renamed.id()).isEqualTo(type("", "Hero", Instances.SINGLE).id());
+  }
+
+  @Test
+  void aTypeMayBecomeMultiInstanceButNotGoBack() {
+    Schema multi = of(type("", "Hero", Instances.MULTI));
+    SchemaHistory history = after("long gold;");
+
+    assertThat(history.objection(multi)).isEmpty();
+    assertThat(history.with(multi).objection(hero("long gold;"))).contains("multi-instance");
+  }
+
+  @Test
+  void anEarlierBuildMayComeBackIfItCarriesWhatItLacks() {
+    SchemaHistory history = after("long gold;", "long gold; long gems; @Update void dig() {}");
+
+    assertThat(history.objection(hero("long gold;"))).isEmpty();
+    assertThat(history.unusedBy(hero("long gold;"))).hasSize(2);
+    assertThat(history.with(hero("long gold;")).objection(hero("long gold; String gems;")))
+        .contains("Hero.gems is stored as long", "Hero.dig");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"int gold; | long gold;", "enum R { A } R r; | enum R { A, B } R r;"})
+  void butNotIfItCouldNotReadWhatWasStoredSince(String first, String second) {
+    assertThat(after(first, second).objection(hero(first))).isNotEmpty();
+  }
+
+  /** By way of its bytes, as a node gets it. */
+  private static SchemaHistory after(String... builds) {
+    SchemaHistory history = SchemaHistory.NONE;
+    for (String build : builds) {
+      history = history.with(hero(build));
+    }
+    Output out = new Output();
+    history.write(out);
+    return SchemaHistory.read(new Input(out.toBytes()));
+  }
+
+  private static Schema hero(String source) {
+    String[] parts = source.contains("::") ? source.split("::", 2) : new String[] {"", source};
+    return of(CompiledActors.type(parts[0], "Hero", Instances.SINGLE, parts[1]));
+  }
+
+  private static ActorType<?> type(String annotations, String name, Instances kind) {
+    return CompiledActors.type(annotations, name, kind, "long gold;");
+  }
+
+  private static Schema of(ActorType<?> type) {
+    return Schema.of(List.of(type));
+  }
+}
