@@ -23,7 +23,7 @@ final class RestoredEffectsTest {
 
   @BeforeEach
   void deployTheMarket() {
-    drill.cluster.deploy(new Catalog(Market.TYPES));
+    drill.cluster.deployUnchecked(new Catalog(Market.TYPES));
     drill.cluster.nodes().forEach(SimNode::crash);
     drill.cluster.nodes().forEach(SimNode::start);
     drill.world.runForMs(10_000);

@@ -51,7 +51,7 @@ public final class Ownership {
     this.transfers = new Transfers(shard);
     this.forwarding = new Forwarding(shard, this, transfers);
     this.post = new Post(shard, catalog, caller, new Alarms(shard, this::ring));
-    if (catalog.hasEffects()) {
+    if (catalog.hasEffects() || shard.site().cluster().topology().schemas().hadEffects()) {
       post.alarms().resume();
     }
   }

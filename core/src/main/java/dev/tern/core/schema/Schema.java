@@ -37,7 +37,7 @@ public final class Schema {
   }
 
   public static Schema of(Collection<? extends ActorType<?>> types) {
-    Output out = new Output();
+    Output out = new Output().writeBoolean(types.stream().anyMatch(ActorType::hasEffects));
     ShapeTable shapes = new ShapeTable();
     out.writeList(
         types.stream().sorted(Comparator.comparing(ActorType::storedName)).toList(),
@@ -71,9 +71,14 @@ public final class Schema {
     return fingerprint;
   }
 
+  /** Whether any of its actors can set a reminder. */
+  boolean hasEffects() {
+    return new Input(bytes).readBoolean();
+  }
+
   List<StoredType> types() {
     ShapeTable shapes = new ShapeTable();
-    return new Input(bytes)
+    return new Input(bytes, 1, bytes.length - 1)
         .readList(
             in ->
                 new StoredType(
@@ -104,7 +109,7 @@ public final class Schema {
 
   @Override
   public int hashCode() {
-    return Long.hashCode(fingerprint);
+    return Arrays.hashCode(bytes);
   }
 
   @Override

@@ -13,9 +13,10 @@ import java.util.stream.Stream;
  *
  * @param latest accounts for all that any earlier build may have stored
  * @param deployed the fingerprints of the schemas that have been admitted, the oldest first
+ * @param hadEffects whether any of them could set a reminder, which outlives the code that set it
  */
-public record SchemaHistory(Schema latest, List<Long> deployed) {
-  public static final SchemaHistory NONE = new SchemaHistory(Schema.EMPTY, List.of());
+public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffects) {
+  public static final SchemaHistory NONE = new SchemaHistory(Schema.EMPTY, List.of(), false);
 
   /** How many changes of the schema a cluster can go back. */
   private static final int MOST_REMEMBERED = 256;
@@ -50,7 +51,8 @@ public record SchemaHistory(Schema latest, List<Long> deployed) {
       return this;
     }
     Check.that(objection(build).isEmpty(), "a schema is recorded only if it keeps the last");
-    return new SchemaHistory(build, join(deployed, List.of(build.fingerprint())));
+    return new SchemaHistory(
+        build, join(deployed, List.of(build.fingerprint())), hadEffects || build.hasEffects());
   }
 
   /**
@@ -62,7 +64,9 @@ public record SchemaHistory(Schema latest, List<Long> deployed) {
       return this;
     }
     return new SchemaHistory(
-        backup.includes(latest) ? backup.latest : latest, join(backup.deployed, deployed));
+        backup.includes(latest) ? backup.latest : latest,
+        join(backup.deployed, deployed),
+        hadEffects || backup.hadEffects);
   }
 
   private Stream<Conflict> conflicts(Schema build) {
@@ -75,11 +79,12 @@ public record SchemaHistory(Schema latest, List<Long> deployed) {
   }
 
   public static SchemaHistory read(Input in) {
-    return new SchemaHistory(Schema.read(in), in.readList(Input::readLong));
+    return new SchemaHistory(Schema.read(in), in.readList(Input::readLong), in.readBoolean());
   }
 
   public void write(Output out) {
     latest.write(out);
-    out.writeList(deployed, (fingerprint, _) -> out.writeLong(fingerprint));
+    out.writeList(deployed, (fingerprint, _) -> out.writeLong(fingerprint))
+        .writeBoolean(hadEffects);
   }
 }

@@ -77,7 +77,7 @@ final class RegressionTest {
     scenario.world.runForMs(3000);
 
     scenario.partition();
-    scenario.cluster.deploy(build);
+    scenario.cluster.deployUnchecked(build);
     restart(scenario, scenario.west);
     scenario.call(scenario.inWest, MultiTraderRef.Requests.cancel(key, "nothing"));
     scenario.world.runForMs(3000);

@@ -101,12 +101,12 @@ public final class Widening {
     } else {
       long value = (byte) in.readByte();
       for (int i = 1; i < from.widthBytes; i++) {
-        value = value << Byte.SIZE | in.readByte();
+        value = (value << Byte.SIZE) | in.readByte();
       }
       int spareBits = Long.SIZE - Byte.SIZE * to.widthBytes;
-      requireFit(value << spareBits >> spareBits == value, value);
+      requireFit(((value << spareBits) >> spareBits) == value, value);
       for (int i = to.widthBytes - 1; i >= 0; i--) {
-        out.writeByte((int) (value >> Byte.SIZE * i));
+        out.writeByte((int) (value >> (Byte.SIZE * i)));
       }
     }
   }
