@@ -71,7 +71,7 @@ final class ForwardingTest {
     world.runForMs(3000);
     updateAll(inWest, 1);
     updateAll(inEast, 2);
-    cluster.deploy(new Catalog(List.of(MultiProbeType.INSTANCE)));
+    cluster.deployUnchecked(new Catalog(List.of(MultiProbeType.INSTANCE)));
     for (SimNode node : west.nodes().subList(1, 3)) {
       node.crash();
       node.start();
