@@ -21,5 +21,10 @@
       <groupId>dev.tern</groupId>
       <artifactId>tern-recovery</artifactId>
     </dependency>
+    <dependency>
+      <!-- The seeds read the store's log, for their traces and their counters. -->
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+    </dependency>
   </dependencies>
 </project>

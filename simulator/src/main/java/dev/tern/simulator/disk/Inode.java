@@ -1,0 +1,138 @@
+package dev.tern.simulator.disk;
+
+import java.nio.ByteBuffer;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A file or a folder, under however many names. */
+sealed interface Inode extends BasicFileAttributes {
+  /** A copy in which all is fsynced. What has two names here has two there. */
+  Inode copy(Map<Inode, Inode> copies);
+
+  @Override
+  default boolean isRegularFile() {
+    return this instanceof File;
+  }
+
+  @Override
+  default boolean isDirectory() {
+    return this instanceof Folder;
+  }
+
+  @Override
+  default boolean isSymbolicLink() {
+    return false;
+  }
+
+  @Override
+  default boolean isOther() {
+    return false;
+  }
+
+  @Override
+  default Object fileKey() {
+    return this;
+  }
+
+  @Override
+  default FileTime lastModifiedTime() {
+    return creationTime();
+  }
+
+  @Override
+  default FileTime lastAccessTime() {
+    return creationTime();
+  }
+
+  @Override
+  default FileTime creationTime() {
+    return FileTime.fromMillis(0);
+  }
+
+  final class Folder implements Inode {
+    final NavigableMap<String, Inode> names = new TreeMap<>();
+
+    @Override
+    public long size() {
+      return 0;
+    }
+
+    @Override
+    public Folder copy(Map<Inode, Inode> copies) {
+      Folder copy = new Folder();
+      names.forEach((name, inode) -> copy.names.put(name, inode.copy(copies)));
+      return copy;
+    }
+  }
+
+  final class File implements Inode {
+    private static final int SECTOR_BYTES = 512;
+
+    byte[] bytes = new byte[0];
+
+    /** What the disk is sure to hold, or null if that is all of it. */
+    private byte @Nullable [] synced;
+
+    @Override
+    public long size() {
+      return bytes.length;
+    }
+
+    void write(int at, ByteBuffer source) {
+      resize(Math.max(bytes.length, at + source.remaining()));
+      source.get(bytes, at, source.remaining());
+    }
+
+    void resize(int length) {
+      if (synced == null || length != bytes.length) {
+        synced = synced == null ? bytes : synced;
+        bytes = Arrays.copyOf(bytes, length);
+      }
+    }
+
+    void sync() {
+      synced = null;
+    }
+
+    void flip(int bit) {
+      bytes[bit / 8] ^= (byte) (1 << bit % 8);
+      if (synced != null && bit / 8 < synced.length) {
+        synced[bit / 8] ^= (byte) (1 << bit % 8);
+      }
+    }
+
+    /** Keeps the old length or the new, and each sector old or new. Returns whether it had to. */
+    boolean losePower(RandomGenerator random) {
+      if (synced == null) {
+        return false;
+      }
+      byte[] left = Arrays.copyOf(synced, random.nextBoolean() ? synced.length : bytes.length);
+      int written = Math.min(left.length, bytes.length);
+      for (int at = 0; at < written; at += SECTOR_BYTES) {
+        if (random.nextBoolean()) {
+          System.arraycopy(bytes, at, left, at, Math.min(SECTOR_BYTES, written - at));
+        }
+      }
+      bytes = left;
+      synced = null;
+      return true;
+    }
+
+    @Override
+    public Inode copy(Map<Inode, Inode> copies) {
+      return copies.computeIfAbsent(
+          this,
+          _ -> {
+            File copy = new File();
+            copy.bytes = bytes.clone();
+            return copy;
+          });
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tern.simulator.store;
+
+import dev.tern.simulator.disk.SimDisk;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What can happen to a machine's disk. */
+final class DiskFaults {
+  private final StoreCluster cluster;
+  private final World world;
+  private final Map<StoreMachine, List<SimDisk>> copies = new HashMap<>();
+
+  DiskFaults(StoreCluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world;
+  }
+
+  /** Takes copies, as of a virtual machine, to which the disks may later go back. */
+  void copyAll() {
+    for (StoreMachine machine : cluster.machines) {
+      copies.computeIfAbsent(machine, _ -> new ArrayList<>()).add(machine.disk.copy());
+    }
+  }
+
+  void forgetCopies() {
+    copies.clear();
+  }
+
+  void rollBack(StoreMachine machine) {
+    note(machine, "came back old");
+    machine.disk = cluster.any(copies.get(machine)).copy();
+  }
+
+  void empty(StoreMachine machine) {
+    note(machine, "came back empty");
+    machine.disk = new SimDisk();
+  }
+
+  /** Flips a bit or a few, in any files. */
+  void damage(StoreMachine machine) {
+    note(machine, "came back damaged");
+    List<Map.Entry<String, byte[]>> files =
+        machine.disk.files().entrySet().stream()
+            .filter(it -> usedBytes(it.getValue()) > 0)
+            .toList();
+    for (int left = world.random().nextInt(1, 4); left > 0 && !files.isEmpty(); left--) {
+      Map.Entry<String, byte[]> file = cluster.any(files);
+      int bit = world.random().nextInt(8 * Math.max(1, usedBytes(file.getValue())));
+      world.trace(() -> "  bit " + bit + " of " + file.getKey());
+      machine.disk.flip(file.getKey(), bit);
+    }
+  }
+
+  void refuseWrites(StoreMachine machine) {
+    SimDisk.Condition condition =
+        cluster.any(
+            List.of(SimDisk.Condition.FULL, SimDisk.Condition.READ_ONLY, SimDisk.Condition.DEAD));
+    note(machine, "became " + condition);
+    machine.disk.setCondition(condition);
+  }
+
+  /** Without the zeros with which a log's file is filled beforehand. */
+  private static int usedBytes(byte[] file) {
+    int length = file.length;
+    while (length > 0 && file[length - 1] == 0) {
+      length--;
+    }
+    return length;
+  }
+
+  private void note(StoreMachine machine, String fault) {
+    world.count("disk: " + fault);
+    world.trace(() -> "FAULT the disk of " + machine + " " + fault);
+  }
+}

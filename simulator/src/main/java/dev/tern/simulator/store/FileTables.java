@@ -1,0 +1,182 @@
+package dev.tern.simulator.store;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import dev.tern.store.raft.group.Corrupt;
+import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.table.ShardState;
+import dev.tern.store.raft.table.Tables;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tables in place of RocksDB's. They are kept in memory, and now and then folded into one
+ * checksummed file, so a restart finds them at some earlier entry.
+ */
+final class FileTables implements Tables {
+  private static final String FILE = "rows.sst";
+  private static final int ENTRIES_A_FOLD = 25;
+  private static final ShardState UNFENCED = new ShardState(0, 0, 0);
+
+  private static final class Rows {
+    final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+    ShardState state = UNFENCED;
+  }
+
+  private final Path folder;
+  private final Map<Integer, Rows> shards = new TreeMap<>();
+  private long appliedIndex;
+
+  FileTables(Path folder) throws IOException {
+    this.folder = Folders.create(folder);
+    if (Files.exists(folder.resolve(FILE))) {
+      try {
+        read(new Input(Files.readAllBytes(folder.resolve(FILE))));
+      } catch (Malformed e) {
+        throw new Corrupt(folder.resolve(FILE) + " is damaged", e);
+      }
+    }
+  }
+
+  private void read(Input file) {
+    byte[] body = file.readBytes();
+    if (file.readInt() != checksum(body)) {
+      throw new Malformed("the checksum is wrong");
+    }
+    Input in = new Input(body);
+    appliedIndex = in.readLong();
+    while (in.remaining() > 0) {
+      Rows rows = rows(in.readVarInt());
+      rows.state = new ShardState(in.readVarLong(), in.readVarLong(), in.readVarLong());
+      in.readList(Store.Entry::read).forEach(row -> rows.values.put(row.key(), row.value()));
+    }
+  }
+
+  private byte[] encode() {
+    Output out = new Output().writeLong(appliedIndex);
+    shards.forEach(
+        (shard, rows) -> {
+          out.writeVarLong(shard).writeVarLong(rows.state.epoch());
+          out.writeVarLong(rows.state.assignment()).writeVarLong(rows.state.sequence());
+          out.writeVarLong(rows.values.size());
+          rows.values.forEach((key, value) -> new Store.Entry(key, value).write(out));
+        });
+    byte[] body = out.toBytes();
+    return new Output().writeBytes(body).writeInt(checksum(body)).toBytes();
+  }
+
+  private static int checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  private Rows rows(int shard) {
+    return shards.computeIfAbsent(shard, _ -> new Rows());
+  }
+
+  @Override
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public <T> T apply(long index, Changes<T> changes) throws IOException {
+    T result = changes.make(new RowWriter());
+    appliedIndex = index;
+    if (index % ENTRIES_A_FOLD == 0) {
+      Path staged = folder.resolve("staged");
+      Folders.sync(Files.write(staged, encode()));
+      Files.move(staged, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+    }
+    return result;
+  }
+
+  @Override
+  public ShardState state(int shard) {
+    return shards.containsKey(shard) ? rows(shard).state : UNFENCED;
+  }
+
+  @Override
+  public byte @Nullable [] get(int shard, byte[] key) {
+    return shards.containsKey(shard) ? rows(shard).values.get(key) : null;
+  }
+
+  @Override
+  public Store.Page scan(int shard, byte[] from, byte[] to, int maxBytes) {
+    List<Store.Entry> entries = new ArrayList<>();
+    long roomBytes = Math.max(1, maxBytes);
+    for (var row : rows(shard).values.subMap(from, to).entrySet()) {
+      entries.add(new Store.Entry(row.getKey(), row.getValue()));
+      roomBytes -= entries.getLast().sizeBytes();
+      if (roomBytes <= 0) {
+        break;
+      }
+    }
+    return new Store.Page(entries, roomBytes <= 0);
+  }
+
+  @Override
+  public void checkpoint(Path target) throws IOException {
+    Files.write(Files.createDirectory(target).resolve(FILE), encode());
+  }
+
+  /** None, because the one file is replaced under its name. */
+  @Override
+  public List<Path> files() {
+    return List.of();
+  }
+
+  @Override
+  public void close() {}
+
+  private final class RowWriter implements Writer {
+    private int shard;
+
+    @Override
+    public void fence(int fenced, ShardState state) {
+      rows(fenced).state = state;
+    }
+
+    @Override
+    public void batch(int next, ShardState state) {
+      shard = next;
+      rows(shard).state = state;
+    }
+
+    @Override
+    public void write(
+        Commit.Operation operation,
+        byte[] bytes,
+        int keyAt,
+        int keyLength,
+        int valueAt,
+        int valueLength) {
+      byte[] value = Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength);
+      rows(shard)
+          .values
+          .compute(
+              Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength),
+              (_, old) ->
+                  switch (operation) {
+                    case PUT -> value;
+                    case APPEND ->
+                        old == null ? value : new Output().writeRaw(old).writeRaw(value).toBytes();
+                    case DELETE -> null;
+                  });
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package dev.tern.simulator.store;
+
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.Location;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import dev.tern.store.raft.StoreAdapters;
+import dev.tern.testkit.world.World;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * Uses the store as a host does, from a loop of a node's own process. It fences a shard, reads it,
+ * and then commits, checks and reads until it is deposed or moves on. A shard holds one value, to
+ * which each write appends its id, so every answer shows a whole history. It also claims names.
+ */
+final class StoreClient {
+  private static final byte[] KEY = {'k'};
+  private static final int LONGEST_GAP_MS = 250;
+  private static final int LONGEST_IDLING_MS = 20_000;
+  private static final int MAX_ATTEMPTS = 50;
+
+  private final StoreCluster cluster;
+  private final World world;
+  private final String name;
+  private final Loop loop;
+  private final Store store;
+  private final Directory directory;
+  private final int shard;
+
+  private long epoch;
+  private long sequence;
+  private long[] writes = {};
+
+  StoreClient(StoreCluster cluster, String name, Loop loop, StoreAdapters adapters, int shard) {
+    this.shard = shard;
+    this.cluster = cluster;
+    this.name = name;
+    this.loop = loop;
+    world = cluster.world;
+    store = adapters.store();
+    directory = adapters.directory();
+  }
+
+  void start() {
+    later(this::fence);
+    later(this::claim);
+  }
+
+  private void later(Runnable step) {
+    loop.scheduleMs(
+        loop.random().nextInt(LONGEST_GAP_MS), cluster.quiet ? () -> later(step) : step);
+  }
+
+  private void fence() {
+    long askedNanos = world.nanos();
+    store.fence(
+        shard,
+        1,
+        result -> {
+          if (result instanceof Result.Ok<Long>(Long granted)) {
+            epoch = granted;
+            sequence = 0;
+            world.trace(() -> name + " is granted epoch " + granted + " of " + subject());
+            cluster.history.add(
+                new StoreHistory.Grant(subject(), name, askedNanos, world.nanos(), epoch));
+            read(askedNanos);
+          } else {
+            later(this::fence);
+          }
+        });
+  }
+
+  /**
+   * @param currentNanos when the request began that last showed the epoch to be current
+   */
+  private void read(long currentNanos) {
+    store.read(
+        new Store.Mark(shard, epoch, sequence),
+        KEY,
+        result -> {
+          if (result instanceof Result.Ok<Optional<byte[]>>(Optional<byte[]> value)) {
+            ByteBuffer bytes = ByteBuffer.wrap(value.orElse(new byte[0]));
+            long[] found = new long[bytes.remaining() / Long.BYTES];
+            bytes.asLongBuffer().get(found);
+            hold(found, currentNanos);
+            later(this::act);
+          } else {
+            later(this::fence);
+          }
+        });
+  }
+
+  /** Leaves the shard to its new owner for a while. */
+  private void yieldShard() {
+    loop.scheduleMs(loop.random().nextInt(8 * LONGEST_GAP_MS), () -> later(this::fence));
+  }
+
+  private void act() {
+    int draw = loop.random().nextInt(100);
+    if (draw == 0) {
+      // An idle owner sleeps through an outage, and then still believes in its epoch.
+      loop.scheduleMs(loop.random().nextInt(LONGEST_IDLING_MS), () -> later(this::check));
+    } else if (draw < 10) {
+      fence();
+    } else if (draw < 35) {
+      check();
+    } else {
+      commit(cluster.history.newWrite(), world.nanos(), 1);
+    }
+  }
+
+  private void check() {
+    long askedNanos = world.nanos();
+    store.check(
+        Store.groupOf(shard, store.groups()),
+        batch(0, new Output()),
+        result -> {
+          if (isCurrent(result)) {
+            hold(writes, askedNanos);
+            later(this::act);
+          } else {
+            if (result instanceof Result.Failed) {
+              later(this::act);
+            } else {
+              yieldShard();
+            }
+          }
+        });
+  }
+
+  private void commit(long write, long askedNanos, int attempt) {
+    Output changes = new Output();
+    byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(write).array();
+    Commit.addWrite(changes, Commit.Operation.APPEND, KEY, value, value.length);
+    store.commit(
+        Store.groupOf(shard, store.groups()),
+        batch(sequence + 1, changes),
+        result -> {
+          if (isCurrent(result)) {
+            sequence++;
+            long[] longer = Arrays.copyOf(writes, writes.length + 1);
+            longer[writes.length] = write;
+            hold(longer, askedNanos);
+            cluster.confirmed(subject(), askedNanos);
+            later(loop.random().nextInt(4) == 0 ? () -> read(askedNanos) : this::act);
+          } else if (result instanceof Result.Failed && attempt < MAX_ATTEMPTS) {
+            world.count("store client: a commit was repeated");
+            later(() -> commit(write, askedNanos, attempt + 1));
+          } else {
+            yieldShard();
+          }
+        });
+  }
+
+  private Commit batch(long number, Output changes) {
+    Output commit = new Output();
+    Commit.addBatch(commit, shard, epoch, number, changes);
+    return new Commit(commit.toBytes());
+  }
+
+  private static boolean isCurrent(Result<int[]> result) {
+    return result instanceof Result.Ok<int[]>(int[] stale) && stale.length == 0;
+  }
+
+  private void hold(long[] state, long askedNanos) {
+    writes = state;
+    world.trace(() -> name + " is told of " + state.length + " writes in " + subject());
+    cluster.history.add(new StoreHistory.View(subject(), name, askedNanos, world.nanos(), state));
+  }
+
+  private String subject() {
+    return cluster.subject(shard);
+  }
+
+  /** Claims a new name or an old one. Each claim names another region, so a second winner shows. */
+  private void claim() {
+    int newest = (int) (world.millis() / 500);
+    int number = loop.random().nextBoolean() ? newest : loop.random().nextInt(newest + 1);
+    String subject = "name " + number + " of directory " + cluster.directoryLife;
+    long askedNanos = world.nanos();
+    directory.claim(
+        ActorId.of(1, "name-" + number),
+        (int) cluster.history.newWrite(),
+        result -> {
+          if (result instanceof Result.Ok<Location>(Location owner)) {
+            long[] winner = {owner.region()};
+            world.trace(() -> name + " is told that claim " + winner[0] + " won " + subject);
+            cluster.history.add(
+                new StoreHistory.View(subject, name, askedNanos, world.nanos(), winner));
+            cluster.confirmed(StoreCluster.DIRECTORY, askedNanos);
+          }
+          loop.scheduleMs(6 * LONGEST_GAP_MS, () -> later(this::claim));
+        });
+  }
+}

@@ -1,0 +1,168 @@
+package dev.tern.simulator.store;
+
+import dev.tern.core.port.Address;
+import dev.tern.simulator.disk.SimDisk;
+import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.testkit.world.Internet;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The machines of one seed: a region under test, and perhaps two that only share its directory. */
+final class StoreCluster {
+  static final String REGION = "eu";
+  static final String DIRECTORY = "the directory";
+  static final int REPLICAS = 3;
+
+  final World world;
+  final StoreLog log;
+  final StoreShape shape;
+  final Links links;
+  final Internet internet;
+  final StoreHistory history = new StoreHistory();
+
+  /** The region's machines that are in service. */
+  final List<StoreMachine> machines = new ArrayList<>();
+
+  final List<StoreMachine> foreign = new ArrayList<>();
+
+  /** Disks that the operator has taken out, and keeps. */
+  final List<SimDisk> shelf = new ArrayList<>();
+
+  /** Counts the times that the region has been founded. */
+  int regionLife;
+
+  int directoryLife;
+
+  /** Whether the clients are holding still. */
+  boolean quiet;
+
+  private final Map<String, Long> confirmedAskedNanos = new HashMap<>();
+  private List<StoreSettings.Node> founders = List.of();
+  private List<Address> directoryFounders = List.of();
+  private int machinesMade;
+
+  StoreCluster(World world, StoreLog log) {
+    this.world = world;
+    this.log = log;
+    shape = StoreShape.draw(world.random());
+    links = new Links(world);
+    internet = new Internet(world, links);
+    if (shape.otherRegions()) {
+      Stream.of("as", "us").forEach(it -> foreign.add(new StoreMachine(this, node(it, 1), 1)));
+    }
+  }
+
+  private static StoreSettings.Node node(String region, int number) {
+    String name = region + "-" + number;
+    return new StoreSettings.Node(name, "zone-" + number % 3, new Address(region, name, 7000, 0));
+  }
+
+  /** Sets up the founders of another life of the region, with empty disks at the old addresses. */
+  void configureRegion() {
+    machines.clear();
+    machinesMade = 0;
+    founders =
+        Stream.generate(this::addMachine).limit(shape.founders()).map(it -> it.self).toList();
+    regionLife++;
+    if (foreign.isEmpty()) {
+      directoryLife++;
+      directoryFounders = founders.stream().map(StoreSettings.Node::address).toList();
+    } else {
+      Stream<StoreMachine> own = machines.stream().limit(regionLife == 1 ? 1 : 0);
+      directoryFounders =
+          Stream.concat(foreign.stream(), own).map(it -> it.self.address()).toList();
+    }
+  }
+
+  StoreMachine addMachine() {
+    machines.add(new StoreMachine(this, node(REGION, ++machinesMade), shape.groups()));
+    return machines.getLast();
+  }
+
+  StoreSettings settingsOf(StoreMachine machine) {
+    boolean own = !foreign.contains(machine);
+    List<Address> firstDirectory =
+        Stream.of("as", "us", REGION).map(region -> node(region, 1).address()).toList();
+    // Three founders that are all in service need no seeds beside them.
+    boolean foundersSuffice =
+        founders.size() == REPLICAS
+            && machines.stream().map(it -> it.self).toList().containsAll(founders);
+    List<Address> seeds = machines.stream().map(it -> it.self.address()).toList();
+    return StoreSettings.defaults(
+            machine.self,
+            own ? founders : List.of(machine.self),
+            machine.groups,
+            own ? directoryFounders : firstDirectory,
+            1 << 30)
+        .withSeeds(own && machine.knowsSeeds && !foundersSuffice ? seeds : List.of())
+        .withReplaceAfterMs(shape.replaceAfterMs())
+        .withSnapshotLogBytes(shape.snapshotLogBytes());
+  }
+
+  List<StoreMachine> everyone() {
+    return Stream.concat(machines.stream(), foreign.stream()).toList();
+  }
+
+  /** The machines that are in service, in a random order. */
+  List<StoreMachine> shuffled() {
+    List<StoreMachine> order = new ArrayList<>(machines);
+    Collections.shuffle(order, world.random());
+    return order;
+  }
+
+  <T> T any(List<T> choices) {
+    return choices.get(world.random().nextInt(choices.size()));
+  }
+
+  void runMs(int least, int most) {
+    world.runForMs(world.random().nextInt(least, most));
+  }
+
+  String subject(int shard) {
+    return "shard " + shard + " of store " + regionLife;
+  }
+
+  void confirmed(String subject, long askedNanos) {
+    confirmedAskedNanos.merge(subject, askedNanos, Math::max);
+  }
+
+  /**
+   * Whether each shard and the directory have confirmed a write since a time, and each group has
+   * just as many replicas as it should, all caught up under one leader.
+   */
+  boolean isWhole(long sinceNanos) {
+    return Stream.concat(shape.shards().stream().map(this::subject), Stream.of(DIRECTORY))
+            .allMatch(subject -> confirmedAskedNanos.getOrDefault(subject, -1L) >= sinceNanos)
+        && everyone().stream().allMatch(StoreMachine::isReady)
+        && IntStream.range(0, shape.groups()).allMatch(group -> isWhole(group, machines))
+        && isWhole(GroupView.DIRECTORY, everyone());
+  }
+
+  private static boolean isWhole(int group, List<StoreMachine> candidates) {
+    List<Health> replicas =
+        candidates.stream()
+            .map(machine -> machine.health().get(GroupView.nameOf(group)))
+            .filter(Objects::nonNull)
+            .toList();
+    long leaders = replicas.stream().filter(it -> it.phase() == Health.Phase.LEADING).count();
+    return leaders == 1
+        && replicas.size() == (candidates.size() < REPLICAS ? 1 : REPLICAS)
+        && replicas.stream().map(Health::term).distinct().count() == 1
+        && replicas.stream().allMatch(it -> it.detail().startsWith("led by"));
+  }
+
+  String status() {
+    return everyone().stream().map(it -> "\n    " + it.status()).collect(Collectors.joining());
+  }
+}

@@ -1,0 +1,265 @@
+package dev.tern.simulator.store;
+
+import dev.tern.simulator.disk.SimDisk;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.World;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * What a seed does to a region. Each episode begins with a whole store and must end with one, so
+ * that it is known how many copies of a write its faults can destroy.
+ */
+final class StoreEpisodes {
+  enum Episode {
+    STORM,
+    OLD_DISK,
+    EMPTY_DISK,
+    DAMAGED_DISK,
+    FULL_DISK,
+    TWO_BAD_DISKS,
+    TWO_EMPTY_DISKS_AND_A_LAGGARD,
+    ADD_NODE,
+    DRAIN_NODE,
+    LOSE_NODE,
+    LEAVE_AND_REJOIN,
+    CHANGE_GROUPS
+  }
+
+  private static final int MAX_MACHINES = 5;
+
+  /** With no faults, every replica has a write within this time of its being confirmed. */
+  private static final int CATCH_UP_MS = 1_500;
+
+  private final StoreCluster cluster;
+  private final World world;
+  private final StoreNemesis nemesis;
+  private final StoreOperator operator;
+  private final DiskFaults disks;
+
+  StoreEpisodes(StoreCluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world;
+    nemesis = new StoreNemesis(cluster);
+    operator = new StoreOperator(cluster, nemesis);
+    disks = new DiskFaults(cluster);
+  }
+
+  /** Founds the region, and grows it if one node founded it. */
+  void begin() {
+    disks.forgetCopies();
+    operator.found();
+    if (cluster.machines.size() < StoreCluster.REPLICAS) {
+      world.count("store: one founder grew to three");
+      maybeRage();
+      while (cluster.machines.size() < StoreCluster.REPLICAS) {
+        cluster.addMachine().start();
+        cluster.runMs(0, 2_000);
+      }
+      cluster.runMs(0, 4_000);
+      operator.heal();
+    }
+  }
+
+  void play(Episode episode) {
+    world.count("store episode: " + episode);
+    world.trace(() -> "EPISODE " + episode);
+    disks.copyAll();
+    switch (episode) {
+      case STORM -> storm();
+      case OLD_DISK -> spoilOne(disks::rollBack);
+      case EMPTY_DISK -> emptyOne();
+      case DAMAGED_DISK -> {
+        spoilOne(disks::damage);
+        operator.heal(operator::replaceRefusedDisks);
+      }
+      case FULL_DISK -> refuseWrites();
+      case TWO_BAD_DISKS -> spoilTwo();
+      case TWO_EMPTY_DISKS_AND_A_LAGGARD -> loseTheNewestWrites();
+      case ADD_NODE -> addNode();
+      case DRAIN_NODE -> drainNode();
+      case LOSE_NODE -> loseNode();
+      case LEAVE_AND_REJOIN -> leaveAndRejoin();
+      case CHANGE_GROUPS -> changeGroups();
+    }
+    operator.heal();
+  }
+
+  private void storm() {
+    nemesis.rage();
+    cluster.runMs(2_000, 10_000);
+  }
+
+  private void maybeRage() {
+    if (world.chance(0.6)) {
+      nemesis.rage();
+    }
+  }
+
+  /** One disk goes bad, often while another replica lags and the only good one is away. */
+  private void spoilOne(Consumer<StoreMachine> spoil) {
+    List<StoreMachine> order = cluster.shuffled();
+    if (world.chance(0.3)) {
+      Collections.swap(order, 0, order.indexOf(cluster.machines.getFirst()));
+    }
+    StoreMachine victim = order.getFirst();
+    maybeRage();
+    cluster.runMs(0, 1_500);
+    disks.copyAll();
+    Links.Cut lag = world.chance(0.6) ? nemesis.isolate(order.get(1)) : (_, _) -> false;
+    cluster.runMs(500, 2_500);
+    List<StoreMachine> away =
+        order.subList(world.random().nextInt(1, order.size() + 1), order.size());
+    away.forEach(machine -> machine.halt(world.chance(0.5)));
+    victim.halt(world.chance(0.5));
+    spoil.accept(victim);
+    cluster.links.remove(lag);
+    victim.start();
+    cluster.runMs(500, 4_000);
+    startInAnyOrder();
+  }
+
+  /** A node that is set up afresh may have only the configuration that the region began with. */
+  private void emptyOne() {
+    spoilOne(
+        victim -> {
+          disks.empty(victim);
+          victim.knowsSeeds = world.chance(0.5);
+        });
+    for (StoreMachine machine : cluster.machines) {
+      if (!machine.knowsSeeds) {
+        machine.knowsSeeds = true;
+        machine.crash(false, 0);
+      }
+    }
+  }
+
+  private void startInAnyOrder() {
+    for (StoreMachine machine : cluster.shuffled()) {
+      machine.start();
+      cluster.runMs(0, 800);
+    }
+  }
+
+  private void refuseWrites() {
+    maybeRage();
+    List<StoreMachine> victims = cluster.shuffled().subList(0, world.chance(0.7) ? 1 : 3);
+    victims.forEach(disks::refuseWrites);
+    cluster.runMs(1_000, 8_000);
+    victims.forEach(victim -> victim.disk.setCondition(SimDisk.Condition.SOUND));
+  }
+
+  /** Two disks go bad while the others have every write, so the operator's word loses nothing. */
+  private void spoilTwo() {
+    cluster.quiet = true;
+    world.runForMs(2 * CATCH_UP_MS);
+    List<StoreMachine> victims = cluster.shuffled().subList(0, 2);
+    victims.forEach(victim -> victim.halt(world.chance(0.5)));
+    for (StoreMachine victim : victims) {
+      cluster
+          .any(List.<Consumer<StoreMachine>>of(disks::rollBack, disks::empty, disks::damage))
+          .accept(victim);
+    }
+    cluster.quiet = false;
+    maybeRage();
+    startInAnyOrder();
+    if (!operator.heals(8_000, operator::replaceRefusedDisks)) {
+      world.count("store: waited for an operator, though nothing was lost");
+      operator.heal(operator::acceptLoss);
+    }
+  }
+
+  private void loseTheNewestWrites() {
+    List<StoreMachine> order = cluster.shuffled();
+    long sinceNanos = world.nanos();
+    world.runForMs(CATCH_UP_MS);
+    nemesis.isolate(order.get(2));
+    cluster.runMs(1_000, 3_000);
+    List<StoreMachine> victims = order.subList(0, 2);
+    victims.forEach(victim -> victim.halt(false));
+    victims.forEach(disks::empty);
+    long destroyedNanos = world.nanos();
+    if (world.chance(0.5)) {
+      order.get(2).halt(false);
+    }
+    nemesis.calm();
+    startInAnyOrder();
+    if (!operator.heals(8_000, () -> {})) {
+      world.count("store: an operator accepted a loss");
+      cluster.history.accept(
+          new StoreHistory.AcceptedLoss(sinceNanos, destroyedNanos, world.nanos()));
+      operator.heal(operator::acceptLoss);
+    }
+  }
+
+  private void addNode() {
+    maybeRage();
+    if (cluster.machines.size() < MAX_MACHINES) {
+      cluster.addMachine().start();
+    }
+    cluster.runMs(1_000, 6_000);
+  }
+
+  private void drainNode() {
+    StoreMachine leaving = cluster.any(cluster.machines);
+    boolean[] drained = {false};
+    Runnable drain = () -> leaving.ask(node -> node.drain().thenRun(() -> drained[0] = true));
+    drain.run();
+    addNode();
+    nemesis.calm();
+    operator.require(leaving + " was not drained", drain, () -> drained[0]);
+    leaving.halt(false);
+    cluster.machines.remove(leaving);
+  }
+
+  /** A group that has restarted since waits for the lost node, until it is declared gone. */
+  private void loseNode() {
+    StoreMachine lost = cluster.any(cluster.machines);
+    lost.halt(world.chance(0.5));
+    cluster.machines.remove(lost);
+    addNode();
+    if (!operator.heals((int) cluster.shape.replaceAfterMs() + 8_000, () -> {})) {
+      operator.heal(() -> operator.declareGone(lost));
+    }
+  }
+
+  /** The region is founded again at the same addresses, and then one disk from before returns. */
+  private void leaveAndRejoin() {
+    cluster.runMs(0, 3_000);
+    operator.leave();
+    Map<String, SimDisk> former = new HashMap<>();
+    cluster.machines.forEach(machine -> former.put(machine.self.name(), machine.disk));
+    begin();
+    List<StoreMachine> known =
+        cluster.machines.stream().filter(it -> former.containsKey(it.self.name())).toList();
+    if (known.isEmpty()) {
+      return;
+    }
+    StoreMachine victim = cluster.any(known);
+    world.count("disk: came back from an earlier life of the region");
+    victim.halt(false);
+    victim.disk = former.get(victim.self.name());
+    maybeRage();
+    victim.start();
+    cluster.runMs(2_000, 6_000);
+    operator.heal(operator::replaceRefusedDisks);
+  }
+
+  private void changeGroups() {
+    List<StoreMachine> changed =
+        cluster.shuffled().subList(0, world.chance(0.3) ? 1 : cluster.machines.size());
+    int right = cluster.shape.groups();
+    for (int groups : List.of(right == 1 || world.chance(0.5) ? 2 * right : 1, right)) {
+      for (StoreMachine machine : changed) {
+        machine.halt(false);
+        machine.groups = groups;
+      }
+      startInAnyOrder();
+      cluster.runMs(2_000, 4_000);
+    }
+    changed.forEach(StoreMachine::takeRefusal);
+  }
+}

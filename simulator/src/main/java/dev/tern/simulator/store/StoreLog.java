@@ -1,0 +1,110 @@
+package dev.tern.simulator.store;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.turbo.TurboFilter;
+import ch.qos.logback.core.spi.FilterReply;
+import dev.tern.testkit.world.World;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Marker;
+import org.slf4j.helpers.MessageFormatter;
+
+/**
+ * Takes what the store logs on a seed's thread. The store logs each of its rare branches, so this
+ * is where they are counted. A replica answers any exception by reopening, so this is also where
+ * one that no disk caused, such as a failed check, is noticed.
+ */
+final class StoreLog implements AutoCloseable {
+  /** Words of a message, and the counter that it raises. */
+  static final Map<String, String> BRANCHES =
+      new TreeMap<>(
+          Map.of(
+              "Taking a replica", "store: a node took a replica",
+              "Retiring the replica", "store: a replica was retired",
+              "Reopening the replica", "store: a replica that knew no member was reopened",
+              "The members of", "store: the members changed",
+              "Handing group", "store: a leader handed over",
+              "will tell the term", "store: a ballot was damaged",
+              "Setting damaged data aside", "store: damaged data was set aside",
+              "Rebuilding the machine", "store: a machine was rebuilt",
+              "failed on this node", "store: a replica failed and reopened",
+              "does not wait for", "store: a member was declared gone"));
+
+  private static final ThreadLocal<StoreLog> CURRENT = new ThreadLocal<>();
+
+  static {
+    ((LoggerContext) LoggerFactory.getILoggerFactory()).addTurboFilter(new Diversion());
+  }
+
+  private final World world;
+  private long crashTurn = -1;
+
+  StoreLog(World world) {
+    this.world = world;
+    CURRENT.set(this);
+  }
+
+  /** The code that is running has been killed, and what it says as it unwinds means nothing. */
+  void ignoreThisTurn() {
+    crashTurn = world.turns();
+  }
+
+  private void take(String format, Object @Nullable [] arguments, @Nullable Throwable given) {
+    if (world.turns() == crashTurn) {
+      return;
+    }
+    var tuple = MessageFormatter.arrayFormat(format, arguments);
+    Throwable thrown = given == null ? tuple.getThrowable() : given;
+    world.trace(() -> "log: " + tuple.getMessage() + (thrown == null ? "" : ": " + thrown));
+    BRANCHES.forEach(
+        (words, counter) -> {
+          if (tuple.getMessage().contains(words)) {
+            world.count(counter);
+          }
+        });
+    if (isDefect(thrown)) {
+      world.after(
+          0,
+          () -> {
+            throw new IllegalStateException(tuple.getMessage(), thrown);
+          });
+    }
+  }
+
+  private static boolean isDefect(@Nullable Throwable thrown) {
+    return thrown instanceof CompletionException
+        ? isDefect(thrown.getCause())
+        : thrown instanceof RuntimeException && !(thrown instanceof UncheckedIOException);
+  }
+
+  @Override
+  public void close() {
+    CURRENT.remove();
+  }
+
+  private static final class Diversion extends TurboFilter {
+    @Override
+    public FilterReply decide(
+        Marker marker,
+        Logger logger,
+        Level level,
+        @Nullable String format,
+        Object @Nullable [] arguments,
+        @Nullable Throwable thrown) {
+      StoreLog log = CURRENT.get();
+      if (log == null) {
+        return FilterReply.NEUTRAL;
+      }
+      if (format != null) {
+        log.take(format, arguments, thrown);
+      }
+      return FilterReply.DENY;
+    }
+  }
+}

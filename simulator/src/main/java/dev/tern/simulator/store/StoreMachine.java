@@ -1,0 +1,259 @@
+package dev.tern.simulator.store;
+
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.simulator.disk.SimDisk;
+import dev.tern.simulator.raft.SimRaft;
+import dev.tern.simulator.raft.SimThreads;
+import dev.tern.store.raft.StoreAdapters;
+import dev.tern.store.raft.StoreNode;
+import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.identity.IdentityMismatch;
+import dev.tern.store.raft.machine.TableMachine;
+import dev.tern.store.raft.node.StorePlatform;
+import dev.tern.store.raft.node.Workers;
+import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.World;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One machine: its disk, its configuration, and the process that runs the shipped store node there.
+ * A process that ends by itself is started again, as a service manager would.
+ */
+final class StoreMachine {
+  private static final int RESTART_MS = 1_000;
+  private static final long SYNC_NANOS = 3 * World.MS;
+
+  private record Running(SimProcess process, Loop loop, StoreNode node, StoreAdapters adapters) {}
+
+  private static final class FileStorage implements StorePlatform.TableStorage {
+    @Override
+    public TableMachine.Storage storage(int group) {
+      return FileTables::new;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  final StoreSettings.Node self;
+  SimDisk disk = new SimDisk();
+  int groups;
+
+  /** Whether its configuration names the nodes that came after the founders. */
+  boolean knowsSeeds = true;
+
+  /** The longest that a write or a job takes. */
+  long diskNanos = SYNC_NANOS;
+
+  /** Whether it is to stay down until somebody starts it. */
+  private boolean held = true;
+
+  private final StoreCluster cluster;
+  private final World world;
+  private @Nullable SimProcess process;
+  private @Nullable Running running;
+  private @Nullable String refusal;
+
+  StoreMachine(StoreCluster cluster, StoreSettings.Node self, int groups) {
+    this.cluster = cluster;
+    this.self = self;
+    this.groups = groups;
+    world = cluster.world;
+  }
+
+  void start() {
+    held = false;
+    if (process != null) {
+      return;
+    }
+    world.trace(() -> this + " starts");
+    process = new SimProcess(world, self.address().region(), self.name(), SimProcess.Role.NODE);
+    SimProcess started = process;
+    Path root = disk.mount();
+    Loop loop = started.newLoop();
+    loop.execute(
+        () -> {
+          try {
+            boot(started, loop, root);
+          } catch (UncheckedIOException e) {
+            world.trace(() -> this + " cannot start: " + e);
+            exit(started);
+          } catch (IdentityMismatch e) {
+            refuse(started, e.getMessage());
+          }
+        });
+  }
+
+  private void boot(SimProcess started, Loop loop, Path root) {
+    StoreSettings settings = cluster.settingsOf(this);
+    SimThreads threads = new SimThreads(loop, () -> loop.random().nextLong(diskNanos));
+    StorePlatform platform =
+        new StorePlatform(
+            new SimRaft(world, loop, threads, root.getFileSystem()),
+            threads,
+            new Workers(threads.memoryThread(), threads.diskThread()),
+            new FileStorage());
+    Network network = cluster.internet.bind(started, self.address());
+    StoreNode node = StoreNode.start(root.resolve("store"), loop, network, settings, platform);
+    Loop hostLoop = started.newLoop();
+    Address host = self.address().withEndpoint(0);
+    StoreAdapters adapters =
+        StoreAdapters.connect(
+            hostLoop,
+            cluster.internet.bind(started, host),
+            host,
+            Stream.concat(
+                    Stream.concat(Stream.of(self), settings.founders().stream())
+                        .map(StoreSettings.Node::address),
+                    settings.seeds().stream())
+                .toList(),
+            groups,
+            settings.directoryFounders(),
+            node.identity()::store);
+    node.identity().mismatch().thenAccept(reason -> refuse(started, reason));
+    if (started.alive()) {
+      running = new Running(started, loop, node, adapters);
+      if (self.address().region().equals(StoreCluster.REGION)) {
+        for (int shard : cluster.shape.shards()) {
+          new StoreClient(cluster, self.name(), hostLoop, adapters, shard).start();
+        }
+      }
+    }
+  }
+
+  private void refuse(SimProcess ending, String reason) {
+    if (process == ending) {
+      world.count("store: a node refused its disk or its settings");
+      world.trace(() -> this + " refuses to run: " + reason);
+      refusal = reason;
+      exit(ending);
+    }
+  }
+
+  private void exit(SimProcess ending) {
+    if (process == ending) {
+      end(false);
+      world.after(RESTART_MS * World.MS, this::resume);
+    }
+  }
+
+  private void resume() {
+    if (!held) {
+      start();
+    }
+  }
+
+  private void end(boolean powerLost) {
+    disk.unmount();
+    if (process != null) {
+      world.trace(() -> this + (powerLost ? " loses power" : " ends"));
+      process.kill();
+      if (!powerLost) {
+        cluster.internet.hangUp(process);
+      }
+    }
+    if (powerLost && disk.losePower(world.random())) {
+      world.count("disk: unsynced writes met a power cut");
+    }
+    process = null;
+    running = null;
+  }
+
+  /** Ends the process, which stays down until it is started. */
+  void halt(boolean powerLost) {
+    held = true;
+    end(powerLost);
+  }
+
+  /** Ends the process, and starts it after a while unless it is to stay down. */
+  void crash(boolean powerLost, long downMs) {
+    end(powerLost);
+    world.after(downMs * World.MS, this::resume);
+  }
+
+  /** Crashes in the middle of whatever it then does to its disk. */
+  void crashAtChange(int changes, boolean powerLost, long downMs) {
+    disk.crashAt(
+        changes,
+        () -> {
+          world.count("disk: a crash between two changes");
+          cluster.log.ignoreThisTurn();
+          crash(powerLost, downMs);
+        });
+  }
+
+  void restartGracefully() {
+    if (running instanceof Running now) {
+      now.node().stop().whenComplete((_, _) -> exit(now.process()));
+    }
+  }
+
+  void pause(long ms) {
+    if (process != null) {
+      process.pause(ms);
+    }
+  }
+
+  void calmDisk() {
+    diskNanos = SYNC_NANOS;
+    disk.crashAt(0, () -> {});
+  }
+
+  /** Makes an operator's request of the node, if it runs. */
+  void ask(Consumer<StoreNode> request) {
+    if (running instanceof Running now) {
+      now.loop().execute(() -> request.accept(now.node()));
+    }
+  }
+
+  void askAdapters(Consumer<StoreAdapters> request) {
+    if (running instanceof Running now) {
+      now.loop().execute(() -> request.accept(now.adapters()));
+    }
+  }
+
+  boolean isReady() {
+    return running != null && running.node().ready();
+  }
+
+  /** Whether the node has refused to run since this was last asked. */
+  boolean takeRefusal() {
+    boolean refused = refusal != null;
+    refusal = null;
+    return refused;
+  }
+
+  Map<String, Health> health() {
+    return running == null ? Map.of() : running.node().health();
+  }
+
+  String status() {
+    if (running == null) {
+      return this + " is down" + (refusal == null ? "" : ": " + refusal);
+    }
+    StringBuilder text = new StringBuilder(this + (isReady() ? " is ready" : " is not ready"));
+    if (running.node().identity().waitingFor() instanceof String reason) {
+      text.append(": ").append(reason);
+    }
+    health()
+        .forEach(
+            (group, it) ->
+                text.append(
+                    "%n      %s is %s in term %d at %d: %s"
+                        .formatted(group, it.phase(), it.term(), it.lastLogIndex(), it.detail())));
+    return text.toString();
+  }
+
+  @Override
+  public String toString() {
+    return self.name();
+  }
+}

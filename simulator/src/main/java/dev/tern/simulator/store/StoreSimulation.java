@@ -1,0 +1,52 @@
+package dev.tern.simulator.store;
+
+import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.world.World;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed of the store: a region is founded, goes through a few episodes, and is judged. */
+public final class StoreSimulation {
+  private static final int MAX_EPISODES = 8;
+
+  private StoreSimulation() {}
+
+  /** A trace, if there is one, gets a line for each message, fault, answer and line of the log. */
+  public static Report run(long seed, @Nullable Consumer<String> trace) {
+    World world = new World(seed);
+    world.traceTo(trace);
+    Throwable failure = null;
+    try (StoreLog log = new StoreLog(world)) {
+      StoreCluster cluster = new StoreCluster(world, log);
+      world.trace(cluster.shape::toString);
+      try {
+        play(cluster);
+      } finally {
+        // A wrong answer matters more than whatever it led to.
+        judge(cluster.history);
+      }
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      failure = e;
+    }
+    Map<String, Long> counters = new TreeMap<>(world.counters());
+    StoreLog.BRANCHES.values().forEach(branch -> counters.putIfAbsent(branch, 0L));
+    return new Report(seed, failure, world.digest(), world.millis(), world.turns(), counters);
+  }
+
+  private static void play(StoreCluster cluster) {
+    StoreEpisodes episodes = new StoreEpisodes(cluster);
+    episodes.begin();
+    for (int left = cluster.world.random().nextInt(MAX_EPISODES) + 1; left > 0; left--) {
+      episodes.play(cluster.any(List.of(StoreEpisodes.Episode.values())));
+    }
+  }
+
+  private static void judge(StoreHistory history) {
+    for (StoreInvariant invariant : StoreInvariant.all()) {
+      history.timelines().forEach(invariant::check);
+    }
+  }
+}
