@@ -109,6 +109,10 @@ final class GuardedReplica implements Replica, Run.Owner {
                   member.caughtUp(),
                   members);
     }
+    if (now.caughtUp() && now.leader() != null) {
+      // The word was about a loss that is now behind, and must not cover the next one.
+      lossAcceptedUntilMs = Long.MIN_VALUE;
+    }
     if (!now.equals(view)) {
       view = now;
       listeners.forEach(wire.loop()::execute);

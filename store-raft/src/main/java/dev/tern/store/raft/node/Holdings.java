@@ -147,10 +147,8 @@ public final class Holdings implements ReplicaOwner {
   }
 
   public void declareGone(Address node) {
-    held.values().stream()
-        .map(HeldGroup::replica)
-        .filter(replica -> replica.members().contains(node) || replica.members().size() == 1)
-        .forEach(replica -> replica.declareGone(node));
+    // To all, since a replica may wait for a member that only the others' logs name.
+    held.values().forEach(group -> group.replica().declareGone(node));
   }
 
   /** Passes the word to each replica that does not serve, and returns their groups' names. */

@@ -16,9 +16,12 @@ import dev.tern.store.raft.wire.StoreMessage.Request;
 import dev.tern.store.raft.wire.StoreMessage.Response;
 import dev.tern.store.raft.wire.StoreMessage.Status;
 import dev.tern.store.raft.wire.StoreMessage.Where;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves callers from this node's replicas. */
 public final class ReplicaService {
@@ -37,8 +40,21 @@ public final class ReplicaService {
   public void locate(Peer from, Where where) {
     HeldGroup group = holdings.get(where.group());
     boolean serves = group != null && group.servingMachine() != null;
-    GroupView view = group != null && serves ? group.view() : holdings.hint(where.group());
+    GroupView view = group != null && serves ? group.view() : lastKnown(where.group(), group);
     from.send(new Status(self, view, serves, where.askedAtMs()));
+  }
+
+  /** A replica's log may be all that knows where its group went just before this node crashed. */
+  private GroupView lastKnown(int number, @Nullable HeldGroup group) {
+    GroupView hint = holdings.hint(number);
+    if (group == null) {
+      return hint;
+    }
+    List<Address> members =
+        Stream.concat(hint.members().stream(), group.replica().members().stream())
+            .distinct()
+            .toList();
+    return new GroupView(number, hint.term(), hint.leader(), members);
   }
 
   public void answer(Peer from, Questions questions) {

@@ -128,6 +128,9 @@ public final class RegionPlanner {
   private void tidy(List<Address> usable) {
     for (Plan plan : healthyPlans()) {
       List<Address> members = plan.view().members();
+      if (members.size() == 1) {
+        continue; // If its new home crashed in mid-move, only an operator could restart the group.
+      }
       for (Address member :
           members.stream().sorted(Comparator.comparingInt(this::load).reversed()).toList()) {
         List<Address> rest = without(members, member);
