@@ -56,7 +56,13 @@ public final class Backup {
       BackupFolder folder,
       Consumer<String> progress) {
     Instant startedAt = Instant.ofEpochMilli(envoy.loop().wallMs());
-    return Persistence.retry(envoy.loop(), "reach the cluster", envoy::look)
+    // A host's own topology may lack a region, which a backup of all would then silently leave out.
+    return (regions.isEmpty()
+            ? Persistence.retry(
+                envoy.loop(),
+                "learn from the directory which regions there are (--region needs none)",
+                envoy::latest)
+            : Persistence.retry(envoy.loop(), "reach the cluster", envoy::look))
         .thenCompose(
             topology -> {
               Backup backup = new Backup(envoy, folder, topology, regions);

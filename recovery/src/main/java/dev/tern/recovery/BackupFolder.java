@@ -9,11 +9,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -21,7 +18,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -29,13 +25,17 @@ import java.util.zip.GZIPOutputStream;
  * A backup on disk: a compressed file for each shard, and a manifest with their checksums and its
  * own. The manifest is written last, so a backup that was cut short is never taken for whole.
  */
-public record BackupFolder(Path path) {
+public record BackupFolder(Path path, BackupFiles files) {
   private static final String MANIFEST = "manifest";
   private static final int DIGEST_CHARS = 64;
 
+  public BackupFolder(Path path) {
+    this(path, new DiskBackupFiles(path));
+  }
+
   /** Checks every byte of the backup, or throws {@link RecoveryFailed}. */
   public Manifest verify() {
-    if (!Files.exists(path.resolve(MANIFEST))) {
+    if (!files.exists(MANIFEST)) {
       throw new RecoveryFailed(
           path
               + " has no manifest, so it is not a backup, or one that never finished. Use another.");
@@ -66,8 +66,8 @@ public record BackupFolder(Path path) {
   }
 
   void create() {
-    try (Stream<Path> files = Files.list(Files.createDirectories(path))) {
-      if (files.findAny().isPresent()) {
+    try {
+      if (!files.create()) {
         throw new RecoveryFailed(path + " is not empty. Give each backup a folder of its own.");
       }
     } catch (IOException e) {
@@ -98,8 +98,8 @@ public record BackupFolder(Path path) {
             .writeRaw(digest(body).getBytes(StandardCharsets.US_ASCII))
             .writeRaw(body)
             .toBytes());
-    try (FileChannel names = FileChannel.open(path)) {
-      names.force(true);
+    try {
+      files.syncNames();
     } catch (IOException e) {
       throw unwritable(e);
     }
@@ -120,7 +120,7 @@ public record BackupFolder(Path path) {
 
   private byte[] load(String name) {
     try {
-      return Files.readAllBytes(path.resolve(name));
+      return files.read(name);
     } catch (IOException e) {
       throw new RecoveryFailed(
           path + " is damaged (" + e + "). Fetch the backup again, or use another.", e);
@@ -129,8 +129,7 @@ public record BackupFolder(Path path) {
 
   private void save(String name, byte[] bytes) {
     try {
-      Files.write(
-          path.resolve(name), bytes, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+      files.write(name, bytes);
     } catch (IOException e) {
       throw unwritable(e);
     }

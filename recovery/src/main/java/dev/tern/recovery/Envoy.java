@@ -60,6 +60,12 @@ public final class Envoy {
     return askAnyHost(new Errand.Look());
   }
 
+  /** The latest topology for certain, which needs the directory. */
+  CompletableFuture<Topology> latest() {
+    // A version that is already installed changes nothing.
+    return look().thenCompose(known -> askAnyHost(new Errand.Propose(known)));
+  }
+
   /** Whether any of the hosts that the topology lists for a region answers as one of it. */
   CompletableFuture<Boolean> reaches(Topology.Region region) {
     return Sweep.together(

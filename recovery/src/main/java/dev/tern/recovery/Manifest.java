@@ -6,6 +6,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.directory.Topology;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -29,6 +30,13 @@ public record Manifest(
 
   public List<String> regionNames() {
     return regions.stream().map(id -> region(id).name()).toList();
+  }
+
+  /** Tells one backup from another by what it holds. */
+  long id() {
+    return digests.stream()
+        .mapToLong(digest -> HexFormat.fromHexDigitsToLong(digest, 0, 16))
+        .reduce(0, (sum, next) -> 31 * sum + next);
   }
 
   Topology.Region region(int id) {

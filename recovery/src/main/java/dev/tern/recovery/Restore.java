@@ -79,7 +79,10 @@ public final class Restore {
       throw new RecoveryFailed(heir + " is leaving. Name another heir.");
     }
     RestoreAttempt attempt =
-        new RestoreAttempt(topology.nextEra(), envoy.loop().random().nextLong());
+        new RestoreAttempt(
+            topology.nextEra(),
+            envoy.loop().random().nextLong(),
+            newestFirst.stream().map(it -> it.manifest().id()).toList());
     return Losses.advance(topology, it -> it.restoredBy(attempt, taker.id()));
   }
 
@@ -115,6 +118,24 @@ public final class Restore {
             "%s is a backup of another cluster. To restore it, found a new one with former_regions = %d."
                 .formatted(path, manifest.topology().regions().size()));
       }
+    }
+    requireTakenIn(source, topology);
+    newestFirst.forEach(other -> requireTakenIn(source, other.manifest().topology()));
+  }
+
+  /**
+   * A new cluster reserves the names in the backups that it is restored from, and then gives out
+   * any other. So a backup that it went without may hold another actor under a name now in use.
+   */
+  private static void requireTakenIn(Source source, Topology later) {
+    Manifest manifest = source.manifest();
+    if (!later.awaitsDirectory()
+        && later.region(manifest.topology().regions().size()) instanceof Topology.Region last
+        && last.former()
+        && !last.restore().backups().contains(manifest.id())) {
+      throw new RecoveryFailed(
+          source.folder().path()
+              + " is of an earlier cluster, whose successor was restored without it and may have given its names to other actors. Leave it out.");
     }
   }
 

@@ -29,10 +29,14 @@ final class Settlement {
   private static final int ACTORS_AT_ONCE = 256;
   private static final int ACTORS_AT_ONCE_BYTES = 1 << 20;
 
-  /** Within a generation, an actor is first handed over and only then resident. */
-  private static final Comparator<Sighting> LATER =
-      Comparator.<Sighting>comparingLong(it -> it.location().generation())
-          .thenComparing(Sighting::kind);
+  /**
+   * Within a generation, an actor is first handed over and only then resident. Its version says
+   * more of which backup is the later than do the clocks of the machines that took them.
+   */
+  private static final Comparator<Relic> LATER =
+      Comparator.<Relic>comparingLong(it -> it.sighting().location().generation())
+          .thenComparing(it -> it.sighting().kind())
+          .thenComparingLong(it -> it.snapshot().version(it.sighting().actor()));
 
   /** A state that an actor could go on from, and the name of the region that it belongs in. */
   private record Relic(Sighting sighting, Snapshot snapshot, String regionName) {}
@@ -134,11 +138,12 @@ final class Settlement {
 
   private void offer(Sighting sighting, Snapshot snapshot, Topology then) {
     Dossier dossier = dossierOf(sighting);
+    String name =
+        then.region(sighting.location().region()) instanceof Topology.Region it ? it.name() : "";
+    Relic relic = new Relic(sighting, snapshot, name);
     if (sighting.holdsState()
-        && (dossier.relic == null || LATER.compare(sighting, dossier.relic.sighting()) > 0)) {
-      String name =
-          then.region(sighting.location().region()) instanceof Topology.Region it ? it.name() : "";
-      dossier.relic = new Relic(sighting, snapshot, name);
+        && (dossier.relic == null || LATER.compare(relic, dossier.relic) > 0)) {
+      dossier.relic = relic;
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tern.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
@@ -14,6 +15,7 @@ import dev.tern.core.recovery.Errand;
 import dev.tern.core.recovery.Finding;
 import dev.tern.core.recovery.Sighting;
 import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
 import dev.tern.core.state.Image;
 import dev.tern.core.store.Store;
 import java.util.Arrays;
@@ -88,10 +90,23 @@ final class Snapshot {
         List.of());
   }
 
-  /** The outcomes that belong to an actor's state here, as it is to have them in a later era. */
+  long version(ActorId held) {
+    return HomeHeader.versionIn(requireNonNull(rows.get(Keys.image(Keys.Role.HOME, held))));
+  }
+
+  /**
+   * The outcomes that belong to an actor's state here, as it is to have them in a later era. Those
+   * of a later version have come ahead of the actor, on its way back to a region that still held
+   * it.
+   */
   Stream<Store.Entry> outcomes(Sighting held, int era) {
     byte[] prefix = Keys.outcomes(held.actor(), held.location().era());
+    long version = version(held.actor());
     return under(prefix)
+        .filter(
+            it ->
+                !(Memory.read(it.value()).answer() instanceof Answer.Confirmed done
+                    && done.version() > version))
         .map(
             it -> {
               CallId id =

@@ -46,6 +46,7 @@ final class Drill {
 
   final World world;
   final SimCluster cluster;
+  final SimProcess operator;
   private final String name;
   private final Map<String, SimRegion> regions = new LinkedHashMap<>();
   private final Map<String, SimClient> clients = new LinkedHashMap<>();
@@ -72,7 +73,7 @@ final class Drill {
     Stream.of(regionNames).forEach(region -> adopt(cluster.start(shape(region))));
     assertThat(cluster.awaitReady(20_000)).isTrue();
     world.runForMs(3000);
-    SimProcess operator = new SimProcess(world, regionNames[0], "operator", SimProcess.Role.CLIENT);
+    operator = new SimProcess(world, regionNames[0], "operator", SimProcess.Role.CLIENT);
     Network network =
         cluster.internet().bind(operator, new Address(regionNames[0], "operator", 0, 0));
     envoy = new Envoy(operator.newLoop(), network, region(regionNames[0]).seeds());

@@ -3,7 +3,6 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
-import dev.tern.core.activation.Activation;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.port.Loop;
 import dev.tern.core.sequencer.Verdicts;
@@ -22,18 +21,17 @@ final class Receipts {
 
   private final Shard shard;
   private final ActorId id;
-  private final Activation activation;
+  private final Copy copy;
   private final Bookkeeper numbered;
   private final Deliveries deliveries;
 
   /** How many updates have an answer that waits for the journal. */
   private int unanswered;
 
-  Receipts(
-      Shard shard, ActorId id, Activation activation, Bookkeeper numbered, Deliveries deliveries) {
+  Receipts(Shard shard, ActorId id, Copy copy, Bookkeeper numbered, Deliveries deliveries) {
     this.shard = shard;
     this.id = id;
-    this.activation = activation;
+    this.copy = copy;
     this.numbered = numbered;
     this.deliveries = deliveries;
   }
@@ -44,7 +42,7 @@ final class Receipts {
   }
 
   void recall(CallId named, Consumer<@Nullable Memory> then) {
-    shard.memories().recall(key(named), activation.pinned(then));
+    shard.memories().recall(key(named), copy.pinned(then));
   }
 
   /**
@@ -113,7 +111,12 @@ final class Receipts {
 
   private void decide(VerdictRun run, int method) {
     if (run.first().named()) {
-      shard.memories().keep(key(run.first()), method, run.verdictOn(run.start()));
+      shard
+          .memories()
+          .keep(
+              key(run.first()),
+              new Memory(
+                  shard.clockS(), method, run.verdictOn(run.start()), copy.sequencer().era()));
       deliveries.add(run, null);
     } else {
       numbered.decide(run);

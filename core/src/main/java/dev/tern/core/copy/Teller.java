@@ -112,9 +112,27 @@ record Teller(
   private void updateNamed(Attempt attempt, @Nullable Memory memory) {
     if (memory == null) {
       update(attempt, null, shard.clockS());
+    } else if (doubtAfterRestore(memory) instanceof Answer doubt) {
+      attempt.answer(doubt);
     } else {
       update(attempt, memory.answerTo(attempt.call()), memory.keptAtS());
     }
+  }
+
+  /**
+   * A verdict is kept here and the state elsewhere, so a restore takes back the one and not the
+   * other. Null if none has, since this verdict was given.
+   */
+  private @Nullable Answer doubtAfterRestore(Memory verdict) {
+    if (verdict.outdatedIn(subscription.sequencer().era())) {
+      shard.site().stats().add(Stats.Event.OUTCOME_OUTDATED);
+      return new Answer.InDoubt(
+          "this update was confirmed, and the actor has since been restored from a backup that may lack it; read the actor, and if need be submit it under a new key");
+    }
+    // An heir has the verdicts of a region that left, and may never have had a copy of its own.
+    return !subscription.current() && verdict.outdatedIn(shard.site().cluster().topology().era())
+        ? new Answer.InDoubt("the actor's region has yet to say whether it was restored; try again")
+        : null;
   }
 
   private void updateNumbered(Attempt attempt, @Nullable Runs archived) {

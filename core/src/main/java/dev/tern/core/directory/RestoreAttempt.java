@@ -2,6 +2,7 @@ package dev.tern.core.directory;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import java.util.List;
 
 /**
  * One run of the command that restores lost regions. Only the latest may install anything, or end
@@ -10,15 +11,16 @@ import dev.tern.api.spi.Output;
  * @param era the {@link Location#era} of the actors that it puts back, which no other attempt has.
  *     What one that was cut short left behind is therefore never taken for part of a later one.
  * @param token drawn at random, so that of two that propose the same era only one has begun
+ * @param backups the ids of those that it was given
  */
-public record RestoreAttempt(int era, long token) {
-  public static final RestoreAttempt NONE = new RestoreAttempt(0, 0);
+public record RestoreAttempt(int era, long token, List<Long> backups) {
+  public static final RestoreAttempt NONE = new RestoreAttempt(0, 0, List.of());
 
   static RestoreAttempt read(Input in) {
-    return new RestoreAttempt(in.readVarInt(), in.readLong());
+    return new RestoreAttempt(in.readVarInt(), in.readLong(), in.readList(Input::readLong));
   }
 
   void write(Output out) {
-    out.writeVarLong(era).writeLong(token);
+    out.writeVarLong(era).writeLong(token).writeList(backups, (id, to) -> to.writeLong(id));
   }
 }

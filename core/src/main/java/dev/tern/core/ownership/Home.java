@@ -40,6 +40,9 @@ public final class Home extends Activation {
 
   private @Nullable Handover handover;
 
+  /** Whether the store has a record of the actor. If not, the location is only a hint. */
+  private boolean recorded;
+
   Home(Ownership ownership, Activations<?> among, ActorType<?> type, ActorId id) {
     super(among, type, id);
     this.ownership = ownership;
@@ -115,7 +118,7 @@ public final class Home extends Activation {
     if (standing == Standing.MOVING) {
       leavePointer();
     } else {
-      cache(header());
+      cache(new HomeHeader(standing, location).asCached(recorded));
     }
     search.found();
   }
@@ -154,9 +157,9 @@ public final class Home extends Activation {
    * A first generation that is this region's, with no record of it here, has never been used. An
    * orphan is gone for good, and starts afresh.
    */
-  void create() {
+  void create(boolean orphan) {
     if (standing == Standing.POINTER) {
-      if (orphaned()) {
+      if (orphan) {
         settle(location.restoredIn(ownRegion(), site.cluster().topology().era()));
         announce();
       } else {
@@ -193,12 +196,8 @@ public final class Home extends Activation {
     return ownership.post();
   }
 
-  /**
-   * Whether the actor's trail leads here through a lost region. A restore leaves the heir a record
-   * of every actor that it found, so this one was neither alive elsewhere nor in a backup.
-   */
-  boolean orphaned() {
-    return site.cluster().topology().passesLoss(location.region()) && region() == ownRegion();
+  boolean recorded() {
+    return recorded;
   }
 
   public Dossier.Seat describe() {
@@ -256,6 +255,7 @@ public final class Home extends Activation {
     Check.that(
         (resident == null) == (standing == Standing.POINTER),
         "a pointer holds an actor, or an owner holds none");
+    recorded = true;
     save(header(), state, change);
   }
 
@@ -269,6 +269,7 @@ public final class Home extends Activation {
     HomeHeader stored = HomeHeader.read(header);
     standing = stored.standing();
     location = stored.location();
+    recorded = stored.recorded(header);
     if (standing != Standing.POINTER) {
       resident = new Resident(this, shard, type, id);
       resident.readHeader(header, 0);

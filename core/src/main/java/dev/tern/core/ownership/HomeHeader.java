@@ -34,10 +34,28 @@ public record HomeHeader(Standing standing, Location location) {
     return out.writeRaw(in.readRaw(in.remaining())).toBytes();
   }
 
+  /** The version of a stored actor, with which the resident's part begins. */
+  public static long versionIn(byte[] stored) {
+    Input in = new Input(Image.load(stored).header());
+    read(in);
+    return in.readVarLong();
+  }
+
   /** Where a stored actor went, or null if it is still held here. */
   static @Nullable Location pointerIn(byte[] stored) {
     HomeHeader header = read(new Input(Image.load(stored).header()));
     return header.standing == Standing.POINTER ? header.location : null;
+  }
+
+  /** A pointer as it is kept in memory, where one more byte marks it if the store has none. */
+  byte[] asCached(boolean recorded) {
+    Output out = write(new Output());
+    return (recorded ? out : out.writeByte(0)).toBytes();
+  }
+
+  /** Given what follows this header, whether it is that of a record in the store. */
+  boolean recorded(Input rest) {
+    return standing != Standing.POINTER || rest.remaining() == 0;
   }
 
   Output write(Output out) {

@@ -56,14 +56,14 @@ final class Search {
     waiting.add(again);
     if (home.occupied()) {
       waiting.wake();
-    } else if (home.orphaned() && mayCreate()) {
-      home.create();
+    } else if (orphaned() && mayCreate()) {
+      home.create(orphaned());
     } else if (home.region() == 0 && !lookedUp) {
       lookUp();
     } else if (home.region() == 0 || (dueHere() && id.birthRegion() == 0)) {
       claim();
     } else if (dueHere() && mayCreate()) {
-      home.create();
+      home.create(orphaned());
     } else if (dueHere() && home.singleInstance() && pullDue()) {
       leaveToHeir();
     } else {
@@ -84,6 +84,54 @@ final class Search {
           .distinct()
           .forEach(heir -> shard.send(heir, new ShardMessage.Pull(id, 0)));
     }
+  }
+
+  /**
+   * Looks into a handover that does not come. This region may have heard the same hint, which no
+   * restore saw, since hints are not stored. So the trail is taken up where it begins.
+   */
+  void createIfHandoverWasLost() {
+    if (home.recorded()) {
+      return;
+    }
+    if (id.birthRegion() != 0) {
+      createIfOrphanOf(id.birthRegion());
+      return;
+    }
+    shard
+        .site()
+        .directory()
+        .lookUp(
+            id,
+            home.<Result<Location>>pinned(
+                result -> {
+                  if (result instanceof Result.Ok<Location>(Location noted)) {
+                    createIfOrphanOf(noted.region());
+                  }
+                }));
+  }
+
+  private void createIfOrphanOf(int region) {
+    if (!home.recorded()
+        && leadsHereThroughLoss(region)
+        && !shard.site().cluster().topology().recovering()
+        && mayCreate()) {
+      home.create(true);
+    }
+  }
+
+  /**
+   * Whether the actor's trail leads here through a lost region. A restore leaves the heir a record
+   * of every actor that it found, so this one was neither alive elsewhere nor in a backup.
+   */
+  private boolean orphaned() {
+    return leadsHereThroughLoss(home.location().region());
+  }
+
+  private boolean leadsHereThroughLoss(int region) {
+    Topology topology = shard.site().cluster().topology();
+    return topology.passesLoss(region)
+        && topology.successor(region) == shard.site().cluster().region();
   }
 
   /** Through the gate, because only a seal that is durable binds the shard's later owners. */
@@ -173,7 +221,7 @@ final class Search {
     if (result instanceof Result.Ok<Location> ok) {
       home.learn(ok.value());
       if (ok.value().generation() == 1 && dueHere() && mayCreate()) {
-        home.create();
+        home.create(orphaned());
       }
     }
     asking = false;
@@ -191,7 +239,7 @@ final class Search {
    * is under way nothing can be handed on, and no actor is known to be an orphan.
    */
   private boolean mayCreate() {
-    if ((shard.sealed() || home.orphaned()) && shard.site().cluster().topology().recovering()) {
+    if ((shard.sealed() || orphaned()) && shard.site().cluster().topology().recovering()) {
       return false;
     }
     return !shard.sealed() || journalWaits;

@@ -43,6 +43,9 @@ final class Transfers {
   }
 
   void receive(Home home, int from, Pull pull) {
+    if (pull.generation() == 0) {
+      home.search().createIfHandoverWasLost();
+    }
     if (!home.occupied()) {
       home.learn(new Location(cluster.region(), pull.generation()));
       pointOut(home, from, () -> receive(home, from, pull));

@@ -80,7 +80,7 @@ public final class Memories {
     keep(key, new Memory(shard.clockS(), method, answer));
   }
 
-  /** The same, for a memory whose term may have begun earlier. */
+  /** The same, for a memory whose term may have begun earlier, or that has an era. */
   public void keep(byte[] key, Memory memory) {
     Name name = new Name(key);
     shard.meta().markHasMemories();
@@ -110,7 +110,9 @@ public final class Memories {
     for (Store.Entry entry : entries) {
       Memory memory = Memory.read(entry.value());
       if (!(memory.answer() instanceof Answer.Tentative)) {
-        keep(entry.key(), memory.method(), memory.answer());
+        keep(
+            entry.key(),
+            new Memory(shard.clockS(), memory.method(), memory.answer(), memory.era()));
       }
     }
   }

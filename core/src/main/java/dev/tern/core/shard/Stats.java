@@ -52,6 +52,7 @@ public final class Stats {
     DELTA_WRITTEN,
     STATE_TOO_LARGE,
     OUTCOME_READ,
+    OUTCOME_OUTDATED,
     CLIENT_ANNEXED,
     CLAIM,
     HANDOVER_STARTED,

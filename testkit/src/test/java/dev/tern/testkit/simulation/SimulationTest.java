@@ -13,10 +13,14 @@ final class SimulationTest {
 
   /**
    * Alarms, which no sound run raises, and branches that the probes are too small or too quick to
-   * reach.
+   * reach. Only a restore outdates an outcome, so {@code RecoverySimulationTest} asks for that.
    */
   private static final List<String> UNREACHED =
-      List.of("host: SHARD_CRASHED", "host: CHECKSUM_MISMATCH", "host: UNSUBSCRIBED");
+      List.of(
+          "host: SHARD_CRASHED",
+          "host: CHECKSUM_MISMATCH",
+          "host: OUTCOME_OUTDATED",
+          "host: UNSUBSCRIBED");
 
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {

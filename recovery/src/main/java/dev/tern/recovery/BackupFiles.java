@@ -1,0 +1,19 @@
+package dev.tern.recovery;
+
+import java.io.IOException;
+
+/** The files of one backup, by name. A simulator keeps them in memory. */
+public interface BackupFiles {
+  /** Makes the place for them if there is none, and returns whether it is empty. */
+  boolean create() throws IOException;
+
+  boolean exists(String name);
+
+  byte[] read(String name) throws IOException;
+
+  /** Adds a file, whose bytes are durable when this returns. */
+  void write(String name, byte[] bytes) throws IOException;
+
+  /** Makes the names of all the files durable. */
+  void syncNames() throws IOException;
+}

@@ -1,0 +1,179 @@
+package dev.tern.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.Links;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ways in which a restore could leave an actor with two lives, or none. */
+final class OneLifeTest {
+  private final Drill drill = new Drill(3, "tern", 0, "east", "west", "south", "north");
+
+  @TempDir Path folder;
+
+  @Test
+  void aNewClusterNeverGivesAwayANameOfWhichItsBackupHasOnlyAPointer() {
+    drill.confirm("south", append("bo", 1));
+    drill.confirm("north", append("bo", 2).withMoveHere());
+    drill.world.runForMs(2000);
+    BackupFolder backup = drill.backUp(folder, "south");
+
+    Drill next = new Drill(4, "tern-2", 4, "east", "west", "south");
+    assertThat(next.restore("south", backup)).isEqualTo(new Restore.Tally(0, 0, 1));
+
+    assertOneLife(next, "bo", List.of(), "west", "south", "east", "west");
+  }
+
+  @Test
+  void aBackupThatANewClusterWentWithoutCannotBeUsedInALaterRestore() {
+    drill.confirm("west", append("bo", 1));
+    BackupFolder ofWest = drill.backUp(folder.resolve("west"), "west");
+    BackupFolder ofEast = drill.backUp(folder.resolve("east"), "east");
+    Drill next = new Drill(4, "tern-2", 4, "east", "west", "south");
+    next.restore("south", ofEast);
+    next.confirm("east", append("bo", 2));
+    next.region("south").destroy();
+    next.declareLost("south");
+
+    assertThatThrownBy(() -> next.restore("west", ofEast, ofWest))
+        .hasMessageStartingWith(ofWest.path().toString())
+        .hasMessageContaining("Leave it out");
+
+    next.restore("west", ofEast);
+    assertOneLife(next, "bo", List.of(2L), "west", "east");
+  }
+
+  @Test
+  void aLeaveThatIsAskedOfTheHeirWaitsForTheRestoreAndThenTakesItsPointersAlong() {
+    List<String> keys =
+        Stream.generate(drill.client("west").caller()::mintKey)
+            .filter(key -> ActorId.of(SingleProbeType.INSTANCE.id(), key).shard() > 700)
+            .limit(5)
+            .toList();
+    keys.forEach(key -> drill.confirm("east", append(key, 1).withMoveHere()));
+    // An actor of its own keeps the heir from having left before the restore is through.
+    drill.confirm("north", append("anchor", 1));
+    loseWest();
+
+    CompletableFuture<Restore.Tally> restore = drill.beginRestore("north");
+    drill.world.runForMs(1000);
+    drill.region("north").nodes().getLast().requestLeave("south");
+    assertThat(drill.world.runUntil(() -> drill.region("north").is(Standing.LEAVING), 2000))
+        .isTrue();
+    assertThat(restore).isNotDone();
+    drill.await(restore);
+    assertThat(drill.world.runUntil(() -> drill.region("north").is(Standing.LEFT), 60_000))
+        .isTrue();
+    drill.world.runForMs(3000);
+    drill.region("north").destroy();
+
+    keys.forEach(key -> assertOneLife(drill, key, List.of(1L), "south", "east"));
+  }
+
+  @Test
+  void theHeirsOfTwoLossesDoNotBothCreateAnActorThatPassedThroughBoth() {
+    String key = drill.client("south").caller().mintKey();
+    drill.confirm("west", append(key, 1).withMoveHere());
+    loseWest();
+    drill.restore("north");
+    drill.region("south").destroy();
+    drill.declareLost("south");
+    drill.restore("east");
+
+    assertOneLife(drill, key, List.of(), "east", "north", "east");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anHeirThatHasItselfHeardOfAHandoverThatNeverCameCreatesTheActor(boolean minted) {
+    String key = minted ? drill.client("west").caller().mintKey() : "bo";
+    drill.confirm("west", append(key, 1));
+    drill.client("south").caller().call(append(key, 2).withMoveHere(), _ -> {});
+    assertThat(
+            drill.world.runUntil(
+                () -> drill.cluster.count(Stats.Event.HANDOVER_STARTED) == 1, 2000))
+        .isTrue();
+    drill.silence("west", "south");
+    drill.call("east", append(key, 3));
+    loseWest();
+    drill.restore("east");
+
+    assertOneLife(drill, key, List.of(), "east", "south", "north");
+  }
+
+  /** Were the first to end, actors would move and be created while the second still installs. */
+  @Test
+  void ofTwoRestoresIntoOneHeirOnlyTheLaterCanEnd() {
+    loseWest();
+    CompletableFuture<Restore.Tally> first = drill.beginRestore("south");
+    drill.world.runForMs(2000);
+    drill.restore("south");
+
+    assertThat(first).isCompletedExceptionally();
+    assertThatThrownBy(() -> drill.await(first)).hasMessageContaining("nother restore");
+  }
+
+  @Test
+  void ofTwoBackupsTheLaterStateWinsWhateverTheirClocksSay() {
+    drill.confirm("west", append("bo", 1));
+    BackupFolder earlier = drill.backUp(folder.resolve("earlier"), "west");
+    drill.confirm("west", append("bo", 2));
+    drill.operator.stepWallClock(-3_600_000);
+    BackupFolder later = drill.backUp(folder.resolve("later"), "west");
+    loseWest();
+    drill.restore("east", earlier, later);
+
+    assertOneLife(drill, "bo", List.of(1L, 2L), "south", "east");
+  }
+
+  @Test
+  void aBackupOfAllRegionsIsNotTakenOnTheWordOfAHostThatKnowsOfFewer() {
+    Drill small = new Drill(5, "tern", 0, "east");
+    small.staleTopology = small.cluster.directory().topology();
+    Links.Cut hostsApart =
+        (from, to) -> !from.region().equals(to.region()) && !from.name().endsWith("-store");
+    small.cluster.links().add(hostsApart);
+    small.cluster.start(Drill.shape("west"));
+    assertThat(
+            small.world.runUntil(
+                () -> small.cluster.directory().topology().regions().size() == 2, 20_000))
+        .isTrue();
+    small.silence("west", "east");
+
+    assertThatThrownBy(() -> small.backUp(folder)).hasMessageContaining("which regions there are");
+  }
+
+  private void loseWest() {
+    drill.world.runForMs(2000);
+    drill.region("west").destroy();
+    drill.declareLost("west");
+  }
+
+  /** Each region appends in turn, so a second life would show as a gap. */
+  private static void assertOneLife(Drill in, String key, List<Long> survived, String... regions) {
+    List<Long> expected = new ArrayList<>(survived);
+    for (String region : regions) {
+      expected.add(100L + expected.size());
+      assertThat(in.confirm(region, append(key, expected.getLast()))).as(key).isEqualTo(expected);
+    }
+  }
+
+  private static Request append(String key, long tag) {
+    return SingleProbeRef.Requests.append(key, tag, 0);
+  }
+}

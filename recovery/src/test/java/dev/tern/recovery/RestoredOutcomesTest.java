@@ -1,0 +1,107 @@
+package dev.tern.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.CallId;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.SingleProbeRef;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Regions that survive remember calls that a restore has undone. None may be confirmed on that. */
+final class RestoredOutcomesTest {
+  private final Drill drill = new Drill(7, "tern", 0, "east", "west", "south");
+
+  @TempDir Path folder;
+
+  @Test
+  void aKeyedUpdateThatTheBackupLacksIsAppliedAgainAndOneThatItHoldsIsNot() {
+    drill.confirm("south", keyed(1));
+    BackupFolder backup = drill.backUp(folder, "south");
+    drill.confirm("south", keyed(2));
+    loseBoInTheWest();
+    drill.restore("east", backup);
+
+    assertThat(drill.confirm("south", keyed(1))).containsExactly(1L);
+    assertThat(drill.confirm("south", keyed(2))).containsExactly(1L, 2L);
+    assertThat(drill.confirm("east", keyed(2).withMoveHere())).containsExactly(1L, 2L);
+    assertThat(log()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void anActorThatStartsAfreshFindsNoOutcomesWhereItOnceLived() {
+    drill.confirm("south", keyed(1));
+    loseBoInTheWest();
+    drill.restore("east");
+    drill.confirm("south", append(5).withMoveHere());
+
+    drill.confirm("south", keyed(1));
+    assertThat(log()).containsExactly(5L, 1L);
+  }
+
+  /** These hosts have room in an actor's header for two clients, and keep the others apart. */
+  @Test
+  void theSameGoesForAClientThatTheHeaderHadNoRoomFor() {
+    List.of(1L, 2L, 3L).forEach(this::callAsClient);
+    BackupFolder backup = drill.backUp(folder, "south");
+    callAsClient(4);
+    loseBoInTheWest();
+    drill.restore("east", backup);
+
+    List.of(3L, 4L).forEach(this::callAsClient);
+    assertThat(log()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void aCopyDoesNotVouchForAVerdictFromBeforeItsSequencerWentBack() {
+    Request undone = MultiProbeRef.Requests.append("lobby", 2, 0).withIdempotencyKey("undone");
+    Request safe = MultiProbeRef.Requests.append("hall", 3, 0).withIdempotencyKey("safe");
+    Request since = MultiProbeRef.Requests.append("lobby", 4, 0).withIdempotencyKey("since");
+    drill.confirm("west", MultiProbeRef.Requests.append("lobby", 1, 0));
+    BackupFolder backup = drill.backUp(folder, "west");
+    drill.confirm("east", undone);
+    drill.confirm("east", safe);
+    drill.region("west").destroy();
+    drill.declareLost("west");
+    drill.restore("south", backup);
+
+    assertThat(drill.call("east", undone)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+    assertThat(drill.confirm("east", safe)).containsExactly(3L);
+    assertThat(drill.confirm("east", since)).containsExactly(1L, 4L);
+    assertThat(drill.confirm("east", since)).containsExactly(1L, 4L);
+  }
+
+  private void loseBoInTheWest() {
+    drill.confirm("west", append(99).withMoveHere());
+    drill.world.runForMs(2000);
+    drill.region("west").destroy();
+    drill.declareLost("west");
+  }
+
+  private void callAsClient(long client) {
+    List<Answer> answers = new ArrayList<>();
+    drill
+        .client("south")
+        .caller()
+        .call(append(client), CallId.numbered(client, 1), 0, answers::add);
+    drill.world.runForMs(2000);
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  private List<Long> log() {
+    return drill.confirm("east", SingleProbeRef.Requests.look("bo"));
+  }
+
+  private static Request keyed(long tag) {
+    return append(tag).withIdempotencyKey("update-" + tag);
+  }
+
+  private static Request append(long tag) {
+    return SingleProbeRef.Requests.append("bo", tag, 0);
+  }
+}
