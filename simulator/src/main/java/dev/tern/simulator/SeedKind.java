@@ -1,5 +1,6 @@
 package dev.tern.simulator;
 
+import dev.tern.simulator.recovery.RecoverySimulation;
 import dev.tern.simulator.store.StoreSimulation;
 import dev.tern.testkit.simulation.Report;
 import dev.tern.testkit.simulation.Simulation;
@@ -12,7 +13,10 @@ public enum SeedKind {
   STORE(0, StoreSimulation::run),
 
   /** Calls, watches and letters under faults, joins and leaves. It has all the other seeds. */
-  CALLS(0, SeedKind::calls);
+  CALLS(0, SeedKind::calls),
+
+  /** Backups, lost regions and restores. */
+  RECOVERY(2, RecoverySimulation::run);
 
   /** A prime, so that a kind may still choose by whether its seed is even, or a multiple of 3. */
   private static final int CYCLE = 23;

@@ -57,6 +57,10 @@ final class ShardTables {
         : new Result.Ok<>(Optional.ofNullable(view.get(key)).map(byte[]::clone));
   }
 
+  Optional<byte[]> peek(int shard, byte[] key) {
+    return Optional.ofNullable(tables[shard].entries.get(key));
+  }
+
   Result<Store.Page> scan(Store.Mark mark, byte[] from, byte[] to, int maxBytes, boolean stale) {
     NavigableMap<byte[], byte[]> view = view(mark, from, to, stale);
     if (view == null) {

@@ -43,6 +43,11 @@ public final class SimStore {
         new Errands(world, links, caller, this), new Errands(world, links, caller, this));
   }
 
+  /** What is stored under a key at this instant, which only a simulator can know. */
+  public Optional<byte[]> peek(int shard, byte[] key) {
+    return tables.peek(shard, key);
+  }
+
   boolean reachableFrom(SimProcess caller) {
     return process.alive() && links.passes(caller, process);
   }

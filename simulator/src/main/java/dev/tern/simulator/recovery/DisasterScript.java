@@ -1,0 +1,372 @@
+package dev.tern.simulator.recovery;
+
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.recovery.Backup;
+import dev.tern.recovery.BackupFolder;
+import dev.tern.recovery.Envoy;
+import dev.tern.recovery.Losses;
+import dev.tern.recovery.Manifest;
+import dev.tern.recovery.Restore;
+import dev.tern.simulator.recovery.TrackedActor.Rollback;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.World;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What a seed's operator does, and what befalls the cluster meanwhile. */
+final class DisasterScript {
+  private static final List<String> NAMES =
+      List.of("virginia", "frankfurt", "tokyo", "sydney", "saopaulo", "mumbai", "oregon", "lagos");
+
+  /** A command ends well within this, if only by giving up. */
+  private static final long COMMAND_MS = 600_000;
+
+  /** How often in a row a command may fail once nothing is being done to hinder it. */
+  private static final int MOST_REPEATS = 3;
+
+  /** What may happen while a restore runs. */
+  private enum Interference {
+    STORM,
+    COMMAND_KILLED,
+    RIVAL_RESTORE,
+    HEIR_LEAVES,
+    OTHER_LEAVES,
+    JOIN,
+    SECOND_LOSS
+  }
+
+  /**
+   * A backup that finished.
+   *
+   * @param holds the actors that it is certain to have
+   */
+  private record TakenBackup(Restore.Source source, long beganMs, Set<TrackedActor> holds) {
+    boolean ofFormerCluster(SimDeployment now) {
+      return !source.manifest().cluster().equals(now.name);
+    }
+  }
+
+  private final World world;
+  private final List<SimDeployment> deployments = new ArrayList<>();
+  private final RecoveryWorkload workload;
+  private final List<TakenBackup> backups = new ArrayList<>();
+
+  /** The backups that no attempt at a restore has gone without since they were taken. */
+  private final List<TakenBackup> alwaysGiven = new ArrayList<>();
+
+  private final List<String> undeclared = new ArrayList<>();
+  private final List<SimCommandRun<?>> restores = new ArrayList<>();
+  private int commands;
+  private int interferencesLeft;
+
+  DisasterScript(World world) {
+    this.world = world;
+    this.workload = new RecoveryWorkload(world, this::current);
+  }
+
+  List<SimDeployment> deployments() {
+    return deployments;
+  }
+
+  SimDeployment current() {
+    return deployments.getLast();
+  }
+
+  RecoveryWorkload workload() {
+    return workload;
+  }
+
+  void run() {
+    found(0, world.random().nextInt(2, 5));
+    workload.start();
+    linger();
+    for (int rounds = world.chance(0.35) ? 2 : 1; rounds > 0; rounds--) {
+      int wanted = backups.isEmpty() ? pick(List.of(0, 1, 1, 1, 1, 2)) : world.random().nextInt(2);
+      for (int i = 0; i < wanted; i++) {
+        backUp();
+        linger();
+      }
+      if (!backups.isEmpty() && world.chance(0.3)) {
+        replaceCluster();
+      } else {
+        loseARegion();
+      }
+      recover();
+      current().reconnectCutOff();
+      linger();
+    }
+    workload.stop();
+    world.runForMs(current().msUntilCalm());
+  }
+
+  private void found(int formerRegions, int regions) {
+    deployments.add(new SimDeployment(world, "cluster-" + deployments.size(), formerRegions));
+    int first = world.random().nextInt(2);
+    NAMES.subList(first, first + regions).forEach(current()::join);
+    awaitActive(regions);
+  }
+
+  private void linger() {
+    if (world.chance(0.2)) {
+      current().storm();
+    }
+    if (world.chance(0.15)) {
+      leave(pick(current().survivors()));
+    }
+    world.runForMs(world.random().nextLong(1000, 6000));
+  }
+
+  private void backUp() {
+    SimDeployment deployment = current();
+    List<SimRegion> read = world.chance(0.5) ? List.of() : List.of(pick(members()));
+    List<TrackedActor> actors = List.copyOf(workload.actors());
+    List<Optional<Location>> before = residences(actors, read);
+    long beganMs = world.millis();
+    BackupFolder folder = new BackupFolder(Path.of("backup-" + commands), new MemoryBackupFiles());
+    List<String> names = read.stream().map(SimRegion::name).toList();
+    deployment.keepLeavers(true);
+    SimCommandRun<Manifest> backup =
+        command(
+            "backup of " + (names.isEmpty() ? "all" : names),
+            envoy -> Backup.take(envoy, deployment.name, names, folder, _ -> {}));
+    if (world.chance(0.3)) {
+      deployment.storm();
+    }
+    if (world.chance(0.15)) {
+      join();
+    }
+    await(backup);
+    deployment.keepLeavers(false);
+    if (backup.result().orElse(null) instanceof Manifest manifest) {
+      world.count("recovery: backup of " + (read.isEmpty() ? "all regions" : "one region"));
+      List<Optional<Location>> after = residences(actors, read);
+      Set<TrackedActor> holds = new HashSet<>();
+      for (int i = 0; i < actors.size(); i++) {
+        boolean stayed = before.get(i).isPresent() && before.get(i).equals(after.get(i));
+        if (stayed || (read.isEmpty() && manifest.inTransit() == 0)) {
+          holds.add(actors.get(i));
+        }
+      }
+      backups.add(new TakenBackup(Restore.Source.verified(folder), beganMs, holds));
+      alwaysGiven.add(backups.getLast());
+    }
+  }
+
+  private static List<Optional<Location>> residences(
+      List<TrackedActor> actors, List<SimRegion> in) {
+    return actors.stream().map(it -> SimDeployment.residence(it.id(), in)).toList();
+  }
+
+  private void replaceCluster() {
+    world.count("recovery: restore into a new cluster");
+    world.trace(() -> "FAULT every region is destroyed");
+    world.runForMs(current().msUntilCalm());
+    // The operator knows how many regions there were, even if the last joined after every backup.
+    int formerRegions = topology().regions().size() + current().survivors().size();
+    current().destroyAll();
+    exposeActors();
+    found(formerRegions, world.random().nextInt(2, 4));
+  }
+
+  private void loseARegion() {
+    if (members().size() < 2) {
+      join();
+      awaitActive(2);
+    }
+    SimRegion victim = pick(members());
+    // A region that dies often loses one link first, which leaves handovers half done.
+    String other = pick(members()).name();
+    String deaf = world.chance(0.5) ? victim.name() : other;
+    String mute = deaf.equals(other) ? victim.name() : other;
+    Links.Cut limp =
+        (from, to) -> !deaf.equals(mute) && from.region().equals(mute) && to.region().equals(deaf);
+    current().cluster.links().add(limp);
+    world.runForMs(world.chance(0.5) ? world.random().nextLong(1500) : 0);
+    if (members().size() >= 2 && members().contains(victim)) {
+      current().lose(victim, world.chance(0.35));
+      undeclared.add(victim.name());
+      exposeActors();
+    }
+    current().cluster.links().remove(limp);
+  }
+
+  /** Any actor that no survivor has at this instant may go back in time. */
+  private void exposeActors() {
+    for (TrackedActor actor : workload.actors()) {
+      if (SimDeployment.residence(actor.id(), current().survivors()).isEmpty()) {
+        actor.rollbacks.add(new Rollback(world.millis()));
+      }
+    }
+  }
+
+  /** Does what the operator's guide says, again and again, until no region awaits its restore. */
+  private void recover() {
+    interferencesLeft = world.random().nextInt(4);
+    Object last = "";
+    for (int repeats = 0; !undeclared.isEmpty() || lossIsOpen(); repeats++) {
+      if (repeats > MOST_REPEATS) {
+        throw new Violation("Progress", "repeating the command did not help: " + last);
+      }
+      int interferencesBefore = interferencesLeft;
+      boolean calm = current().msUntilCalm() == 0;
+      if (current().survivors(Standing.ACTIVE).isEmpty()) {
+        join();
+        awaitActive(1);
+      }
+      last = undeclared.isEmpty() ? restore() : declare();
+      repeats = calm && interferencesLeft == interferencesBefore ? repeats : -1;
+    }
+    for (TrackedActor actor : workload.actors()) {
+      for (Rollback rollback : actor.rollbacks) {
+        if (rollback.restoredMs == Long.MAX_VALUE) {
+          rollback.restoredMs = world.millis();
+          alwaysGiven.stream()
+              .filter(it -> it.holds().contains(actor))
+              .forEach(it -> rollback.savedMs = it.beganMs());
+          world.count(
+              "recovery: actor went back "
+                  + (rollback.savedMs < 0 ? "with no sure backup" : "to a backup"));
+        }
+      }
+    }
+  }
+
+  private SimCommandRun<Topology> declare() {
+    String name = undeclared.getFirst();
+    SimCommandRun<Topology> lose = command("lose " + name, envoy -> Losses.declare(envoy, name));
+    await(lose);
+    if (topology().regions().stream()
+        .noneMatch(it -> it.name().equals(name) && !it.standing().gone())) {
+      undeclared.removeFirst();
+      if (current().vacant(name) && world.chance(0.4)) {
+        world.count("recovery: a lost region's name joins again");
+        current().join(name);
+        world.runForMs(world.random().nextLong(4000));
+      }
+    }
+    return lose;
+  }
+
+  private SimCommandRun<?> restore() {
+    SimRegion heir = beginRestore();
+    while (interferencesLeft > 0 && undeclared.isEmpty()) {
+      // Most of a restore is its sweep over the shards, but its first instants count as much.
+      long afterMs = (long) Math.pow(10, world.random().nextDouble(2.3, 4.1));
+      if (world.runUntil(() -> restores.stream().allMatch(SimCommandRun::over), afterMs)) {
+        break;
+      }
+      interferencesLeft--;
+      interfere(pick(List.of(Interference.values())), heir);
+    }
+    restores.forEach(this::await);
+    restores.forEach(SimCommandRun::result);
+    SimCommandRun<?> last = restores.getLast();
+    if (backups.removeIf(
+        it -> last.refused(it.source().folder()) && it.ofFormerCluster(current()))) {
+      world.count("recovery: a backup that the new cluster went without is refused");
+      alwaysGiven.retainAll(backups);
+    }
+    restores.clear();
+    return last;
+  }
+
+  private SimRegion beginRestore() {
+    SimDeployment deployment = current();
+    SimRegion heir = pick(deployment.survivors(Standing.ACTIVE));
+    List<TakenBackup> given = backups.stream().filter(_ -> world.chance(0.85)).toList();
+    alwaysGiven.retainAll(given);
+    List<Restore.Source> sources = given.stream().map(TakenBackup::source).toList();
+    restores.add(
+        command(
+            "restore into "
+                + heir.name()
+                + " from "
+                + sources.stream().map(it -> it.folder().path()).toList(),
+            envoy -> new Restore(envoy, deployment.name, sources, heir.name()).run(_ -> {})));
+    return heir;
+  }
+
+  private void interfere(Interference what, SimRegion heir) {
+    world.count("recovery: during a restore, " + what);
+    world.trace(() -> "FAULT during the restore: " + what);
+    switch (what) {
+      case STORM -> current().storm();
+      case COMMAND_KILLED -> restores.forEach(SimCommandRun::kill);
+      case RIVAL_RESTORE -> {
+        if (!current().survivors(Standing.ACTIVE).isEmpty()) {
+          beginRestore();
+        }
+      }
+      case HEIR_LEAVES -> leave(heir);
+      case OTHER_LEAVES -> leave(pick(current().survivors()));
+      case JOIN -> join();
+      case SECOND_LOSS -> {
+        loseARegion();
+        // The commands would go on trying for a minute. Now and then they are left to.
+        if (!undeclared.isEmpty()) {
+          declare();
+          if (world.chance(0.8)) {
+            restores.forEach(SimCommandRun::kill);
+          }
+        }
+      }
+    }
+  }
+
+  private void leave(SimRegion region) {
+    List<SimRegion> heirs =
+        current().survivors(Standing.ACTIVE).stream().filter(it -> it != region).toList();
+    if (!heirs.isEmpty()) {
+      current().leave(region, pick(heirs));
+    }
+  }
+
+  private void join() {
+    NAMES.stream().filter(current()::vacant).findFirst().ifPresent(current()::join);
+  }
+
+  private void awaitActive(int regions) {
+    if (!world.runUntil(() -> current().survivors(Standing.ACTIVE).size() >= regions, 120_000)) {
+      throw new Violation("Progress", "a region did not join " + topology());
+    }
+  }
+
+  private <T> SimCommandRun<T> command(String what, Function<Envoy, CompletableFuture<T>> command) {
+    String name = "operator-" + commands++;
+    world.trace(() -> "COMMAND " + name + ": " + what);
+    return new SimCommandRun<>(current().cluster, pick(members()), name, command);
+  }
+
+  private void await(SimCommandRun<?> command) {
+    if (!world.runUntil(command::over, COMMAND_MS)) {
+      throw new Violation("Progress", "a command never ended: " + command);
+    }
+    command.kill();
+  }
+
+  private boolean lossIsOpen() {
+    return topology().losses() > topology().recovered();
+  }
+
+  private List<SimRegion> members() {
+    return current().survivors(Standing.ACTIVE, Standing.LEAVING);
+  }
+
+  private Topology topology() {
+    return current().cluster.directory().topology();
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(world.random().nextInt(choices.size()));
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tern.simulator.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.testkit.simulation.Campaign;
+import dev.tern.testkit.simulation.Report;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RecoverySimulationTest {
+  private static final int SEEDS = 150;
+
+  @Test
+  void theFirstSeedsKeepEveryPromiseAndDealEveryDisaster() {
+    Campaign campaign =
+        Campaign.runEach(
+            seed -> RecoverySimulation.run(seed, null),
+            1,
+            SEEDS,
+            Math.min(8, Runtime.getRuntime().availableProcessors()),
+            _ -> {});
+
+    assertThat(campaign.failures())
+        .extracting(
+            it -> "./tern sim --kind recovery --seed " + it.seed() + " shows " + it.failure())
+        .isEmpty();
+    assertThat(campaign.seedsReaching())
+        .containsKeys(
+            "recovery: backup of all regions",
+            "recovery: backup of one region",
+            "recovery: a region is destroyed",
+            "recovery: a lost region is heard again",
+            "recovery: a lost region's name joins again",
+            "recovery: a region left and was deleted",
+            "recovery: restore into a new cluster",
+            "recovery: actor went back to a backup",
+            "recovery: actor went back with no sure backup",
+            "recovery: during a restore, STORM",
+            "recovery: during a restore, COMMAND_KILLED",
+            "recovery: during a restore, RIVAL_RESTORE",
+            "recovery: during a restore, HEIR_LEAVES",
+            "recovery: during a restore, JOIN",
+            "recovery: during a restore, SECOND_LOSS");
+    assertThat(campaign.seedsReaching().get("host: OUTCOME_OUTDATED")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aSeedReplaysExactlyWhetherTracedOrNot(long seed) {
+    AtomicLong lines = new AtomicLong();
+    Report traced = RecoverySimulation.run(seed, _ -> lines.incrementAndGet());
+
+    assertThat(lines).hasPositiveValue();
+    assertThat(RecoverySimulation.run(seed, null)).isEqualTo(traced);
+  }
+}
