@@ -76,6 +76,24 @@ final class RestoredOutcomesTest {
     assertThat(drill.confirm("east", since)).containsExactly(1L, 4L);
   }
 
+  @Test
+  void aTaskIsNotConfirmedAgainOnceOneOfItsUpdatesMayHaveBeenUndone() {
+    Request task =
+        SingleProbeRef.Requests.relay("ana", 10, "bo", "lobby").withIdempotencyKey("old");
+    Request later =
+        SingleProbeRef.Requests.relay("ana", 20, "bo", "lobby").withIdempotencyKey("new");
+    drill.confirm("west", append(1));
+    BackupFolder backup = drill.backUp(folder, "west");
+    assertThat(drill.call("east", task)).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    loseBoInTheWest();
+    drill.restore("east", backup);
+
+    assertThat(drill.call("east", task)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+    assertThat(drill.call("east", later)).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    assertThat(drill.call("east", later)).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    assertThat(log()).containsExactly(1L, 21L);
+  }
+
   private void loseBoInTheWest() {
     drill.confirm("west", append(99).withMoveHere());
     drill.world.runForMs(2000);

@@ -9,8 +9,10 @@ import dev.tern.core.Limits;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
+import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Site;
+import dev.tern.core.shard.Stats;
 import dev.tern.core.shard.TaskStorage;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -61,7 +63,7 @@ final class TaskLog {
         outcomeId(),
         outcome -> {
           if (outcome != null) {
-            then.accept(outcome.answerTo(call));
+            then.accept(answerFrom(outcome));
           } else {
             loadStep(then);
           }
@@ -133,7 +135,10 @@ final class TaskLog {
         memory -> {
           if (memory == null) {
             then.accept(null);
-          } else if (memory.answerTo(call) instanceof Answer.Confirmed stored) {
+            return;
+          }
+          Answer found = answerFrom(memory);
+          if (found instanceof Answer.Confirmed stored) {
             Input in = new Input(Objects.requireNonNull(stored.result()));
             if (length++ == 0) {
               origin = new Origin(in.readLong(), in.readLong(), in.readVarInt());
@@ -142,13 +147,28 @@ final class TaskLog {
             keptAtS.add(memory.keptAtS());
             loadStep(then);
           } else {
-            then.accept(memory.answerTo(call));
+            then.accept(found);
           }
         });
   }
 
   private boolean keep(CallId id, Answer value) {
-    return !shard.batchFull() && storage.keep(id, call.method(), value);
+    return !shard.batchFull()
+        && storage.keep(id, new Memory(shard.clockS(), call.method(), value, era()));
+  }
+
+  /** The log tells of other actors, which a restore may have taken back without it. */
+  private Answer answerFrom(Memory record) {
+    if (!record.outdatedIn(era())) {
+      return record.answerTo(call);
+    }
+    shard.site().stats().add(Stats.Event.OUTCOME_OUTDATED);
+    return new Answer.InDoubt(
+        "a lost region has been restored since this task ran, which may have undone some of its updates; read the actors, and if need be run it under a new key");
+  }
+
+  private int era() {
+    return shard.site().cluster().topology().era();
   }
 
   private CallId outcomeId() {

@@ -1,6 +1,5 @@
 package dev.tern.core.ownership;
 
-import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
@@ -31,11 +30,11 @@ final class OwnedTaskStorage implements TaskStorage {
   }
 
   @Override
-  public boolean keep(CallId id, int method, Answer value) {
+  public boolean keep(CallId id, Memory record) {
     if (!home.houses(resident)) {
       return false;
     }
-    shard.memories().keep(resident.outcomeKey(id), method, value);
+    shard.memories().keep(resident.outcomeKey(id), record);
     resident.noteMemory();
     return true;
   }

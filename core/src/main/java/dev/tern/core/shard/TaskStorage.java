@@ -1,6 +1,5 @@
 package dev.tern.core.shard;
 
-import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import java.util.function.Consumer;
@@ -12,7 +11,7 @@ public interface TaskStorage {
   void recall(CallId id, Consumer<@Nullable Memory> then);
 
   /** Adds a record to the open batch, or returns false if the actor has moved away. */
-  boolean keep(CallId id, int method, Answer value);
+  boolean keep(CallId id, Memory record);
 
   /** Says that the run has ended. */
   void release();
@@ -27,8 +26,8 @@ public interface TaskStorage {
       }
 
       @Override
-      public boolean keep(CallId id, int method, Answer value) {
-        shard.memories().keep(Keys.memory(actor, region, id), method, value);
+      public boolean keep(CallId id, Memory record) {
+        shard.memories().keep(Keys.memory(actor, region, id), record);
         return true;
       }
 
