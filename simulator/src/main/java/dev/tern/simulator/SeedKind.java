@@ -4,6 +4,7 @@ import dev.tern.simulator.recovery.RecoverySimulation;
 import dev.tern.simulator.store.StoreSimulation;
 import dev.tern.testkit.simulation.Report;
 import dev.tern.testkit.simulation.Simulation;
+import dev.tern.testkit.upgrade.UpgradeSimulation;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,10 @@ public enum SeedKind {
   CALLS(0, SeedKind::calls),
 
   /** Backups, lost regions and restores. */
-  RECOVERY(2, RecoverySimulation::run);
+  RECOVERY(2, RecoverySimulation::run),
+
+  /** Nodes that restart on other builds, and updates that leave a state which cannot be loaded. */
+  UPGRADES(1, UpgradeSimulation::run);
 
   /** A prime, so that a kind may still choose by whether its seed is even, or a multiple of 3. */
   private static final int CYCLE = 23;

@@ -1,0 +1,64 @@
+package dev.tern.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.Catalog;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.market.MultiTraderType;
+import dev.tern.testkit.market.SingleTraderType;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup that is restored into a new cluster, which runs another build. */
+final class RestoredSchemaTest {
+  private final Drill next = new Drill(2, "tern-2", 1, "east");
+  private BackupFolder backup;
+
+  @BeforeEach
+  void backUpAClusterThatHadTraders(@TempDir Path folder) {
+    Drill old = new Drill(1, "tern", 0, "east");
+    deploy(old, SingleTraderType.INSTANCE);
+    old.confirm("east", SingleProbeRef.Requests.append("ana", 1, 0));
+    backup = old.backUp(folder);
+  }
+
+  @Test
+  void theRestoreIsRefusedBeforeItBeginsUntilTheBuildKeepsWhatTheBackupHolds() {
+    deploy(next, MultiTraderType.INSTANCE);
+
+    assertThatThrownBy(() -> next.restore("east", backup))
+        .isInstanceOf(RecoveryFailed.class)
+        .hasMessageContaining("lacks the actor type SingleTrader");
+    assertThat(next.cluster.directory().topology().recovering()).isFalse();
+
+    deploy(next, MultiTraderType.INSTANCE, SingleTraderType.INSTANCE);
+    next.restore("east", backup);
+    assertThat(next.confirm("east", SingleProbeRef.Requests.append("ana", 2, 0)))
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void underAnEarlierBuildTheNewClusterStillLearnsWhatTheBackupHolds() {
+    next.restore("east", backup);
+
+    deploy(next, MultiTraderType.INSTANCE);
+
+    assertThat(next.cluster.nodes()).allMatch(it -> it.refusal().contains("SingleTrader"));
+  }
+
+  private static void deploy(Drill drill, ActorType<?>... besideTheProbes) {
+    Stream<ActorType<?>> probes = Stream.of(SingleProbeType.INSTANCE, MultiProbeType.INSTANCE);
+    drill.cluster.deploy(new Catalog(Stream.concat(probes, Stream.of(besideTheProbes)).toList()));
+    drill.cluster.nodes().forEach(SimNode::crash);
+    drill.cluster.nodes().forEach(SimNode::start);
+    drill.world.runForMs(15_000);
+  }
+}
