@@ -3,6 +3,7 @@ package dev.tern.transport;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import io.netty.buffer.ByteBuf;
@@ -48,6 +49,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private int unansweredSweeps;
   private int sweepsSinceRead;
   private int sweepsSinceWrite;
+  private long heardAtMs;
+  private long silentMs;
 
   private Connection(Endpoint endpoint, Channel channel, Owner owner, String region) {
     this.channel = channel;
@@ -109,9 +112,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return Math.min(sweepsSinceRead, sweepsSinceWrite) * SWEEP_MS;
   }
 
-  /** The side that dialled closes first. A close from the other would look to it like a crash. */
+  /**
+   * The side that dialled closes first. A close from the other would look to it like a crash. But
+   * what a cut has held back for long must never arrive, so here writes do not count, and pauses
+   * do.
+   */
   boolean abandoned(TransportSettings settings) {
-    return idleMs() > 2 * settings.idleMs() + SWEEP_MS;
+    return idleMs() > 2 * settings.idleMs() + SWEEP_MS
+        || silentMs > Math.min(4 * settings.idleMs(), Network.LONGEST_SILENCE_MS);
   }
 
   int bufferBytes() {
@@ -122,7 +130,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     reader.trim();
   }
 
-  void sweep() {
+  void sweep(long nowMs) {
+    heardAtMs = sweepsSinceRead == 0 ? nowMs : heardAtMs;
+    silentMs = nowMs - heardAtMs;
     sweepsSinceRead++;
     sweepsSinceWrite++;
     if (unanswered) {

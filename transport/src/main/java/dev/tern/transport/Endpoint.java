@@ -281,7 +281,8 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     sweeping = !connections.isEmpty();
     if (sweeping) {
       scheduleMs(Connection.SWEEP_MS, this::sweep);
-      List.copyOf(connections).forEach(Connection::sweep);
+      long nowMs = millis();
+      List.copyOf(connections).forEach(connection -> connection.sweep(nowMs));
     }
   }
 

@@ -327,6 +327,25 @@ class TransportTest {
   }
 
   @Test
+  void aConnectionOnWhichNothingArrivesIsClosedThoughItIsWrittenTo() throws Exception {
+    Party server = server(EAST.withIdleMs(300));
+    Party client = client(EAST);
+    CompletableFuture<Peer> back = new CompletableFuture<>();
+    server.endpoint.listen(Protocol.STORE, (from, _) -> back.complete(from));
+    client.endpoint.execute(
+        () -> client.endpoint.peer(server.endpoint.address()).send(new Blank()));
+    Peer toClient = back.get();
+
+    boolean open = true;
+    for (int writes = 0; open && writes < 400; writes++) {
+      Thread.sleep(50);
+      open = server.endpoint.submit(() -> toClient.send(new Blank())).get();
+    }
+
+    assertThat(open).isFalse();
+  }
+
+  @Test
   void tasksThatNeverEndStarveNeitherTimersNorTheNetwork() throws Exception {
     Party server = server(EAST);
     server.endpoint.execute(

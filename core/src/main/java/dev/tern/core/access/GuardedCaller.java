@@ -81,6 +81,14 @@ public final class GuardedCaller implements Tern {
     }
   }
 
+  /** See {@link Caller#query}. */
+  public void query(Request query, long leastVersion, Consumer<Answer> given) {
+    if (admits(query, given)
+        && charging(query.arguments().length, given) instanceof Consumer<Answer> listener) {
+      caller.query(query, leastVersion, listener);
+    }
+  }
+
   @Override
   public void inquire(String receipt, Consumer<Answer> listener) {
     askAfter(receipt, listener, caller::inquire);

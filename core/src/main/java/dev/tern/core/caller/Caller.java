@@ -92,9 +92,28 @@ public final class Caller implements Tern {
 
   /** As {@link #call(Request, Consumer)}, in the order of another stream than the caller's own. */
   public void call(Request request, UpdateStream stream, Consumer<Answer> listener) {
-    if (request.method().kind() == ActorMethod.Kind.QUERY) {
-      call(request, CallId.NONE, 0, listener);
-    } else if (request.idempotencyKey() != null) {
+    if (request.method().kind() != ActorMethod.Kind.QUERY) {
+      update(request, stream, listener);
+    } else if (request.method().type().instances() == Instances.MULTI) {
+      SeenVersions.Seen seen = stream.seen.of(request, routes.topology());
+      query(request, seen.version(), seen.observing(request, listener));
+    } else {
+      query(request, 0, listener);
+    }
+  }
+
+  /**
+   * Makes a query whose caller has been told this version of the actor; see {@link MonotonicQuery}.
+   */
+  public void query(Request query, long leastVersion, Consumer<Answer> listener) {
+    ActorId actor = actorOf(query);
+    if (admits(actor, query, listener)) {
+      courier.open(new MonotonicQuery(actor, query, leastVersion, listener));
+    }
+  }
+
+  private void update(Request request, UpdateStream stream, Consumer<Answer> listener) {
+    if (request.idempotencyKey() != null) {
       call(request, CallId.named(request.idempotencyKey()), stream, listener);
     } else if (!mayBeTentative(request)) {
       callNumbered(request, null, listener);
@@ -103,10 +122,10 @@ public final class Caller implements Tern {
       StreamPosition position = stream.positionOf(request);
       Consumer<Consumer<Answer>> submit =
           to -> callNumbered(request, new Place(stream, position), to);
-      submit.accept(new Resubmission(submit, stream.observing(request, listener)));
+      submit.accept(new Resubmission(submit, observing(request, stream, listener)));
     } else {
       Place place = new Place(stream, stream.positionOf(request));
-      callNumbered(request, place, stream.observing(request, listener));
+      callNumbered(request, place, observing(request, stream, listener));
     }
   }
 
@@ -114,7 +133,7 @@ public final class Caller implements Tern {
   public void call(Request request, CallId id, UpdateStream stream, Consumer<Answer> listener) {
     if (mayBeTentative(request)) {
       Place place = new Place(stream, stream.positionOf(request));
-      callAs(request, id, 0, place, Interest.BOTH, stream.observing(request, listener));
+      callAs(request, id, 0, place, Interest.BOTH, observing(request, stream, listener));
     } else {
       call(request, id, 0, listener);
     }
@@ -132,12 +151,14 @@ public final class Caller implements Tern {
    * @param awaitVerdict holds a tentative answer back until the deadline, in the hope of a verdict
    */
   public void callOnce(Request request, boolean awaitVerdict, Consumer<Answer> listener) {
-    if (!mayBeTentative(request)) {
+    if (request.method().kind() == ActorMethod.Kind.QUERY) {
+      query(request, 0, listener);
+    } else if (mayBeTentative(request)) {
+      CallId id = CallId.namedOrRandom(request.idempotencyKey(), loop.random());
+      callOnce(request, id, awaitVerdict, listener);
+    } else {
       call(request, listener);
-      return;
     }
-    CallId id = CallId.namedOrRandom(request.idempotencyKey(), loop.random());
-    callOnce(request, id, awaitVerdict, listener);
   }
 
   /** As {@link #callOnce(Request, boolean, Consumer)}, under a named id given from outside. */
@@ -248,6 +269,12 @@ public final class Caller implements Tern {
     numbered.abandonAll(unknown);
     watched.abandonAll(unknown);
     watches.endAll(CLOSED);
+  }
+
+  private Consumer<Answer> observing(
+      Request update, UpdateStream stream, Consumer<Answer> listener) {
+    SeenVersions.Seen seen = stream.seen.of(update, routes.topology());
+    return stream.observing(update, seen.observing(update, listener));
   }
 
   private void callNumbered(Request request, @Nullable Place place, Consumer<Answer> listener) {

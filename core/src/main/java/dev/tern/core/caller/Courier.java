@@ -27,6 +27,7 @@ final class Courier {
   private static final long SILENCE_MS = 250;
   private static final long DOUBT_EVERY_MS = 100;
   private static final long MAX_REROUTE_PAUSE_MS = 200;
+  private static final long CATCH_UP_POLL_MS = 50;
   private static final int ATTEMPT_BITS = 12;
   private static final int CALLS_PER_RETRY = 10;
   private static final int MAX_RETRY_CREDIT = 100 * CALLS_PER_RETRY;
@@ -165,6 +166,13 @@ final class Courier {
     if (exchange.doubtful && exchange.writes() && Answers.turnedAway(answer)) {
       // This attempt was turned away at the door, which says nothing of the one before it.
       finish(exchange, IN_DOUBT, 0);
+    } else if (exchange instanceof MonotonicQuery query
+        && query.passesOver(answer, current, loop.millis() - exchange.openedMs)) {
+      if (current) {
+        land(exchange, answer);
+        exchange.dueMs = loop.millis() + CATCH_UP_POLL_MS;
+        waiting.add(exchange);
+      }
     } else if (!(answer instanceof Refused || answer instanceof Answer.InDoubt)) {
       // What an earlier attempt learned is as good: it was learned after the call began.
       finish(exchange, answer, reply.issuedAtS());

@@ -1,5 +1,6 @@
 package dev.tern.core.caller;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
@@ -40,6 +41,10 @@ class Submission extends Exchange {
     return id.named() || super.outlivesRegion();
   }
 
+  View view() {
+    return Objects.requireNonNull(request).view();
+  }
+
   long floor() {
     return floor;
   }
@@ -53,7 +58,7 @@ class Submission extends Exchange {
         it.method().id(),
         id,
         floor(),
-        it.view(),
+        view(),
         it.ifVersion(),
         it.moveHere(),
         it.arguments(),

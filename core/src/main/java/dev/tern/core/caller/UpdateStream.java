@@ -25,10 +25,16 @@ public final class UpdateStream {
   private static final int MOST_KEYS_OF_A_CLIENT = 1 << 20;
   private static final int MOST_KEYS_OF_A_SOCKET = 1 << 11;
 
+  private static final int SEEN_ACTORS_OF_A_CLIENT = 1 << 16;
+  private static final int SEEN_ACTORS_OF_A_SOCKET = 64;
+
   private record UndecidedKey(StreamPosition position, long firstSeenMs) {}
 
   /** For each actor, the newest update that awaits its first answer. {@link SendOrder} keeps it. */
   final Map<ActorId, SendOrder.Place> newest = HashMap.newHashMap(1);
+
+  /** What the same client or socket has been told. */
+  final SeenVersions seen;
 
   private final Loop loop;
   private final long id;
@@ -50,6 +56,7 @@ public final class UpdateStream {
     this.loop = loop;
     this.id = id;
     this.socket = socket;
+    this.seen = new SeenVersions(socket ? SEEN_ACTORS_OF_A_SOCKET : SEEN_ACTORS_OF_A_CLIENT);
   }
 
   /**

@@ -68,7 +68,7 @@ public final class Estate {
     if (account == null) {
       return recent || number >= lowestQueued ? null : FORGOTTEN;
     }
-    if (account.verdictOn(number, archived) instanceof Answer verdict) {
+    if (recorded(account, number, archived) instanceof Answer verdict) {
       return verdict;
     }
     boolean wouldBeKept = recent && number >= account.forgottenBelow();
@@ -245,11 +245,19 @@ public final class Estate {
             : null;
     if (leftAtS == null) {
       Answer recorded =
-          account == null ? null : account.verdictOn(receipt.id().sequence(), archived);
+          account == null ? null : recorded(account, receipt.id().sequence(), archived);
       return Objects.requireNonNullElse(recorded, FORGOTTEN);
     }
     return Objects.requireNonNullElse(
         outcomeOf(receipt, account, archived, Long.MAX_VALUE, leftAtS), VerdictRun.LOST);
+  }
+
+  /**
+   * A client is told of a forgotten outcome as a doubt, which a caller would go on asking about.
+   */
+  private static @Nullable Answer recorded(Account account, long number, @Nullable Runs archived) {
+    Answer verdict = account.verdictOn(number, archived);
+    return verdict instanceof Answer.InDoubt ? FORGOTTEN : verdict;
   }
 
   private static byte[] carriedBy(Memory memory) {

@@ -5,6 +5,12 @@ import java.util.function.Consumer;
 
 /** One loop's connections. */
 public interface Network {
+  /**
+   * A connection on which nothing has arrived for this long delivers nothing more. So no cut can
+   * hold a call until the outcome of its retry has been forgotten.
+   */
+  long LONGEST_SILENCE_MS = 4 * 60_000;
+
   /** Takes the messages of one protocol. */
   interface Receiver {
     /**

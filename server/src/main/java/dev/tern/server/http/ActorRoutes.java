@@ -3,6 +3,7 @@ package dev.tern.server.http;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.Trace;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The paths that an application uses: calls, receipts and minted keys. */
 final class ActorRoutes {
-  private static final List<String> PARAMETERS = List.of("wait", "view", "ifVersion", "move");
+  private static final List<String> PARAMETERS =
+      List.of("wait", "view", "ifVersion", "minVersion", "move");
   private static final List<String> WAITS = List.of("confirmed", "tentative");
   private static final List<String> VIEWS = List.of("tentative", "confirmed", "latest");
   private static final List<String> MOVES = List.of("no", "here");
@@ -47,8 +49,15 @@ final class ActorRoutes {
             .withTrace(Trace.parse(headers.get("traceparent")));
     ActorMethod method = request.method();
     boolean awaitVerdict = target.choice("wait", WAITS).equals("confirmed");
-    callerFor(pass, body.length)
-        .callOnce(request, awaitVerdict, answer -> respond.accept(AnswerJson.of(method, answer)));
+    Consumer<Answer> listener = answer -> respond.accept(AnswerJson.of(method, answer));
+    if (target.parameters().get("minVersion") instanceof String least) {
+      if (method.kind() != ActorMethod.Kind.QUERY) {
+        throw BadRequest.malformed(method.name() + " is not a query; leave minVersion out");
+      }
+      callerFor(pass, body.length).query(request, version("minVersion", least), listener);
+    } else {
+      callerFor(pass, body.length).callOnce(request, awaitVerdict, listener);
+    }
   }
 
   /** The call that a target names, whether it came in a URL or over a socket. */
@@ -148,8 +157,12 @@ final class ActorRoutes {
     if (method.kind() != ActorMethod.Kind.UPDATE) {
       throw BadRequest.malformed(method.name() + " is not an update; leave ifVersion out");
     }
+    return version("ifVersion", value);
+  }
+
+  private static long version(String parameter, String value) {
     if (!value.matches("[0-9]{1,18}")) {
-      throw BadRequest.malformed("ifVersion cannot be \"" + value + "\"; use a version, from 0");
+      throw BadRequest.malformed(parameter + " cannot be \"" + value + "\"; use a version, from 0");
     }
     return Long.parseLong(value);
   }

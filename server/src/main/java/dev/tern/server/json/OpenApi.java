@@ -75,6 +75,9 @@ public final class OpenApi {
     if (kind == Kind.UPDATE) {
       names.add("ifVersion");
     }
+    if (kind == Kind.QUERY && multi) {
+      names.add("minVersion");
+    }
     if (kind != Kind.TASK) {
       names.add(!multi ? "move" : kind == Kind.QUERY ? "view" : "wait");
     }

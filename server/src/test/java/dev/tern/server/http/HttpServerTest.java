@@ -103,6 +103,18 @@ class HttpServerTest {
   }
 
   @Test
+  void aConfirmedViewThatIsBehindMinVersionIsReadAtTheSequencer() throws Exception {
+    node.answer = new Answer.Confirmed(4, null, 5000);
+
+    post("/v1/actors/MultiLog/k/entries?view=confirmed&minVersion=4", "[]");
+    post("/v1/actors/MultiLog/k/entries?view=confirmed&minVersion=5", "[]");
+
+    assertThat(node.calls)
+        .map(CallMessage.Call::view)
+        .containsExactly(View.CONFIRMED, View.CONFIRMED, View.LATEST);
+  }
+
+  @Test
   void theKeyAndOptionsReachTheHost() throws Exception {
     post(
         "/v1/actors/SingleLog/a%2Fb+%C3%A9/append?ifVersion=3&move=here",
@@ -158,6 +170,7 @@ class HttpServerTest {
           MultiLog/k/append?move=no&move=here  | ["x"] | 400 | repeated
           SingleLog/k/append?ifVersion=-1      | ["x"] | 400 | from 0
           SingleLog/k/entries?ifVersion=1      | []    | 400 | not an update
+          MultiLog/k/append?minVersion=1       | ["x"] | 400 | not a query
           """)
   void aWrongRequestIsToldHowToMendItAndCallsNothing(
       String path, String body, int code, String hint) throws Exception {

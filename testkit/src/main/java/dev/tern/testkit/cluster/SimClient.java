@@ -48,6 +48,11 @@ public final class SimClient {
     return caller;
   }
 
+  /** The id of the incarnation of its region that it believes it is calling, or 0. */
+  public int regionId() {
+    return routes.region();
+  }
+
   /** Whether it is running and has learned which region it is in. */
   public boolean connected() {
     return process.alive() && routes.region() != 0;

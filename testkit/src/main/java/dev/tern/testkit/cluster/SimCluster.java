@@ -127,6 +127,15 @@ public final class SimCluster {
     return true;
   }
 
+  /** Namesakes share the count, since the clients of one may outlive it. */
+  int nextClientNumber(String region) {
+    return 1
+        + regions.stream()
+            .filter(it -> it.name().equals(region))
+            .mapToInt(it -> it.clients().size())
+            .sum();
+  }
+
   /** How often an event has happened, on all hosts, dead ones included. */
   public long count(Stats.Event event) {
     return stats.stream().mapToLong(it -> it.count(event)).sum();

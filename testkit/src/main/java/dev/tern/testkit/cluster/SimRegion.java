@@ -34,6 +34,10 @@ public final class SimRegion {
     return shape.name();
   }
 
+  public RegionShape shape() {
+    return shape;
+  }
+
   public SimStore store() {
     return store;
   }
@@ -53,7 +57,7 @@ public final class SimRegion {
   /** A client that holds a token, already verified. */
   public SimClient connect(CallerSettings settings, Pass pass) {
     SimClient client =
-        new SimClient(this, name() + "-client-" + (clients.size() + 1), settings, pass);
+        new SimClient(this, name() + "-client-" + cluster.nextClientNumber(name()), settings, pass);
     clients.add(client);
     return client;
   }
@@ -71,8 +75,13 @@ public final class SimRegion {
 
   /** Ends its nodes and clients, and deletes its store. */
   public void destroy() {
-    nodes.forEach(SimNode::losePower);
     clients.forEach(client -> client.process().kill());
+    destroyServers();
+  }
+
+  /** The same, but its clients run on, and will find any namesake at the same addresses. */
+  public void destroyServers() {
+    nodes.forEach(SimNode::losePower);
     store.process().kill();
   }
 

@@ -16,6 +16,7 @@ public final class Operation {
   private int attempts;
   private boolean byTask;
   private boolean named;
+  private boolean copyAnswered;
   private int stream;
 
   public Operation(Subject subject, Intent intent, String region, long startNanos) {
@@ -85,6 +86,15 @@ public final class Operation {
 
   public void markStream(int number) {
     stream = number;
+  }
+
+  /** Whether some attempt was given confirmed state, which its client may have passed over. */
+  public boolean copyAnswered() {
+    return copyAnswered;
+  }
+
+  public void markCopyAnswered() {
+    copyAnswered = true;
   }
 
   public void countAttempt() {

@@ -31,7 +31,10 @@ final class CutOffRegionServes implements Invariant {
         Heard heard = operation.heard().getFirst();
         if (operation.startNanos() > usedSinceNanos.getOrDefault(operation.region(), Long.MAX_VALUE)
             && healthy(operation, heard, history)) {
-          require(served(heard.answer()), "%s found its region healthy", operation);
+          require(
+              served(heard.answer()) || passedOver(operation),
+              "%s found its region healthy",
+              operation);
         }
         if (operation.intent() instanceof Intent.Append) {
           operation
@@ -40,6 +43,11 @@ final class CutOffRegionServes implements Invariant {
         }
       }
     }
+  }
+
+  /** The region served the confirmed view, but its client had been told of a later version. */
+  private static boolean passedOver(Operation operation) {
+    return operation.intent().equals(new Intent.Read(View.CONFIRMED)) && operation.copyAnswered();
   }
 
   private static boolean isLocal(Intent intent) {

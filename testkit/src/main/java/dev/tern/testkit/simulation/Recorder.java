@@ -190,6 +190,9 @@ final class Recorder {
     Operation operation = byRequest.get(request);
     if (operation != null) {
       operation.countAttempt();
+      if (answer instanceof Answer.Confirmed) {
+        operation.markCopyAnswered();
+      }
       if (answer == null) {
         unanswered.add(
             new Unanswered(operation, host.host(), world.nanos() - latencyNanos, latencyNanos));

@@ -88,6 +88,10 @@ record Shape(
         Math.ceilDiv(each, NODES_A_MAGNITUDE));
   }
 
+  Shape lasting(long otherStormMs) {
+    return new Shape(regions, latecomer, faults, mishaps, otherStormMs, faultGapMs, magnitude);
+  }
+
   private static RegionShape region(String name, RandomGenerator random) {
     int loops = random.nextInt(4) == 0 ? 2 : 1;
     return new RegionShape(

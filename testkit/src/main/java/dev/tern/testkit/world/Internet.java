@@ -242,6 +242,7 @@ public final class Internet {
     final Endpoint from;
     final Endpoint to;
     final Queue<Packet> held = new ArrayDeque<>(0);
+    long heldSinceMs;
     long lastSentNanos = -1;
     long lastArrivalNanos;
 
@@ -282,6 +283,7 @@ public final class Internet {
       } else if (connection.holdsBehindCuts && held.size() < MAX_HELD_MESSAGES) {
         held.add(packet);
         if (held.size() == 1) {
+          heldSinceMs = world.millis();
           world.after(RETRANSMIT_NANOS, this::retransmit);
         }
       }
@@ -289,7 +291,11 @@ public final class Internet {
     }
 
     private void retransmit() {
-      if (links.passes(from.process, to.process)) {
+      if (world.millis() - heldSinceMs > Network.LONGEST_SILENCE_MS) {
+        world.count("network: silent connection closed");
+        held.clear();
+        connection.sever();
+      } else if (links.passes(from.process, to.process)) {
         world.count("network: held messages delivered after a cut");
         held.forEach(this::transmit);
         held.clear();

@@ -1,0 +1,66 @@
+package dev.tern.core.caller;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.directory.Topology;
+import java.util.LinkedHashMap;
+import java.util.function.Consumer;
+
+/**
+ * The highest version that one Java client or one WebSocket has been told, for each of the
+ * multi-instance actors that it has called last. Its later queries must not be shown less.
+ */
+final class SeenVersions {
+  private record Name(int type, String key) {}
+
+  /** What is known of one actor. */
+  static final class Seen {
+    private long version;
+
+    long version() {
+      return version;
+    }
+
+    /** The listener to give a call, so that its answers count from then on. */
+    Consumer<Answer> observing(Request request, Consumer<Answer> listener) {
+      boolean exact =
+          request.method().kind() == ActorMethod.Kind.QUERY && request.view() != View.TENTATIVE;
+      long before = exact ? version : 0;
+      return answer -> {
+        if (answer instanceof Answer.Confirmed it) {
+          // Only the sequencer gives such a query less, and only after it was restored.
+          version = it.version() < before ? it.version() : Math.max(version, it.version());
+        }
+        listener.accept(answer);
+      };
+    }
+  }
+
+  /** The least recently called first. */
+  private final LinkedHashMap<Name, Seen> byActor = new LinkedHashMap<>(2, 0.75f, true);
+
+  private final int mostActors;
+  private Topology topology = Topology.EMPTY;
+
+  SeenVersions(int mostActors) {
+    this.mostActors = mostActors;
+  }
+
+  Seen of(Request request, Topology now) {
+    if (now.version() != topology.version()) {
+      // A restore takes actors back in time.
+      if (now.era() != topology.era() || now.recovered() != topology.recovered()) {
+        byActor.clear();
+      }
+      topology = now;
+    }
+    Name name = new Name(request.method().type().id(), request.key());
+    Seen seen = byActor.computeIfAbsent(name, _ -> new Seen());
+    if (byActor.size() > mostActors) {
+      byActor.pollFirstEntry();
+    }
+    return seen;
+  }
+}

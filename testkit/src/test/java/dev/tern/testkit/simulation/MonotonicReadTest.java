@@ -1,0 +1,118 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.World;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A caller is not shown less of a multi-instance actor than it has been told. */
+final class MonotonicReadTest {
+  private static final Request CONFIRMED =
+      MultiProbeRef.Requests.look("m").withView(View.CONFIRMED);
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final World world = scenario.world;
+
+  @BeforeEach
+  void theEastHasTheSequencerAndTheWestACopy() {
+    settled(scenario.inEast, append(1));
+    settled(scenario.inWest, MultiProbeRef.Requests.look("m"));
+  }
+
+  @Test
+  void aCutOffCopyThatDiesOnGivingItsVerdictsStillShowsThemToAnyCaller() {
+    long[] told = {0};
+    for (long tag = 2; tag <= 150; tag++) {
+      scenario.inWest.caller().call(append(tag), it -> told[0] = Math.max(told[0], version(it)));
+    }
+    world.runUntil(() -> told[0] == 150, 5000);
+    cutOffAndRestartWest();
+
+    assertThat(version(settled(scenario.inWest, CONFIRMED))).isEqualTo(150);
+    assertThat(version(settled(scenario.newClientInWest(), CONFIRMED))).isEqualTo(150);
+    scenario.heal();
+    assertThat(version(settled(scenario.inWest, append(151)))).isEqualTo(151);
+    assertThat(log()).hasSize(151).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void whatACopyHasShownOfAnotherRegionsUpdatesOutlivesItsHost() {
+    scenario.call(scenario.inEast, MultiProbeRef.Requests.append("m", 2, 100_000));
+    long shown = 0;
+    for (int polls = 0; shown < 2 && polls < 5000; polls++) {
+      shown = version(scenario.call(scenario.inWest, CONFIRMED).getFirst());
+    }
+    cutOffAndRestartWest();
+
+    assertThat(version(settled(scenario.newClientInWest(), CONFIRMED))).isEqualTo(2);
+  }
+
+  @Test
+  void aViewWaitsForWhatALatestReadHasShown() {
+    scenario.west.store().slowDown(200);
+    scenario.call(scenario.inEast, MultiProbeRef.Requests.append("m", 2, 100_000));
+    Answer latest = scenario.call(scenario.inWest, CONFIRMED.withView(View.LATEST)).getFirst();
+
+    assertThat(version(latest)).isEqualTo(2);
+    assertThat(version(settled(scenario.inWest, CONFIRMED.withView(View.TENTATIVE)))).isEqualTo(2);
+  }
+
+  @Test
+  void aCopyThatCouldNotSaveWhatItShowedServesTentativeReadsAndNoOlderConfirmedView() {
+    SimProcess doomed = scenario.west.nodes().getFirst().process();
+    scenario
+        .cluster
+        .links()
+        .add((from, to) -> from == doomed && to.role() == SimProcess.Role.STORE);
+    scenario.call(scenario.inEast, append(2));
+    world.runForMs(2500);
+    assertThat(version(scenario.call(scenario.inWest, CONFIRMED).getFirst())).isEqualTo(2);
+    cutOffAndRestartWest();
+
+    assertThat(scenario.call(scenario.inWest, CONFIRMED))
+        .hasExactlyElementsOfTypes(Answer.Refused.class);
+    assertThat(scenario.call(scenario.inWest, CONFIRMED.withView(View.TENTATIVE)).getFirst())
+        .isInstanceOfSatisfying(
+            Answer.Confirmed.class, it -> assertThat(it.staleMs()).isPositive());
+    assertThat(scenario.call(scenario.inWest, append(3)).getFirst())
+        .isInstanceOf(Answer.Tentative.class);
+  }
+
+  private void cutOffAndRestartWest() {
+    scenario.partition();
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.west.nodes().forEach(SimNode::start);
+    world.runForMs(10_000);
+  }
+
+  private static long version(Answer answer) {
+    return answer instanceof Answer.Confirmed it ? it.version() : -1;
+  }
+
+  private List<Long> log() {
+    Answer latest =
+        settled(scenario.inEast, MultiProbeRef.Requests.look("m").withView(View.LATEST));
+    return Objects.requireNonNull(Recorder.sight(latest)).log();
+  }
+
+  private Answer settled(SimClient client, Request request) {
+    List<Answer> answers = scenario.call(client, request);
+    world.runForMs(2000);
+    return answers.getLast();
+  }
+
+  private static Request append(long tag) {
+    return MultiProbeRef.Requests.append("m", tag, 0);
+  }
+}

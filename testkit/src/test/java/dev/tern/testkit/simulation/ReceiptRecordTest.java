@@ -1,0 +1,139 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.CallId;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A receipt says what is on record, whatever its client's floor is. */
+final class ReceiptRecordTest {
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final World world = scenario.world;
+
+  @BeforeEach
+  void theEastHasTheSequencerAndTheWestACopy() {
+    settled(scenario.inEast, append(1));
+    settled(scenario.inWest, MultiProbeRef.Requests.look("m"));
+  }
+
+  @Test
+  void aLostUpdateIsRejectedThoughItsClientsFloorHasPassedIt() {
+    SimClient asker = scenario.newClientInWest();
+    List<Answer> applied = callAs(scenario.inWest, 1, append(2));
+    world.runForMs(2000);
+    cutOffStore();
+    List<Answer> lost = callAs(scenario.inWest, 2, append(3));
+    scenario.inWest.process().kill();
+    restartWest();
+    List<Answer> later = callAs(asker, 3, append(4));
+    world.runForMs(2000);
+
+    assertThat(scenario.inquire(asker, applied)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.inquire(asker, lost)).isInstanceOf(Answer.Rejected.class);
+    assertThat(scenario.inquire(asker, later)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(log()).containsExactly(1L, 2L, 4L);
+  }
+
+  @Test
+  void aBusyClientThatClosesLeavesEachReceiptItsTrueVerdictAndResult() {
+    scenario.partition();
+    List<Answer> first = scenario.call(scenario.inWest, append(2));
+    for (int i = 0; i < 32_766; i++) {
+      scenario.inWest.caller().call(MultiProbeRef.Requests.appendAndThrow("m", 0), _ -> {});
+      world.runForMs(i % 200 == 0 ? 10 : 0);
+    }
+    world.runForMs(1000);
+    cutOffStore();
+    List<Answer> lost = scenario.call(scenario.inWest, append(3));
+    scenario.west.nodes().getFirst().crash();
+    world.runForMs(300);
+    scenario.west.nodes().getFirst().start();
+    world.runForMs(700);
+    scenario.inWest.caller().close();
+    scenario.heal();
+    world.runForMs(15_000);
+
+    SimClient asker = scenario.newClientInWest();
+    assertThat(lost).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.InDoubt.class);
+    assertThat(scenario.inquire(asker, lost)).isInstanceOf(Answer.Rejected.class);
+    assertThat(Recorder.sight(scenario.inquire(asker, first))).isNotNull();
+    assertThat(log()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void confirmationsTooScatteredForTheHeaderAreStillOnRecordAtAnHeir() {
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      Request update = i % 2 == 0 ? append(2 + i) : append(2 + i).withIfVersion(0);
+      calls.add(scenario.call(scenario.inWest, update));
+      world.runForMs(20);
+    }
+    settled(scenario.inWest, append(1000));
+    settled(scenario.inWest, append(1001));
+    assertAlternating(scenario.inWest, calls);
+
+    scenario.west.nodes().getFirst().requestLeave("east");
+    assertThat(world.runUntil(() -> scenario.west.is(Standing.LEFT), 60_000)).isTrue();
+    world.runForMs(3000);
+    assertAlternating(scenario.inEast, calls);
+  }
+
+  private void assertAlternating(SimClient asker, List<List<Answer>> calls) {
+    for (int i = 0; i < calls.size(); i += 7) {
+      assertThat(scenario.inquire(asker, calls.get(i)))
+          .isInstanceOf(i % 2 == 0 ? Answer.Confirmed.class : Answer.Rejected.class);
+    }
+  }
+
+  /** Calls as one and the same client, whose floor is the call's own number. */
+  private List<Answer> callAs(SimClient through, long number, Request request) {
+    List<Answer> answers = new ArrayList<>();
+    through.caller().call(request, CallId.numbered(7, number), number, answers::add);
+    world.runUntil(() -> !answers.isEmpty(), 2000);
+    return answers;
+  }
+
+  private void cutOffStore() {
+    SimProcess doomed = scenario.west.nodes().getFirst().process();
+    scenario
+        .cluster
+        .links()
+        .add((from, to) -> from == doomed && to.role() == SimProcess.Role.STORE);
+  }
+
+  private void restartWest() {
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.west.nodes().forEach(SimNode::start);
+    world.runForMs(5000);
+  }
+
+  private List<Long> log() {
+    Answer latest =
+        settled(scenario.inEast, MultiProbeRef.Requests.look("m").withView(View.LATEST));
+    return Objects.requireNonNull(Recorder.sight(latest)).log();
+  }
+
+  private Answer settled(SimClient client, Request request) {
+    List<Answer> answers = scenario.call(client, request);
+    world.runForMs(2000);
+    return answers.getLast();
+  }
+
+  private static Request append(long tag) {
+    return MultiProbeRef.Requests.append("m", tag, 0);
+  }
+}

@@ -1,0 +1,204 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Receipts and idempotency keys of a region that leaves, and whose name is then used again. */
+final class RejoinTest {
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final World world = scenario.world;
+
+  @BeforeEach
+  void theEastHasTheSequencerAndTheWestACopy() {
+    settled(scenario.inEast, append(1));
+    settled(scenario.inWest, MultiProbeRef.Requests.look("m"));
+  }
+
+  @Test
+  void aClientThatMissedTheLeaveHearsTheTrueVerdictsFromTheNamesake() {
+    List<Answer> applied = scenario.call(scenario.inWest, append(2));
+    List<Answer> declined = scenario.call(scenario.inWest, append(3).withIfVersion(0));
+    List<Answer> keyed = scenario.call(scenario.inWest, append(4).withIdempotencyKey("k"));
+    Links.Cut away = cutOff(scenario.inWest);
+    leave(scenario.west, "east");
+    join("west");
+    scenario.cluster.links().remove(away);
+    world.runForMs(15_000);
+
+    assertThat(version(applied.getLast())).isEqualTo(2);
+    assertThat(declined.getLast())
+        .isInstanceOfSatisfying(Answer.Rejected.class, it -> assertThat(it.lost()).isFalse());
+    assertThat(version(keyed.getLast())).isEqualTo(3);
+    assertThat(version(settled(scenario.inWest, append(5)))).isEqualTo(4);
+  }
+
+  @Test
+  void anUnansweredAttemptIsNotRunAgainByTheNamesake() {
+    SimClient patient =
+        scenario.west.connect(CallerSettings.defaults().withRetries(5000, 12, 0, false));
+    world.runForMs(1000);
+    Links.Cut deaf = (_, to) -> to == patient.process();
+    scenario.cluster.links().add(deaf);
+    List<Answer> answers = scenario.call(patient, append(2));
+    scenario.west.nodes().forEach(node -> keepApart(node.process(), patient.process()));
+    leave(scenario.west, "east");
+    join("west");
+    scenario.cluster.links().remove(deaf);
+    world.runForMs(70_000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+    assertThat(log()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aKeyKeepsItsOutcomeThroughAChainOfHeirsAndNamesakes() {
+    SimRegion north = join("north");
+    Request paid = append(2).withIdempotencyKey("paid");
+    Request tooEarly = append(3).withIdempotencyKey("early").withIfVersion(3);
+    settled(scenario.inWest, paid);
+    settled(scenario.inWest, tooEarly);
+    settled(scenario.inEast, append(4));
+    List<SimRegion> knowing = new ArrayList<>();
+
+    leave(scenario.west, "north");
+    leave(north, "east");
+    knowing.add(scenario.east);
+    SimRegion again = join("west");
+    SimRegion south = join("south");
+    leave(again, "south");
+    knowing.add(south);
+    knowing.add(join("west"));
+
+    for (SimRegion region : knowing) {
+      SimClient client = connect(region);
+      assertThat(version(settled(client, paid))).isEqualTo(2);
+      assertThat(settled(client, tooEarly)).isInstanceOf(Answer.Rejected.class);
+    }
+    assertThat(log()).containsExactly(1L, 2L, 4L);
+  }
+
+  @Test
+  void aKeyThatAnHeirCalledLostStaysRejectedThereAndAtTheNamesake() {
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "east");
+
+    assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Rejected.class);
+    assertThat(settled(scenario.inEast, keyed)).isInstanceOf(Answer.Rejected.class);
+    assertThat(settled(connect(join("west")), keyed)).isInstanceOf(Answer.Rejected.class);
+    assertThat(log()).containsExactly(1L);
+  }
+
+  @Test
+  void anHeirDoesNotCallAKeyLostThatTheNamesakeHasSinceApplied() {
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "east");
+    SimClient again = connect(join("west"));
+
+    assertThat(version(settled(again, keyed))).isEqualTo(2);
+    assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Invalid.class);
+    assertThat(version(scenario.inquire(again, lost))).isEqualTo(2);
+  }
+
+  @Test
+  void aNamesakeThatCannotReachTheHeirTakesNoKeyAndIsNotReady() {
+    join("north");
+    join("south");
+    Request paid = append(2).withIdempotencyKey("paid");
+    settled(scenario.inWest, paid);
+    leave(scenario.west, "north");
+    Links.Cut noHeir = (from, to) -> from.region().equals("west") && to.region().equals("north");
+    scenario.cluster.links().add(noHeir);
+    SimRegion again = join("west");
+    SimClient client = connect(again);
+
+    assertThat(settled(client, paid)).isInstanceOf(Answer.Refused.class);
+    assertThat(again.nodes()).noneMatch(SimNode::ready);
+    assertThat(version(settled(client, append(3)))).isEqualTo(3);
+    scenario.cluster.links().remove(noHeir);
+    assertThat(scenario.cluster.awaitReady(10_000)).isTrue();
+    assertThat(version(settled(connect(again), paid))).isEqualTo(2);
+  }
+
+  private List<Answer> loseWithItsClient(Request update) {
+    SimNode node = scenario.west.nodes().getFirst();
+    keepApart(node.process(), scenario.west.store().process());
+    List<Answer> answers = scenario.call(scenario.inWest, update);
+    scenario.inWest.process().kill();
+    node.crash();
+    node.start();
+    world.runForMs(5000);
+    return answers;
+  }
+
+  private void keepApart(SimProcess one, SimProcess other) {
+    scenario.cluster.links().add((from, to) -> from == one && to == other);
+  }
+
+  private Links.Cut cutOff(SimClient client) {
+    Links.Cut away = (from, to) -> from == client.process() || to == client.process();
+    scenario.cluster.links().add(away);
+    return away;
+  }
+
+  private void leave(SimRegion region, String heir) {
+    region.nodes().getFirst().requestLeave(heir);
+    assertThat(world.runUntil(() -> region.is(Standing.LEFT), 60_000)).isTrue();
+    region.nodes().forEach(SimNode::crash);
+    region.store().process().kill();
+    world.runForMs(3000);
+  }
+
+  private SimRegion join(String name) {
+    SimRegion region = scenario.cluster.start(new RegionShape(name, 1, 1, 1, 1 << 20));
+    world.runForMs(10_000);
+    return region;
+  }
+
+  private SimClient connect(SimRegion region) {
+    SimClient client = region.connect(CallerSettings.defaults());
+    world.runForMs(1000);
+    return client;
+  }
+
+  private static long version(Answer answer) {
+    assertThat(answer).isInstanceOf(Answer.Confirmed.class);
+    return ((Answer.Confirmed) answer).version();
+  }
+
+  private List<Long> log() {
+    Answer latest =
+        settled(scenario.inEast, MultiProbeRef.Requests.look("m").withView(View.LATEST));
+    return Objects.requireNonNull(Recorder.sight(latest)).log();
+  }
+
+  private Answer settled(SimClient client, Request request) {
+    List<Answer> answers = scenario.call(client, request);
+    world.runForMs(2000);
+    return answers.getLast();
+  }
+
+  private static Request append(long tag) {
+    return MultiProbeRef.Requests.append("m", tag, 0);
+  }
+}
