@@ -2,6 +2,7 @@ package dev.tern.simulator;
 
 import dev.tern.simulator.recovery.RecoverySimulation;
 import dev.tern.simulator.store.StoreSimulation;
+import dev.tern.testkit.simulation.ReceiptSimulation;
 import dev.tern.testkit.simulation.Report;
 import dev.tern.testkit.simulation.Simulation;
 import dev.tern.testkit.upgrade.UpgradeSimulation;
@@ -15,6 +16,9 @@ public enum SeedKind {
 
   /** Calls, watches and letters under faults, joins and leaves. It has all the other seeds. */
   CALLS(0, SeedKind::calls),
+
+  /** Receipts and keys through rejoins, closing clients and jumps in time. */
+  RECEIPTS(3, ReceiptSimulation::run),
 
   /** Backups, lost regions and restores. */
   RECOVERY(2, RecoverySimulation::run),

@@ -174,7 +174,7 @@ final class ReceiptWorkload {
   }
 
   private void update(SimClient client, Subject subject, boolean keyed) {
-    long tag = updates.size() + 1;
+    long tag = updates.size() + 1L;
     boolean picky = world.chance(0.2);
     Request request;
     if (subject.multi()) {

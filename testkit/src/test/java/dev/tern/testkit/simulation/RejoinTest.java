@@ -59,7 +59,6 @@ final class RejoinTest {
     Links.Cut deaf = (_, to) -> to == patient.process();
     scenario.cluster.links().add(deaf);
     List<Answer> answers = scenario.call(patient, append(2));
-    scenario.west.nodes().forEach(node -> keepApart(node.process(), patient.process()));
     leave(scenario.west, "east");
     join("west");
     scenario.cluster.links().remove(deaf);

@@ -10,32 +10,40 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class SimulationTest {
   private static final int SEEDS = 500;
+  private static final int RECEIPT_SEEDS = 150;
 
   /**
    * Alarms, which no sound run raises, and branches that the probes are too small or too quick to
    * reach. Only a restore outdates an outcome, so {@code RecoverySimulationTest} asks for that.
    */
   private static final List<String> UNREACHED =
-      List.of(
-          "host: SHARD_CRASHED",
-          "host: CHECKSUM_MISMATCH",
-          "host: OUTCOME_OUTDATED",
-          "host: UNSUBSCRIBED");
+      List.of("host: SHARD_CRASHED", "host: CHECKSUM_MISMATCH", "host: OUTCOME_OUTDATED");
 
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {
     Campaign campaign =
-        Campaign.run(
-            Simulation::new,
+        Campaign.runEach(
+            seed -> seed <= SEEDS ? new Simulation(seed).run() : ReceiptSimulation.run(seed, null),
             1,
-            SEEDS,
+            SEEDS + RECEIPT_SEEDS,
             Math.min(8, Runtime.getRuntime().availableProcessors()),
             _ -> {});
 
     assertThat(campaign.failures())
-        .extracting(it -> "./tern sim --kind calls --seed " + it.seed() + " shows " + it.failure())
+        .extracting(
+            it ->
+                "./tern sim --kind %s --seed %d shows %s"
+                    .formatted(it.seed() <= SEEDS ? "calls" : "receipts", it.seed(), it.failure()))
         .isEmpty();
-    assertThat(campaign.seedsReaching()).containsKey("region left and was deleted");
+    assertThat(campaign.seedsReaching())
+        .containsKeys(
+            "region left and was deleted",
+            "region left and joined again",
+            "key repeated at an heir",
+            "client closed with updates open",
+            "client crashed with updates open",
+            "jump of over 20 minutes",
+            "receipt unknown");
     assertThat(campaign.seedsReaching().keySet())
         .filteredOn(name -> campaign.seedsReaching().get(name) == 0)
         .isSubsetOf(UNREACHED);
@@ -49,6 +57,7 @@ final class SimulationTest {
 
     assertThat(trace).isNotEmpty();
     assertThat(new Simulation(seed).run()).isEqualTo(traced);
+    assertThat(ReceiptSimulation.run(seed, _ -> {})).isEqualTo(ReceiptSimulation.run(seed, null));
     assertThat(new Simulation(seed + 1).run().digest()).isNotEqualTo(traced.digest());
   }
 
