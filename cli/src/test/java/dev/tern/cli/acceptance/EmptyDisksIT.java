@@ -1,0 +1,172 @@
+package dev.tern.cli.acceptance;
+
+import static dev.tern.cli.acceptance.Patience.sleepMs;
+import static dev.tern.cli.acceptance.Patience.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.local.ClusterSpec;
+import dev.tern.local.FileTrees;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes that return with nothing, or with too little, while the others cannot show them more. */
+class EmptyDisksIT {
+  /** Many times what it takes to found a group, or to elect its leader, and to serve from it. */
+  private static final int WATCH_MS = 12_000;
+
+  private final TestCluster cluster = new TestCluster(EmptyDisksIT.class);
+
+  @AfterEach
+  void destroy() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aSoleFounderThatGrewDoesNotFoundAgainOnAnEmptyDiskOrServeFromAnOldOne(@TempDir Path spare) {
+    up("--regions 1 --nodes 1");
+    append("virginia-1", "alone");
+    Path disk = cluster.local().node("virginia-1").dataDir();
+    cluster.run("down");
+    FileTrees.copy(disk, spare.resolve("old"));
+    cluster.run("up");
+    cluster.run("region add-node virginia");
+    cluster.run("region add-node virginia");
+    for (String node : List.of("virginia-2", "virginia-3")) {
+      until(
+          node + " to vote",
+          () -> get(node, "/v1/status").body(),
+          it -> it.split("FOLLOWING|LEADING", -1).length == 3);
+    }
+    sleepMs(3000);
+    append("virginia-2", "grown");
+
+    cluster.run("fault kill virginia-2 virginia-3");
+    cluster.run("fault wipe virginia-1");
+    cluster.run("fault start virginia-1");
+    assertServesNothing("virginia-1");
+    assertThat(get("virginia-1", "/readyz").body()).contains("disk is empty");
+
+    cluster.run("fault wipe virginia-1");
+    FileTrees.delete(disk);
+    FileTrees.copy(spare.resolve("old"), disk);
+    cluster.run("fault start virginia-1");
+    assertServesNothing("virginia-1");
+    assertThat(get("virginia-1", "/readyz").body()).contains("may have grown");
+
+    cluster.run("fault start virginia-2 virginia-3");
+    assertThat(entries("virginia-1")).containsExactly("alone", "grown");
+  }
+
+  @Test
+  void anEmptyMajorityWaitsUntilAnOperatorAcceptsTheLoss() {
+    up("--regions 1");
+    append("virginia-1", "everywhere");
+    sleepMs(1000);
+    cluster.run("fault kill virginia-3");
+    append("virginia-1", "on two disks");
+    cluster.run("fault wipe virginia-1");
+    cluster.run("fault wipe virginia-2");
+    cluster.run("fault start virginia-1 virginia-2 virginia-3");
+
+    assertServesNothing("virginia-3");
+    assertThat(get("virginia-1", "/readyz").body()).contains("tern accept-loss");
+    assertThat(cluster.attempt("status").output()).contains("tern accept-loss");
+
+    cluster.run("accept-loss virginia-1");
+    append("virginia-2", "afterwards");
+    assertThat(entries("virginia-3")).containsExactly("everywhere", "afterwards");
+  }
+
+  @Test
+  void aSurvivorThatNeverStoppedServesAgainOnceTheLossIsAccepted() {
+    up("--regions 1");
+    append("virginia-3", "before");
+    sleepMs(1000);
+    cluster.run("fault wipe virginia-1");
+    cluster.run("fault wipe virginia-2");
+    cluster.run("fault start virginia-1 virginia-2");
+    assertServesNothing("virginia-3");
+
+    cluster.run("accept-loss virginia-3");
+    cluster.local().awaitServing();
+    for (String key : Patience.keys("any", 40)) {
+      until(key, () -> at("virginia-3").append(key, "x"), Reply::served);
+    }
+    assertThat(entries("virginia-1")).containsExactly("before");
+  }
+
+  @Test
+  void aLaterMemberThatReturnsEmptyWhileThereIsNoLeaderIsRefilled() {
+    up("--regions 1");
+    cluster.run("region add-node virginia");
+    cluster.run("region drain-node virginia-1");
+    append("virginia-2", "kept");
+
+    cluster.run("fault kill virginia-2 virginia-3");
+    cluster.run("fault wipe virginia-4");
+    cluster.run("fault start virginia-2 virginia-3 virginia-4");
+
+    assertThat(entries("virginia-4")).containsExactly("kept");
+    until("the directory", () -> at("virginia-4").append("unclaimed", "x"), Reply::served);
+  }
+
+  @Test
+  void aDirectoryThatWaitsForACutOffRegionSaysSoWhileTheRegionsServe() {
+    up("--regions 3 --nodes 1");
+    append("oregon-1", "at home");
+    cluster.run("fault cut frankfurt");
+    cluster.run("fault kill oregon-1");
+    cluster.run("fault start oregon-1");
+
+    assertThat(entries("oregon-1")).containsExactly("at home");
+    until("oregon-1 to be ready", () -> get("oregon-1", "/readyz").statusCode(), it -> it == 200);
+    assertThat(get("oregon-1", "/readyz").body()).contains("directory is ASKING", "frankfurt");
+    assertThat(get("oregon-1", "/readyz?strict=true").statusCode()).isEqualTo(503);
+    until(
+        "the status to tell",
+        () -> cluster.attempt("status").output(),
+        it ->
+            it.contains("directory on oregon-1 does not vote")
+                && it.contains("directory has no leader"));
+
+    cluster.run("fault heal");
+    until("a vote", () -> get("oregon-1", "/readyz?strict=true").statusCode(), it -> it == 200);
+  }
+
+  private void up(String shape) {
+    cluster.run("up " + shape + " --heap-mib 384 --base-port " + ClusterSpec.freeBasePort());
+  }
+
+  private HttpEntrance at(String node) {
+    return HttpEntrance.to(cluster.local().node(node));
+  }
+
+  private void append(String node, String entry) {
+    until(entry, () -> at(node).append("log", entry), Reply::served);
+  }
+
+  private List<String> entries(String node) {
+    return until("the entries", () -> at(node).entries("log"), Reply::served).entries();
+  }
+
+  private void assertServesNothing(String node) {
+    cluster.local().awaitListening(node);
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < WATCH_MS * 1_000_000L) {
+      assertThat(at(node).entries("log")).matches(reply -> !reply.served(), "not served");
+      sleepMs(100);
+    }
+  }
+
+  private HttpResponse<String> get(String node, String path) {
+    HttpRequest request =
+        HttpRequest.newBuilder(cluster.local().node(node).http().resolve(path)).build();
+    return HttpEntrance.PLAIN.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+  }
+}

@@ -1,0 +1,164 @@
+package dev.tern.store.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import dev.tern.store.raft.StoreSettings.Node;
+import dev.tern.store.raft.identity.FoundingProgress;
+import dev.tern.store.raft.identity.StoreIdentity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Founding a region's store, and what its identity keeps out afterwards. */
+class FoundingIT {
+  @TempDir Path root;
+
+  private Rig rig;
+  private List<Node> nodes;
+
+  @BeforeEach
+  void nameFounders() {
+    rig = new Rig(root);
+    nodes = rig.nodes("home", 3);
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  @Test
+  void aFoundingThatIsCutShortAfterItsFirstWriteEndsByItselfAndARepeatChangesNothing() {
+    Node first = nodes.getFirst();
+    nodes.forEach(node -> rig.startOnly(settings(node)));
+    assertThat(found(nodes.getLast())).isInstanceOf(FoundingProgress.Refused.class);
+    // The others have shown their disks, and stop before they can hear of the founding.
+    rig.eventually(
+        "the first write",
+        () -> found(first).equals(new FoundingProgress.Waiting("writing the store's identity")));
+    nodes.subList(1, 3).forEach(rig::stop);
+    StoreIdentity store = Rig.await(rig.store(first).identity().known()).store();
+    rig.stop(first);
+
+    nodes.forEach(node -> rig.startOnly(settings(node)));
+    rig.awaitReady();
+
+    nodes.forEach(node -> assertThat(found(node)).isEqualTo(new FoundingProgress.Founded(store)));
+  }
+
+  @Test
+  void aCommandRepeatedOnAWipedFirstFounderFoundsNothing() throws IOException {
+    StoreIdentity store = foundAll();
+    nodes.forEach(rig::stop);
+    rig.wipe(nodes.getFirst());
+    rig.forgetFounding(nodes);
+
+    rig.restart(nodes.getFirst());
+    assertThat(found(nodes.getFirst()).toString()).contains("to answer");
+    nodes.subList(1, 3).forEach(rig::restart);
+    rig.awaitReady();
+
+    assertThat(rig.store(nodes.getFirst()).identity().store()).isEqualTo(store);
+  }
+
+  @Test
+  void aStoreDoesNotAnswerTheHostsOfTheOneThatItReplaced() throws IOException {
+    StoreIdentity former = foundAll();
+    for (Node node : nodes) {
+      rig.stop(node);
+      rig.wipe(node);
+    }
+    rig.forgetFounding(nodes);
+    StoreIdentity present = foundAll();
+    var _ = fence(rig.callerOf(present, nodes));
+
+    Result<Long> stray =
+        rig.callerOf(former, nodes).attempt((adapters, done) -> adapters.store().fence(1, 1, done));
+
+    assertThat(stray).isInstanceOf(Result.Failed.class);
+  }
+
+  @Test
+  void aDamagedCopyOfTheIdentityIsMendedAndTwoStopTheNode() throws IOException {
+    StoreIdentity store = foundAll();
+    Node node = nodes.getFirst();
+    for (String copy : List.of("identity", "identity.copy")) {
+      rig.stop(node);
+      Files.write(rig.folder(node).resolve(copy), new byte[3]);
+      rig.restart(node);
+      assertThat(rig.store(node).identity().store()).isEqualTo(store);
+    }
+
+    rig.stop(node);
+    Files.delete(rig.folder(node).resolve("identity"));
+    Files.write(rig.folder(node).resolve("identity.copy"), new byte[3]);
+
+    assertThatThrownBy(() -> rig.restart(node)).hasMessageContaining("no sound file 'identity'");
+  }
+
+  @Test
+  void anAcceptedLossEndsEveryEpochAndALostDiskThatTurnsUpIsSetAside() throws IOException {
+    foundAll();
+    Rig.Caller caller = rig.caller(nodes, 1);
+    long kept = fence(caller);
+    Node lagging = nodes.getLast();
+    Node lost = nodes.getFirst();
+    rig.stop(lagging);
+    long forgotten = fence(caller);
+    nodes.subList(0, 2).forEach(rig::stop);
+    Path shelf = Files.move(rig.folder(lost), root.resolve("shelf"));
+    rig.wipe(nodes.get(1));
+    nodes.forEach(rig::restart);
+
+    rig.eventually("the loss accepted", () -> Rig.await(rig.store(lagging).acceptLoss()).isEmpty());
+    rig.awaitReady();
+
+    for (long epoch : List.of(kept, forgotten)) {
+      assertThat(stale(caller, epoch)).containsExactly(1);
+    }
+    long fresh = fence(caller);
+    assertThat(fresh).isGreaterThanOrEqualTo(Store.EPOCHS_BETWEEN_LOSSES);
+
+    rig.stop(lost);
+    rig.wipe(lost);
+    Files.move(shelf, rig.folder(lost));
+    rig.restart(lost);
+    rig.awaitReady();
+    assertThat(stale(caller, fresh)).isEmpty();
+  }
+
+  private static int[] stale(Rig.Caller caller, long epoch) {
+    Output batch = new Output();
+    Commit.addBatch(batch, 1, epoch, 0, new Output(0));
+    Commit check = new Commit(batch.toBytes());
+    return caller.call((adapters, done) -> adapters.store().check(0, check, done));
+  }
+
+  private static long fence(Rig.Caller caller) {
+    return caller.<Long>call((adapters, done) -> adapters.store().fence(1, 1, done));
+  }
+
+  private StoreIdentity foundAll() {
+    nodes.forEach(node -> rig.start(settings(node)));
+    rig.awaitReady();
+    return rig.store(nodes.getFirst()).identity().store();
+  }
+
+  private FoundingProgress found(Node node) {
+    return Rig.await(rig.store(node).identity().found());
+  }
+
+  private StoreSettings settings(Node node) {
+    return StoreSettings.defaults(node, nodes, 1, Rig.addresses(nodes), Rig.MEMORY_BYTES);
+  }
+}
