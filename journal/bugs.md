@@ -56,6 +56,12 @@ Unless it says otherwise, each has a test that failed before its fix. A seed rep
 | the same | A task whose host was paused, or whose blocking work hung, **applied its update again** long after its retry had. | A run may make updates for three minutes. | `RetentionTest` |
 | reading handovers against leaves | A late page of a handover replaced a verdict at the heir by the tentative answer before it, for ever. | Tentative memories are not inherited. | `LeavingTest` |
 | reading letters against restores | Letters were numbered by the wall clock. After a restore, those of an actor whose lost region's clock had run ahead were **dropped** as repeats. | Each era has numbers of its own. | `RestoredEffectsTest` |
+| reproduced on real nodes (A1) | A region left and joined again at the same addresses. A node on a disk from before became the leader, and old state was **confirmed**. | Each store has a random id, which every message carries. A node with another store's disk stops. See [identity.md](identity.md). | `ForeignDiskIT`, `FoundingIT` |
+| the same (A2) | The sole founder of a region that had grown came back empty, founded again and confirmed writes. So did one on an old copy of its disk. | Only a command founds, and only the disks that it named. A lone disk waits for `store.seeds`. | `EmptyDisksIT`, `FoundingIT` |
+| the same (A3) | With `store.groups` changed, half of the actors read as new. By the code, a node with an empty disk would also have made a new schema in an emptied PostgreSQL database. | The fixed settings are stored at the founding, and a node that differs stops. | `ForeignDiskIT`, `PostgresFaultsIT` |
+| the same (A4) | Two empty disks and a lagging third served old state as confirmed, with no warning. | An empty majority waits for `tern accept-loss`. | `EmptyDisksIT`, `GuardTest` |
+| the same (B7) | A member that was no founder came back empty while its group had no leader, and the group waited for ever. | A replica with no leader reminds its members, and one that holds nothing opens a replica. | `EmptyDisksIT` |
+| the same (B9) | With one region cut off, restarts in others left the directory waiting. The upgrade procedure allowed that, and neither `/readyz` nor `tern status` showed it. | Both say so, and `tern upgrade` waits for `/readyz?strict=true` on every node. | `EmptyDisksIT`, `DiagnosisTest` |
 
 Two ways in which a slow HTTP client could exhaust a node's heap are in [security.md](security.md#one-clients-share).
 | reading the backup against a join | A backup of all regions **silently lacked** an actor that moved, while it ran, to a region that had joined since it began. A restore then started that actor afresh. | The search for a moved actor reads the topology again. | `BackupTest` |

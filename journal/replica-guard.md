@@ -47,11 +47,9 @@ Its choice of a successor does rest on old acknowledgements, so we ask the membe
 
 ### First start or wiped disk
 
-They look the same. A group is founded only when every founder answers that it is empty, and after an
-election timeout of listening for members whom the configuration does not name.
-
-**The limit:** if all founders lose their disks, or a sole founder is wiped or rolled back, while no
-later member can reach them for that time, they found a second group. Nothing in the group can tell.
+They look the same. At first a group was founded whenever every founder answered that it was empty, and a founder that came back
+alone founded a second group. Now only the disks that an operator's command named may found it, and any other empty disk counts as
+one that has forgotten. See [identity.md](identity.md).
 
 ## Damage
 

@@ -36,7 +36,7 @@ metadata:
 spec:
   serviceName: virginia
   replicas: 3
-  # The founders must start together. An update still goes one pod at a time.
+  # The founders must run together, for "tern init". An update still goes one pod at a time.
   podManagementPolicy: Parallel
   minReadySeconds: 5
   selector:

@@ -1,0 +1,70 @@
+# Identities, founding on purpose, and accepting a loss
+
+## The problem
+
+A group was known by its name and its members' addresses, and was founded whenever its founders' disks were empty. Scripts
+that drove real nodes showed four wrong answers:
+
+- A disk from before a region left and joined again became the leader of the new store. Both histories were in term 1.
+- The sole founder of a region that had grown came back empty, founded again, and confirmed writes.
+- With `store.groups` changed, half of the actors read as new.
+- Two empty disks and a lagging third elected the third, and said nothing.
+
+## The design
+
+`store.raft.identity` holds it. Every node runs an `IdentityAgent`, hosts too.
+
+**A disk** draws an id when it is first found empty, and keeps it in two checksummed files. Until it belongs to a store, its node
+opens no replica, sends nothing to a store, and takes no shards.
+
+**Founding** is one durable write, on the region's first founder, at an operator's command. Every founder and seed must just have shown a
+blank disk. The record has a random id, the fixed settings, and the ids of the founders' disks. The others learn of it by asking.
+Before that write nothing has happened, and after it the command is no longer needed, so a crash at any step is harmless. Only the disks that
+the record names may begin a group, and each only until it has first caught up. A wiped disk has another id. The idea is that of
+Kafka's directory ids. The cluster and its directory are founded in the same write, by the founding region whose name comes first.
+
+**A blank disk joins** a store if the record names it; or if a neighbour's replica has passed [the guard](replica-guard.md) in this run; or if enough of
+group 0's members hold the record to meet every majority, which covers a restart of all with one disk wiped. One neighbour's mere word is not enough,
+since that may be the one with the old disk.
+
+**Every Raft and store message** carries the ids of its cluster and its store, and is dropped if they differ. That costs 17 bytes and the region's name. Messages
+between hosts are far more, so their connections are checked once, in the handshake. A replica's folder is marked with its store's id too.
+
+**A node stops** if most of its own group 0 belongs to another store, or if another store serves on more nodes than hold its own. One stranger
+is not enough: else a founder that was wiped and founded again by mistake would stop the nodes that have the real data.
+
+**An empty majority waits.** A replica that starts empty is marked so on its disk until it has caught up, since one that restarts half
+filled has forgotten as much as before. A leader's presence does not help: it may have been deposed by the very members that were then wiped.
+
+**A member that holds nothing** used to open a replica only when a plan said so, and plans come from a leader. A replica with no leader now reminds its members twice a second.
+
+## Accepting a loss
+
+Letting the survivor be elected is not enough, for two reasons that we found by reading.
+
+- The lost disks may have reached terms that the survivor never saw. If one turned up, its log would pass for the better. So the term jumps to the next
+  multiple of a billion, and a replica whose log is from before such a jump is set aside.
+- The store's epochs go back, while hosts still hold shards. One of them would pass its fence check on state that the store has forgotten. So the jump
+  of the term also ends every epoch, and epochs and assignment numbers go on from the next multiple of 2^22.
+
+It does not put right what other regions remember. The runbook says to follow it with a restore.
+
+## What we did not choose
+
+We weighed these on paper, and built none of them.
+
+| option | why not |
+| --- | --- |
+| The id in the configuration file, as etcd's token is | The same file on a wiped disk would found the same group again. |
+| Formatting each disk beforehand, as Kafka does | Replacing a disk would need an operator. |
+| A lone node with no `store.founders` founds itself | That is the very configuration of the founder that forked. It takes `--init`. |
+| A node sets a foreign disk aside and carries on | It is as likely that the right disk was not mounted, and a person should look. |
+| `/readyz` fails while the directory's replica waits | A balancer would then drop a node that serves, because another region is away. The body says so, and `?strict=true` fails. |
+
+## What is left
+
+A group of one replica cannot know that its disk was rolled back. Once it has grown, its old disk still says that it is alone. It now waits for
+each node of `store.seeds` to answer or to say that it has no such replica. If the configuration names none, and no later member reaches it within an election
+timeout, it serves old state.
+
+If every founder, seed and directory member that a configuration names is empty, `tern init` founds a new cluster. It has other ids, so it cannot mix with the old.
