@@ -14,14 +14,17 @@ import dev.tern.api.spi.Output;
  *     does, the copy need not remember this position.
  */
 public record StreamPosition(long stream, long serial, boolean mayOvertake) {
+  /** The serial of an update that its sender knows to have been passed. It is below every mark. */
+  public static final long OVERTAKEN = 0;
+
   public StreamPosition inStream(long other) {
     return new StreamPosition(other, serial, mayOvertake);
   }
 
   static StreamPosition read(Input in) {
     StreamPosition position = new StreamPosition(in.readLong(), in.readVarLong(), in.readBoolean());
-    if (position.serial < 1) {
-      throw new Malformed("the serials of a stream count from 1");
+    if (position.serial < OVERTAKEN) {
+      throw new Malformed("the serial of an update is negative");
     }
     return position;
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class SendOrder {
   /** One submission's place among those of its stream and actor that await their first answer. */
   static final class Place {
-    final StreamPosition position;
+    private final StreamPosition position;
     private final UpdateStream stream;
     private @Nullable Exchange exchange;
     private @Nullable Place earlier;
@@ -24,6 +24,11 @@ final class SendOrder {
     Place(UpdateStream stream, StreamPosition position) {
       this.stream = stream;
       this.position = position;
+    }
+
+    /** The position for an attempt that is being sent to a region. */
+    StreamPosition sending(int region) {
+      return stream.sending(position, region);
     }
   }
 

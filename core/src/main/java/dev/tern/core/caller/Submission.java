@@ -64,7 +64,7 @@ class Submission extends Exchange {
         it.arguments(),
         it.trace(),
         region,
-        place == null ? null : place.position);
+        place == null ? null : place.sending(region));
   }
 
   @Override

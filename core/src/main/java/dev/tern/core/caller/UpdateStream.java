@@ -52,6 +52,14 @@ public final class UpdateStream {
   private long lastSerial;
   private long undecided;
 
+  /**
+   * The region last sent to, the highest serial sent, and what that was when the region changed.
+   */
+  private int region;
+
+  private long highestSent;
+  private long highestSentToEarlierRegions;
+
   UpdateStream(Loop loop, long id, boolean socket) {
     this.loop = loop;
     this.id = id;
@@ -83,6 +91,21 @@ public final class UpdateStream {
       keys.removeFirst();
     }
     return known.position();
+  }
+
+  /**
+   * A position as it is to be sent. A region that has left took its marks with it, so for a later
+   * incarnation at the same addresses the stream itself tells which updates may have been passed.
+   */
+  StreamPosition sending(StreamPosition position, int toRegion) {
+    if (toRegion > region) {
+      highestSentToEarlierRegions = region == 0 ? 0 : highestSent;
+      region = toRegion;
+    }
+    highestSent = Math.max(highestSent, position.serial());
+    return position.serial() < highestSentToEarlierRegions
+        ? new StreamPosition(id, StreamPosition.OVERTAKEN, false)
+        : position;
   }
 
   /** The listener to give an update, so that the stream learns how it ends. */

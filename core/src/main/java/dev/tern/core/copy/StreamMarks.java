@@ -43,7 +43,7 @@ final class StreamMarks {
 
   boolean overtaken(StreamPosition position) {
     Mark mark = byStream.get(position.stream());
-    return mark != null && position.serial() <= mark.serial;
+    return position.serial() <= (mark == null ? StreamPosition.OVERTAKEN : mark.serial);
   }
 
   boolean hasRoomFor(StreamPosition position) {

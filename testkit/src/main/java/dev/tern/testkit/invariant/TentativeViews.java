@@ -21,7 +21,7 @@ import java.util.Set;
  * updates, all of them, in submission order. The confirmed order keeps that order too.
  */
 final class TentativeViews implements Invariant {
-  /** Where a region's copy placed an update that was sent to it just once. */
+  /** Where a region's copy placed an update, in one epoch. */
   private record Place(Update update, long epoch, long position, long heardNanos) {
     String region() {
       return update.first().sentFrom();
@@ -42,6 +42,7 @@ final class TentativeViews implements Invariant {
       }
     }
     checkConfirmedOrder(actor, places);
+    Map<Long, Map<Long, Place>> placesByEpoch = new HashMap<>();
     for (Operation operation : actor.operations()) {
       for (Heard heard : operation.heard()) {
         Sight sight = heard.sight();
@@ -53,11 +54,37 @@ final class TentativeViews implements Invariant {
               operation);
           List<Long> suffix = suffix(actor, operation, view, sight.log());
           checkOwn(actor, history, operation, suffix);
-          checkSubmissionOrder(operation, view, suffix, places);
-          checkComplete(actor, history, operation, view, sight.log(), places);
+          Map<Long, Place> known =
+              placesByEpoch.computeIfAbsent(
+                  view.epoch(), epoch -> withResent(actor, places, epoch));
+          checkSubmissionOrder(operation, view, suffix, known);
+          checkComplete(actor, history, operation, view, sight.log(), known);
         }
       }
     }
+  }
+
+  /**
+   * An update that was sent more than once may have been lost with one epoch and accepted by
+   * another. But within an epoch that is known to have placed it, it is held to that place.
+   */
+  private static Map<Long, Place> withResent(
+      ActorHistory actor, Map<Long, Place> sentOnce, long epoch) {
+    Map<Long, Place> places = new LinkedHashMap<>(sentOnce);
+    for (Update update : actor.updates().values()) {
+      for (Operation operation : update.operations()) {
+        for (Heard heard : operation.heard()) {
+          if (heard.answer() instanceof Answer.Tentative it
+              && it.epoch() == epoch
+              && heard.sight() != null
+              && operation.region().equals(update.first().region())) {
+            places.putIfAbsent(
+                update.append().tag(), new Place(update, epoch, it.position(), heard.nanos()));
+          }
+        }
+      }
+    }
+    return places;
   }
 
   private List<Long> suffix(

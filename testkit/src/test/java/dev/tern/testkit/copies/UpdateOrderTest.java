@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.Links;
 import java.util.ArrayList;
@@ -104,6 +106,33 @@ final class UpdateOrderTest {
     restart(it);
     assertThat(it.call(it.client, first)).isEqualTo(repeat);
     assertThat(it.latest(TICKS)).isEqualTo(1);
+  }
+
+  @Test
+  void aKeyThatWasOvertakenStaysBehindAfterItsRegionHasLeftAndJoinedAgain() {
+    TickerCluster it = new TickerCluster(1, 1);
+    Request first = it.tick(true);
+    SimNode node = it.near.nodes().getFirst();
+    node.crash();
+    it.call(it.client, first);
+    node.start();
+    it.world.runForMs(6000);
+    it.call(it.client, it.tick(false));
+    it.world.runForMs(2000);
+
+    node.requestLeave("far");
+    assertThat(it.world.runUntil(() -> it.near.is(Standing.LEFT), 60_000)).isTrue();
+    node.crash();
+    it.near.store().process().kill();
+    it.cluster.start(new RegionShape("near", 1, 1, 1, 1 << 30));
+    it.world.runForMs(15_000);
+    List<Answer> repeat = it.call(it.client, first);
+    List<Answer> next = it.call(it.client, it.tick(true));
+    it.world.runForMs(5000);
+
+    assertThat(repeat.getLast()).isInstanceOf(Answer.Rejected.class);
+    assertThat(next.getLast()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(it.latest(LATE)).isZero();
   }
 
   private static void restart(TickerCluster it) {
