@@ -44,6 +44,9 @@ class StalledDisksIT {
                   reply -> reply.is(Reply.Status.CONFIRMED)));
 
       nodes.forEach(node -> cluster.run("fault slow-disk " + node.name() + " 6000"));
+      // A fence check needs no disk, unless it is behind a write.
+      assertThat(together(keys, key -> survivor.appendTentatively(key, "stalled")))
+          .allMatch(Reply::served);
       cluster.run("fault power-loss " + coordinator.name());
       Patience.sleepMs(2000);
 
