@@ -11,6 +11,8 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Ownership: the record is the authority, and the highest generation wins](ownership.md)
 - [Sequencing: copies follow by state deltas, not by replaying updates](sequencing.md)
 - [A lost update that is sent again](resent-updates.md)
+- [Submission order: a mark for each stream](submission-order.md)
+- [Warm copies: serving without the store, and rebasing a spilled journal](warm-copies.md)
 - [The caller](caller.md)
 - [An actor that many clients call](many-clients.md)
 - [Membership: who coordinates, when a host is dead, and where its shards go](membership.md)

@@ -82,6 +82,10 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | a task with two branches, retried (A6) | The retry **applied one update twice, dropped another, and was confirmed**. A task numbered its calls in the order that timing gave them. A retry also went another way if a query's answer had changed, and a task could make up for a refused update that had been applied. | Each task has a [log](tasks.md). A retry is told the same answers in the same order, and is refused any other call. | `TaskReplayTest` |
 | the same (A7) | The retry minted a new key, so 50 gold became 100. | Keys come from a seed in that log. | `TaskReplayTest` |
 | a key made up by a player (B6) | An update or letter to a minted key of a region that never joined was accepted and retried for ever. It blocked a leave. | The update is refused. The letter is rejected once a linearizable read of the directory shows no such region. | `UnknownRegionTest` |
+| 1,000 keyed updates of one client, with no fault (B1) | 24 were **accepted out of order**, because some waited for the store to say whether they were repeats. Retries, and shards that moved, reordered updates with and without keys. | A copy serves each stream in order, and journals its highest position. What comes from below it is rejected. | `UpdateOrderTest`, `SocketTest`, the invariant `SubmissionOrder` |
+| a spilled journal that drains (B2) | A confirmed update took 10 s to show in the default view, which said `staleMs=0`. No rebase started while any batch was spilled. | A rebase reads spilled batches back, and a view that lags says so. | `WarmCopyTest` |
+| many stored keys, and a store that is away (B3) | Up to 99% of keyed updates to a warm copy were refused, because a filter of fixed size had filled. | The filter grows. | `WarmCopyTest`, `BloomFilterTest` |
+| stalled disks, and then a dead coordinator (B4) | None of 60 warm copies served. The election had left the living hosts out of touch for a moment, after which only the store could vouch for them. | Two heartbeats in touch with the region do as well. | `StalledDisksIT`, `WarmCopyTest` |
 
 ## Known, and not fixed
 

@@ -16,3 +16,6 @@ cannot both answer before journaling and keep a caller's own key rejected.
 
 **This is a weaker promise than the starting design's,** and the audit's check was weakened with it: within a node's fault and 3 s
 after, a resent or unacknowledged update may change its place. It is still applied once, and no confirmed order changes.
+
+**Since then** the promise has been restored for a Java client and for a WebSocket: a repeat keeps its place, or is rejected for
+good. See [submission order](submission-order.md). What is described above remains true only of separate HTTP requests, which have no order.

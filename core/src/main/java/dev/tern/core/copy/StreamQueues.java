@@ -72,7 +72,7 @@ final class StreamQueues {
         if (queue.size() == 1 || shard.site().loop().millis() - head.arrivedMs() < LOOKUP_WAIT_MS) {
           return;
         }
-        // What the store was asked is whether it is a repeat, so a refusal speaks of this attempt.
+        shard.site().stats().add(Stats.Event.OUTCOME_READ_GIVEN_UP);
         head.attempt()
             .refuse(
                 Answer.Cause.STORE_UNAVAILABLE,

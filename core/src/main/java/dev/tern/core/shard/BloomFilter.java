@@ -10,18 +10,18 @@ import java.util.List;
  * growing does not stop the loop.
  */
 final class BloomFilter {
-  private static final int FIRST_STAGE_KEYS = 4096;
-
   /** This bounds the allocation of one turn, and the room that is taken but not yet used. */
   private static final int LARGEST_STAGE_KEYS = 1 << 22;
 
+  private final int firstStageKeys;
   private final int bitsAKey;
   private final int probes;
   private final List<long[]> stages = new ArrayList<>();
   private long keys;
   private long capacity;
 
-  BloomFilter(int bitsAKey, int probes) {
+  BloomFilter(int firstStageKeys, int bitsAKey, int probes) {
+    this.firstStageKeys = firstStageKeys;
     this.bitsAKey = bitsAKey;
     this.probes = probes;
   }
@@ -42,14 +42,15 @@ final class BloomFilter {
     return capacity * bitsAKey / Byte.SIZE;
   }
 
-  /** A key that is added again takes no more room. */
-  void add(long hash) {
+  /** A key that is added again takes no more room. Returns whether the filter outgrew a stage. */
+  boolean add(long hash) {
     if (mayContain(hash)) {
-      return;
+      return false;
     }
-    if (keys++ == capacity) {
-      int more = Math.clamp(capacity, FIRST_STAGE_KEYS, LARGEST_STAGE_KEYS);
-      stages.add(new long[more / Long.SIZE * bitsAKey]);
+    boolean full = keys++ == capacity;
+    if (full) {
+      int more = Math.clamp(capacity, firstStageKeys, LARGEST_STAGE_KEYS);
+      stages.add(new long[Math.ceilDiv(more * bitsAKey, Long.SIZE)]);
       capacity += more;
     }
     long[] stage = stages.getLast();
@@ -57,6 +58,7 @@ final class BloomFilter {
       int bit = bit(hash, probe, stage);
       stage[bit >>> 6] |= 1L << bit;
     }
+    return full && stages.size() > 1;
   }
 
   boolean mayContain(long hash) {

@@ -118,20 +118,25 @@ public final class Memories {
   }
 
   /** Knows of every stored key, and mistakes few others for one. */
-  private static final class KeyFilter {
+  private final class KeyFilter {
+    /** Fewer on a host of under a megabyte, so that the simulator's filters grow too. */
+    private final int firstKeys = Math.clamp(shard.site().resting().limitBytes() >> 7, 4, 4096);
+
     /**
      * A mistake costs only a read here. About 1 in 300 for each stage, for 1.5 to 3 bytes a key.
      */
-    private final BloomFilter ofOwners = new BloomFilter(12, 6);
+    private final BloomFilter ofOwners = new BloomFilter(firstKeys, 12, 6);
 
     /**
      * A copy serves while the store is away, and then a mistake is a refusal. About 1 in a million
      * for each stage, for 4 to 8 bytes a key.
      */
-    private final BloomFilter ofCopies = new BloomFilter(32, 12);
+    private final BloomFilter ofCopies = new BloomFilter(firstKeys, 32, 12);
 
     void add(byte[] key) {
-      filterOf(key).add(BloomFilter.hash(key));
+      if (filterOf(key).add(BloomFilter.hash(key))) {
+        shard.site().stats().add(Stats.Event.KEY_FILTER_GROWN);
+      }
     }
 
     boolean mayContain(byte[] key) {

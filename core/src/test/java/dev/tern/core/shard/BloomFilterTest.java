@@ -11,7 +11,7 @@ final class BloomFilterTest {
 
   @Test
   void itKnowsEveryKeyAndMistakesHardlyAnyOtherAfterGrowing() {
-    BloomFilter filter = new BloomFilter(32, 12);
+    BloomFilter filter = new BloomFilter(4096, 32, 12);
     IntStream.range(0, KEYS).forEach(i -> filter.add(hash(i)));
 
     assertThat(IntStream.range(0, KEYS).allMatch(i -> filter.mayContain(hash(i)))).isTrue();

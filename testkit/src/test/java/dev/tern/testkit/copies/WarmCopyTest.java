@@ -3,6 +3,7 @@ package dev.tern.testkit.copies;
 import static dev.tern.testkit.copies.TickerCluster.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
@@ -97,6 +98,29 @@ final class WarmCopyTest {
         .filteredOn(Answer.Refused.class::isInstance)
         .isEmpty();
     assertThat(calls).extracting(List::getFirst).hasOnlyElementsOfType(Answer.Tentative.class);
+  }
+
+  @Test
+  void aViewThatCannotReadItsSpilledJournalSaysHowStaleItIs() {
+    TickerCluster it = new TickerCluster(1, 1);
+    Links.Cut partition = it.cut((from, to) -> !from.region().equals(to.region()));
+    Request heavy = TickerRef.Requests.tick(KEY, 0, new byte[8000]);
+    for (int i = 0; i < 15_000; i++) {
+      it.submit(heavy);
+      it.world.runForMs(2);
+    }
+    it.call(it.farClient, TickerRef.Requests.publish(KEY, 7));
+    it.cutOff(it.near.store().process());
+    it.cluster.links().remove(partition);
+    it.world.runForMs(10_000);
+
+    Request headline = TickerRef.Requests.headline(KEY);
+    Answer confirmed = it.call(it.client, headline.withView(View.CONFIRMED)).getFirst();
+    Answer view = it.call(it.client, headline).getFirst();
+
+    assertThat(TickerCluster.valueOf(confirmed)).isEqualTo(7);
+    assertThat(TickerCluster.valueOf(view)).isZero();
+    assertThat(((Answer.Tentative) view).staleMs()).isBetween(3000L, 10_000L);
   }
 
   @Test
