@@ -45,8 +45,8 @@ whole pipeline behind it refused and sent again.
 
 The invariant `SubmissionOrder` also demands that nothing is lost or overtaken without a fault. Its first form allowed a loss only
 within 4 s of one, and failed on one seed in 600. There a host lost an update over six seconds after the last fault, when its first
-commit found that the epoch of an idle shard had ended without its knowing. That seed dealt store requests that land late, so we take
-it to have been one of the host's own fences. The invariant now lets trouble in the update's own region count however long ago it was.
+commit found that the epoch of an idle shard had ended without its knowing. One of the host's own fences, reported as failed, had
+landed four seconds late. The invariant now lets trouble in the update's own region count however long ago it was.
 
 In 1,000 seeds, 46 had an update overtaken, and 369 had one wait for its turn. The cost to a hot lobby has not been measured. An update
 gains about 12 bytes on the wire, two small objects and a map entry in the caller, and one object and three map lookups at the host.
