@@ -47,6 +47,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 ## Writing and running actors
 
 - [Encoding an actor's state](state-encoding.md)
+- [Schemas: a stored name never changes, and a save can be read](schemas.md)
 - [Proving that a rejection changed nothing](clean-rejections.md)
 - [A test kit and a first project](test-kit.md)
 - [Security: judged at the door, and what TLS costs](security.md)

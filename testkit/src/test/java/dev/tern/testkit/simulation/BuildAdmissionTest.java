@@ -205,6 +205,37 @@ final class BuildAdmissionTest {
     assertThat(result(call(inWest, earn("v0", 0)))).isEqualTo(10_001);
   }
 
+  @Test
+  void journaledUpdatesFindARenamedMethodAndAreRejectedAtOnceByADroppedOne() {
+    ActorType<?> old =
+        CompiledActors.type(
+            "Hall",
+            Instances.MULTI,
+            "long n; @Update long cheer() { return ++n; } @Update void boo() {}");
+    ActorType<?> next =
+        CompiledActors.type(
+            "@Dropped(\"boo()\")",
+            "Hall",
+            Instances.MULTI,
+            "long n; @RenamedFrom(\"cheer\") @Update long clap() { return ++n; }");
+    Request cheer = CompiledActors.request(old, "h", "cheer", new Output());
+    restart(new Catalog(List.of(first, old)), cluster.nodes());
+    call(inEast, cheer);
+    world.runForMs(3000);
+    cluster.links().add(westAlone);
+    List<Answer> heard = new ArrayList<>();
+    inWest.caller().call(CompiledActors.request(old, "h", "boo", new Output()), heard::add);
+    inWest.caller().call(cheer, heard::add);
+    world.runForMs(3000);
+    restart(new Catalog(List.of(first, next)), east.nodes());
+
+    cluster.links().remove(westAlone);
+    world.runForMs(15_000);
+
+    assertThat(heard).hasAtLeastOneElementOfType(Answer.Rejected.class);
+    assertThat(result(heard.getLast())).isEqualTo(2);
+  }
+
   private void restart(Catalog build, List<SimNode> nodes) {
     cluster.deploy(build);
     nodes.forEach(SimNode::crash);
