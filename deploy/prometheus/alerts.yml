@@ -97,6 +97,22 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The data folder of {{ $labels.instance }} is on a disk that is 85% full" }
 
+      - alert: TernDiskFailing
+        expr: tern_store_disk_problems > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The store on {{ $labels.instance }} has a full, failing or damaged disk" }
+
+      - alert: TernReplicaStopped
+        expr: tern_replica_failed_checks_total > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.group }} on {{ $labels.instance }} broke an invariant, and has stopped" }
+
+      - alert: TernDataKept
+        expr: tern_store_kept_folders > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} keeps what may be the last copy of lost data" }
+
       - alert: TernRegionLost
         expr: max by (name, standing) (tern_region_standing{standing=~"lost|recovering"}) == 1
         for: 15m

@@ -30,4 +30,11 @@ public final class Check {
       throw new Failed(broken);
     }
   }
+
+  /** For an invariant whose breach shows as an exception. */
+  public static Failed failed(String broken, Throwable cause) {
+    Failed failed = new Failed(broken);
+    failed.initCause(cause);
+    return failed;
+  }
 }

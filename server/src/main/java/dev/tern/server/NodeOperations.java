@@ -52,6 +52,7 @@ final class NodeOperations implements Operations {
             first.endpoint(),
             first.routes(),
             parts::replicas,
+            parts::disk,
             this::waitingFor,
             responses);
     this.lookout = Lookout.start(transport, subject);

@@ -18,6 +18,7 @@ import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.store.raft.identity.IdentityMismatch;
+import dev.tern.store.raft.node.DiskStatus;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import java.io.IOException;
@@ -134,6 +135,10 @@ record Parts(
   CompletableFuture<Void> drainHosts() {
     return CompletableFuture.allOf(
         hosts.stream().map(HostLoop::drain).toArray(CompletableFuture<?>[]::new));
+  }
+
+  DiskStatus disk() {
+    return store == null ? DiskStatus.WELL : store.disk();
   }
 
   Map<String, Health> replicas() {

@@ -5,6 +5,7 @@ import dev.tern.core.port.Address;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.StoreSettings.Node;
 import dev.tern.store.raft.StoreSettings.WritePath;
+import dev.tern.store.raft.group.scrub.ScrubSettings;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,6 +24,7 @@ public record StoreConfig(
     long snapshotLogBytes,
     WritePath writePath,
     int batchGapUs,
+    ScrubSettings scrub,
     @Nullable String postgresUrl) {
 
   static StoreConfig read(Settings settings, Address self) {
@@ -55,6 +57,9 @@ public record StoreConfig(
         settings.get(
             "store.write_path", WritePath.FOLDED, it -> Values.choice(it, WritePath.values())),
         settings.number("store.batch_gap_us", 2000, 0, 20_000),
+        new ScrubSettings(
+            settings.number("store.scrub_interval_s", 3600, 1, 31_536_000) * 1000L,
+            (long) settings.number("store.scrub_mib_per_s", 8, 1, 10_000) << 20),
         postgresUrl(settings));
   }
 
@@ -95,6 +100,7 @@ public record StoreConfig(
         .withReplaceAfterMs(replaceAfterMs)
         .withSnapshotLogBytes(snapshotLogBytes)
         .withWritePath(writePath)
-        .withBatchGapUs(batchGapUs);
+        .withBatchGapUs(batchGapUs)
+        .withScrub(scrub);
   }
 }

@@ -11,6 +11,7 @@ import dev.tern.server.sight.Overview.Region;
 import dev.tern.server.sight.Overview.Replica;
 import dev.tern.server.sight.Overview.Report;
 import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.node.DiskStatus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -126,6 +127,7 @@ final class Diagnosis {
         }
       }
     }
+    examineDisks(report);
     Map<String, Boolean> led =
         replicas(report)
             .filter(it -> !it.group().equals(DIRECTORY))
@@ -146,6 +148,25 @@ final class Diagnosis {
             "%s refuses %.0f of its %.0f calls a second"
                 .formatted(region, latest.failuresPerSecond(), latest.callsPerSecond()),
             "TernCallsRefused");
+      }
+    }
+  }
+
+  private void examineDisks(Report report) {
+    for (Node node : report.nodes()) {
+      DiskStatus disk = node.disk();
+      if (!disk.problems().isEmpty()) {
+        String what = disk.failing() ? " is failing: " : " has a fault: ";
+        add(
+            WARNING,
+            "The store of " + node.name() + what + String.join("; ", disk.problems()),
+            "TernDiskFailing");
+      }
+      if (!disk.kept().isEmpty()) {
+        add(
+            WARNING,
+            node.name() + " keeps what may be the last copy of lost data in " + listed(disk.kept()),
+            "TernDataKept");
       }
     }
   }

@@ -5,7 +5,9 @@ import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.host.Host;
 import dev.tern.core.shard.Stats;
+import dev.tern.store.raft.group.DiskHealth;
 import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.node.DiskStatus;
 import dev.tern.transport.Traffic;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -41,12 +43,21 @@ import java.util.function.ToLongFunction;
  */
 public final class NodeMetrics implements AutoCloseable {
   private static final long LOOP_PATIENCE_MS = 1000;
+  private static final Map<String, ToLongFunction<DiskHealth>> DISK_COUNTS =
+      Map.of(
+          "failures", DiskHealth::failures,
+          "failed_checks", DiskHealth::failedChecks,
+          "scrubbed_bytes", DiskHealth::scrubbedBytes,
+          "scrub_passes", DiskHealth::scrubPasses,
+          "repairs", DiskHealth::repairs,
+          "rebuilds", DiskHealth::rebuilds);
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final JvmGcMetrics collections = new JvmGcMetrics();
   private final Set<String> knownRegions = new HashSet<>();
   private final Set<Integer> knownCodes = new HashSet<>();
+  private final Set<String> countedGroups = new HashSet<>();
   private final Map<String, MultiGauge> gauges = new HashMap<>();
   private final Durations durations;
   private final Subject subject;
@@ -203,6 +214,27 @@ public final class NodeMetrics implements AutoCloseable {
                 replicas,
                 it -> region.and("group", it.getKey()),
                 it -> (double) value.applyAsLong(it.getValue())));
+    replicas.stream().map(Map.Entry::getKey).filter(countedGroups::add).forEach(this::countDisk);
+    List<DiskStatus> disk = List.of(subject.disk().get());
+    show("store.disk_failing", disk, _ -> region, it -> it.failing() ? 1 : 0);
+    show("store.disk_problems", disk, _ -> region, it -> it.problems().size());
+    show("store.kept_folders", disk, _ -> region, it -> it.kept().size());
+  }
+
+  /** A replica that has gone counts as zero. */
+  private void countDisk(String group) {
+    DISK_COUNTS.forEach(
+        (name, count) ->
+            registry
+                .more()
+                .counter(
+                    "tern.replica." + name,
+                    region.and("group", group),
+                    subject,
+                    it ->
+                        it.replicas().get().get(group) instanceof Health health
+                            ? (double) count.applyAsLong(health.disk())
+                            : 0));
   }
 
   /** Replaces all of a gauge's series, so that one whose subject has gone goes too. */

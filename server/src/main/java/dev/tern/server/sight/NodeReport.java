@@ -37,7 +37,8 @@ record NodeReport(
                 .sum(),
             loops.stream().mapToLong(Recorder.Reading::actors).sum(),
             history.isEmpty() ? null : history.getLast().toPoint(),
-            replicasOf(subject));
+            replicasOf(subject),
+            subject.disk().get());
     return new NodeReport(
         node,
         linksOf(loops.stream().map(Recorder.Reading::view).toList()),

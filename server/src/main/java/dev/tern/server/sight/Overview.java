@@ -3,6 +3,7 @@ package dev.tern.server.sight;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.directory.Topology;
 import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.node.DiskStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
@@ -57,7 +58,8 @@ public record Overview(
       int shards,
       long actors,
       @Nullable Point latest,
-      List<Replica> replicas) {
+      List<Replica> replicas,
+      DiskStatus disk) {
 
     /** The worst comes first. */
     public enum State {
@@ -67,7 +69,7 @@ public record Overview(
     }
 
     static Node silent(String name) {
-      return new Node(name, "", State.SILENT, List.of(), 0, 0, null, List.of());
+      return new Node(name, "", State.SILENT, List.of(), 0, 0, null, List.of(), DiskStatus.WELL);
     }
   }
 

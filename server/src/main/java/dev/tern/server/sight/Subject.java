@@ -5,6 +5,7 @@ import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.node.DiskStatus;
 import dev.tern.transport.Endpoint;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ public record Subject(
     Endpoint routesLoop,
     Routes routes,
     Supplier<Map<String, Health>> replicas,
+    Supplier<DiskStatus> disk,
     Supplier<CompletableFuture<List<String>>> waitingFor,
     Map<Integer, LongAdder> responses) {
 

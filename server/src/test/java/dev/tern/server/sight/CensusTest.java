@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.Catalog;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.store.raft.node.DiskStatus;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
@@ -62,6 +63,7 @@ class CensusTest {
             own,
             new RemoteRoutes(own, own, List.of(own.address())),
             Map::of,
+            () -> DiskStatus.WELL,
             () -> CompletableFuture.completedFuture(List.of()),
             Map.of());
     Census census = own.submit(() -> new Census(own, new Intercom(own), subject)).join();
@@ -90,7 +92,15 @@ class CensusTest {
     NodeReport report =
         new NodeReport(
             new Overview.Node(
-                name, "z", Overview.Node.State.READY, List.of(), 5, 0, null, List.of()),
+                name,
+                "z",
+                Overview.Node.State.READY,
+                List.of(),
+                5,
+                0,
+                null,
+                List.of(),
+                DiskStatus.WELL),
             List.of(),
             List.of(),
             LongStream.range(0, Period.KEPT)

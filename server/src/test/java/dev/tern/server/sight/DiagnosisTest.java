@@ -8,6 +8,7 @@ import dev.tern.server.sight.Overview.Node;
 import dev.tern.server.sight.Overview.Region;
 import dev.tern.server.sight.Overview.Report;
 import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.node.DiskStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +54,9 @@ class DiagnosisTest {
   @Test
   void aStoreWithNoLeaderComesBeforeTheNodesThatCausedIt() {
     var follower = new Overview.Replica("shards-0", Health.Phase.FOLLOWING, 7, "");
-    var survivor = new Node("a-1", "", Node.State.READY, List.of(), 0, 0, null, List.of(follower));
+    var survivor =
+        new Node(
+            "a-1", "", Node.State.READY, List.of(), 0, 0, null, List.of(follower), DiskStatus.WELL);
     var report =
         new Report(
             List.of(survivor, Node.silent("a-2"), Node.silent("a-3")),
@@ -78,9 +81,31 @@ class DiagnosisTest {
 
   private static Region withDirectory(String name, Health.Phase phase, String detail) {
     var replica = new Overview.Replica("directory", phase, 7, detail);
-    var node = new Node(name + "-1", "", Node.State.READY, List.of(), 0, 0, null, List.of(replica));
+    var node =
+        new Node(
+            name + "-1",
+            "",
+            Node.State.READY,
+            List.of(),
+            0,
+            0,
+            null,
+            List.of(replica),
+            DiskStatus.WELL);
     return new Region(
         name, Topology.Standing.ACTIVE, new Report(List.of(node), List.of(), List.of(), List.of()));
+  }
+
+  @Test
+  void aFailingDiskAndKeptDataAreNamedThoughTheNodeIsReady() {
+    var disk = new DiskStatus(true, List.of("shards-0: no space"), List.of("/data/shards-1.kept"));
+    var node = new Node("a-1", "", Node.State.READY, List.of(), 0, 0, null, List.of(), disk);
+    var report = new Report(List.of(node), List.of(), List.of(), List.of());
+
+    assertThat(problems(new Region("a", Topology.Standing.ACTIVE, report)))
+        .containsExactly(
+            "The store of a-1 is failing: shards-0: no space",
+            "a-1 keeps what may be the last copy of lost data in /data/shards-1.kept");
   }
 
   private static List<String> problems(Region... regions) {

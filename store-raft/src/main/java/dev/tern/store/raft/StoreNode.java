@@ -9,6 +9,7 @@ import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.store.raft.identity.IdentityMismatch;
 import dev.tern.store.raft.identity.ShardDatabase;
 import dev.tern.store.raft.identity.StampedNetwork;
+import dev.tern.store.raft.node.DiskStatus;
 import dev.tern.store.raft.node.Holdings;
 import dev.tern.store.raft.node.ReplicaService;
 import dev.tern.store.raft.node.Steward;
@@ -139,6 +140,11 @@ public final class StoreNode {
   /** Each replica's health, by the name of its group. */
   public Map<String, Health> health() {
     return running instanceof Running now ? now.holdings().health() : Map.of();
+  }
+
+  /** As of a second ago. */
+  public DiskStatus disk() {
+    return running instanceof Running now ? now.holdings().disk() : DiskStatus.WELL;
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.tern.store.raft;
 
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.scrub.ScrubSettings;
 import java.util.List;
 
 /**
@@ -16,7 +17,8 @@ import java.util.List;
  *     and at least three if there are as many. In a region that joins later, any store nodes of the
  *     other regions.
  * @param memoryBytes what all of this node's replicas may use, outside the Java heap
- * @param replaceAfterMs how long a node may be silent before its replicas are made anew elsewhere
+ * @param replaceAfterMs how long a node may be silent, or its disk failing, before its replicas are
+ *     made anew elsewhere
  * @param snapshotLogBytes how much a group's log grows between snapshots
  * @param batchGapUs the least time between two rounds of a leader of the region's shards
  */
@@ -30,7 +32,8 @@ public record StoreSettings(
     long replaceAfterMs,
     long snapshotLogBytes,
     WritePath writePath,
-    int batchGapUs) {
+    int batchGapUs,
+    ScrubSettings scrub) {
   /** The endpoint at which a node's replicas listen. */
   public static final int ENDPOINT = 1000;
 
@@ -87,7 +90,8 @@ public record StoreSettings(
         300_000,
         256 << 20,
         WritePath.FOLDED,
-        2000);
+        2000,
+        ScrubSettings.DEFAULT);
   }
 
   public StoreSettings withSeeds(List<Address> others) {
@@ -101,7 +105,8 @@ public record StoreSettings(
         replaceAfterMs,
         snapshotLogBytes,
         writePath,
-        batchGapUs);
+        batchGapUs,
+        scrub);
   }
 
   public StoreSettings withReplaceAfterMs(long silenceMs) {
@@ -115,7 +120,8 @@ public record StoreSettings(
         silenceMs,
         snapshotLogBytes,
         writePath,
-        batchGapUs);
+        batchGapUs,
+        scrub);
   }
 
   public StoreSettings withSnapshotLogBytes(long bytes) {
@@ -129,7 +135,8 @@ public record StoreSettings(
         replaceAfterMs,
         bytes,
         writePath,
-        batchGapUs);
+        batchGapUs,
+        scrub);
   }
 
   public StoreSettings withWritePath(WritePath path) {
@@ -143,7 +150,8 @@ public record StoreSettings(
         replaceAfterMs,
         snapshotLogBytes,
         path,
-        batchGapUs);
+        batchGapUs,
+        scrub);
   }
 
   public StoreSettings withBatchGapUs(int gapUs) {
@@ -157,7 +165,23 @@ public record StoreSettings(
         replaceAfterMs,
         snapshotLogBytes,
         writePath,
-        gapUs);
+        gapUs,
+        scrub);
+  }
+
+  public StoreSettings withScrub(ScrubSettings scrubbing) {
+    return new StoreSettings(
+        self,
+        founders,
+        seeds,
+        groups,
+        directoryFounders,
+        memoryBytes,
+        replaceAfterMs,
+        snapshotLogBytes,
+        writePath,
+        batchGapUs,
+        scrubbing);
   }
 
   static List<Address> atEndpoint(List<Address> addresses) {

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.tern.api.spi.Input;
+import dev.tern.core.Check;
 import dev.tern.store.raft.group.Proposals.Proposal;
 import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
@@ -100,9 +101,15 @@ final class Applier extends StateMachineAdapter {
               try {
                 Path folder = disk.snapshots.getFileSystem().getPath(writer.getPath());
                 written =
-                    Snapshot.save(disk.machine, writer, folder, disk.snapshot(), wire.background());
+                    Snapshot.save(
+                        disk.machine,
+                        writer,
+                        folder,
+                        disk.snapshot(),
+                        disk.repair,
+                        wire.background());
               } catch (IOException | RuntimeException e) {
-                if (e instanceof Corrupt) {
+                if (e instanceof Corrupt || e instanceof Check.Failed) {
                   onFailure.accept(e);
                 }
                 // Not EIO, which would stop the node: the log still holds everything.
@@ -116,13 +123,14 @@ final class Applier extends StateMachineAdapter {
   public boolean onSnapshotLoad(SnapshotReader reader) {
     Path folder = disk.snapshots.getFileSystem().getPath(reader.getPath());
     try {
-      Snapshot snapshot = Snapshot.read(folder);
+      Snapshot snapshot = disk.repair.read(folder);
       Path files = Folders.create(Snapshot.machineFiles(folder));
       if (snapshot.position().index() > disk.end().index()) {
         Folders.sync(files); // JRaft synced the files that it fetched, but not their folder.
       }
       if (snapshot.position().index() > machineIndex) {
-        snapshot.verify(folder);
+        disk.repair.keepOnly(snapshot);
+        disk.repair.verify(folder);
         disk.machine.load(files);
         machineIndex = disk.machine.appliedIndex();
       }

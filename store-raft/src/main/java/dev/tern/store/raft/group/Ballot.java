@@ -10,6 +10,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.scrub.UncachedFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -27,7 +28,10 @@ import org.slf4j.LoggerFactory;
  * in the background, and no vote may be sent or counted before {@link #saved} completes.
  */
 final class Ballot implements RaftMetaStorage {
+  static final long DAMAGED = -1;
+
   private static final Logger LOG = LoggerFactory.getLogger(Ballot.class);
+  private static final String FILE = "ballot";
 
   private final Path folder;
   private final Path file;
@@ -36,19 +40,41 @@ final class Ballot implements RaftMetaStorage {
   private volatile long term;
   private PeerId votedFor = PeerId.emptyPeer();
   private boolean dirty;
+  private volatile long changes;
   private CompletableFuture<Void> saved = CompletableFuture.completedFuture(null);
 
   Ballot(Path folder, Executor background, Consumer<IOException> onFailure) throws IOException {
     this.folder = folder;
-    this.file = folder.resolve("ballot");
+    this.file = folder.resolve(FILE);
     this.background = background;
     this.onFailure = onFailure;
-    if (Files.exists(file)) {
-      try {
-        term = Sealed.open(new Input(Files.readAllBytes(file))).readVarLong();
-      } catch (Malformed e) {
-        LOG.warn("{} is damaged; the other members will tell the term", file);
-      }
+    long stored = storedTerm(folder);
+    if (stored == DAMAGED) {
+      LOG.warn("{} is damaged; the other members will tell the term", file);
+    }
+    term = Math.max(stored, 0);
+  }
+
+  /** The term in a replica's folder, 0 if it has none, or {@link #DAMAGED}. */
+  static long storedTerm(Path folder) throws IOException {
+    Path file = folder.resolve(FILE);
+    try {
+      return Files.exists(file)
+          ? Sealed.open(new Input(UncachedFile.readAll(file))).readVarLong()
+          : 0;
+    } catch (Malformed e) {
+      return DAMAGED;
+    }
+  }
+
+  /** Reads the file, and writes it anew if it is damaged. Returns whether it had to. */
+  boolean scrub() throws IOException {
+    long changesBefore = changes;
+    boolean settled = saved().isDone();
+    boolean damaged = storedTerm(folder) == DAMAGED;
+    synchronized (this) {
+      // A write under way makes it look damaged, and mends it if it is.
+      return damaged && settled && changes == changesBefore && setTermAndVotedFor(term, votedFor);
     }
   }
 
@@ -67,6 +93,7 @@ final class Ballot implements RaftMetaStorage {
   public synchronized boolean setTermAndVotedFor(long newTerm, PeerId peer) {
     term = newTerm;
     votedFor = peer;
+    changes++;
     if (!dirty) {
       dirty = true;
       saved = saved.thenRunAsync(this::save, background);

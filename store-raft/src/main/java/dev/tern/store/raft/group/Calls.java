@@ -154,7 +154,7 @@ final class Calls implements Courier {
               Path folder =
                   Snapshot.folder(disk.snapshots, install.getMeta().getLastIncludedIndex());
               try {
-                Snapshot.read(folder).verify(folder);
+                disk.repair.verify(folder);
               } catch (IOException e) {
                 // Unless the call has ended, and let go of a snapshot that has since been deleted.
                 wire.loop().execute(() -> ifPending(call, () -> onFailure.accept(e)));

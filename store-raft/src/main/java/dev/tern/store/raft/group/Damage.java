@@ -6,31 +6,31 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What was cut out of a replica because it was damaged. It is kept until the replica has caught up,
- * in folders named after where the log had ended.
+ * What was cut out of a replica because it was damaged, in folders named after where the log had
+ * ended. Once the replica has caught up, each is deleted if the group is known to have all that it
+ * held, and otherwise kept for an operator.
  */
 final class Damage {
   private static final Logger LOG = LoggerFactory.getLogger(Damage.class);
   private static final Pattern NAME = Pattern.compile("term-([0-9]+)-index-([0-9]+)-.*");
 
+  private final Path replica;
   private final Path folder;
   private volatile Position lost = Position.NONE;
 
-  Damage(Path folder) throws IOException {
-    this.folder = folder;
+  Damage(Path replica) throws IOException {
+    this.folder = replica.resolve(KeptData.DAMAGED);
+    this.replica = replica;
     Position highest = Position.NONE;
     for (Path path : Folders.list(folder)) {
-      Matcher name = NAME.matcher(path.getFileName().toString());
-      if (name.matches()) {
-        highest =
-            highest.max(new Position(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))));
-      }
+      highest = highest.max(endOf(path));
     }
     lost = highest;
   }
@@ -44,10 +44,10 @@ final class Damage {
   Path admit(Position end) throws IOException {
     String name = "term-" + end.term() + "-index-" + end.index() + "-";
     int number = 0;
-    while (Files.exists(folder.resolve(name + number))) {
+    while (!Folders.list(folder.resolve(name + number)).isEmpty()) {
       number++;
     }
-    Path remains = Files.createDirectory(Folders.create(folder).resolve(name + number));
+    Path remains = Folders.create(folder.resolve(name + number));
     Folders.sync(folder);
     lost = end.max(lost());
     LOG.warn("Setting damaged data aside in {}; the other members will replace it", remains);
@@ -58,8 +58,31 @@ final class Damage {
     return Folders.list(folder);
   }
 
-  void forget() throws IOException {
+  /** Whether a part of the replica was set aside when its log had ended at this position. */
+  boolean holds(Position end, Path part) throws IOException {
+    return remains().stream()
+        .anyMatch(it -> endOf(it).equals(end) && Files.exists(it.resolve(part.getFileName())));
+  }
+
+  /**
+   * @param superseded whether the group has all that a log which ended there had confirmed
+   */
+  void forget(Predicate<Position> superseded) throws IOException {
+    for (Path remains : remains()) {
+      if (superseded.test(endOf(remains))) {
+        Folders.delete(remains);
+      } else {
+        KeptData.keep(replica, remains);
+      }
+    }
     Folders.delete(folder);
     lost = Position.NONE;
+  }
+
+  private static Position endOf(Path remains) {
+    Matcher name = NAME.matcher(remains.getFileName().toString());
+    return name.matches()
+        ? new Position(Long.parseLong(name.group(1)), Long.parseLong(name.group(2)))
+        : Position.NONE;
   }
 }

@@ -7,6 +7,8 @@ import dev.tern.store.raft.group.log.Folders;
 import dev.tern.store.raft.group.log.Salvage;
 import dev.tern.store.raft.group.log.SegmentLog;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,11 +29,14 @@ final class Disk {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
+  private static final String SNAPSHOTS = "snapshots";
+  private static final String LOG_FOLDER = "log";
   private static final int MAX_SEGMENT_BYTES = 8 << 20;
 
   final Path snapshots;
   final Ballot ballot;
   final Damage damage;
+  final SnapshotRepair repair;
   final SegmentLog log;
   final Machine machine;
   private final GroupSettings settings;
@@ -41,22 +46,18 @@ final class Disk {
   private final Path machineFolder;
   private volatile @Nullable Snapshot snapshot;
 
-  Disk(
-      GroupSettings settings,
-      Machine.Opener opener,
-      Doubt doubt,
-      Background background,
-      Consumer<IOException> onFailure)
+  Disk(Wire wire, Machine.Opener opener, Doubt doubt, Consumer<IOException> onFailure)
       throws IOException {
-    this.settings = settings;
-    this.background = background;
+    settings = wire.settings();
+    background = wire.background();
     this.onFailure = onFailure;
     Path folder = Folders.create(settings.folder());
-    snapshots = folder.resolve("snapshots");
-    logFolder = folder.resolve("log");
+    snapshots = folder.resolve(SNAPSHOTS);
+    logFolder = folder.resolve(LOG_FOLDER);
     machineFolder = folder.resolve("machine");
     ballot = new Ballot(folder, background, onFailure);
-    damage = new Damage(folder.resolve("damaged"));
+    damage = new Damage(folder);
+    repair = new SnapshotRepair(folder, wire.counters());
     if (doubt == Doubt.OUTGROWN || !readSnapshot(doubt == Doubt.MACHINE)) {
       setEverythingAside();
     }
@@ -70,13 +71,32 @@ final class Disk {
     }
   }
 
+  /** The furthest that the log or the snapshot in a replica's folder reached. It only reads. */
+  static Position furthest(Path folder) throws IOException {
+    return SegmentLog.furthest(folder.resolve(LOG_FOLDER))
+        .max(Snapshot.furthest(folder.resolve(SNAPSHOTS)));
+  }
+
+  /** Throws unless the term and the log can be read. Other readers take that for damage. */
+  static void requireReadable(Path folder) throws IOException {
+    for (Path part : List.of(folder, folder.resolve(LOG_FOLDER))) {
+      for (Path file : Folders.list(part)) {
+        if (!Files.isDirectory(file)) {
+          try (InputStream in = Files.newInputStream(file)) {
+            in.transferTo(OutputStream.nullOutputStream());
+          }
+        }
+      }
+    }
+  }
+
   private boolean readSnapshot(boolean everyByte) throws IOException {
     try {
-      Snapshot newest = Snapshot.newest(snapshots);
-      if (newest != null && everyByte) {
-        newest.verify(Snapshot.folder(snapshots, newest.position().index()));
+      long index = Snapshot.newestIndex(snapshots);
+      if (index > 0 && everyByte) {
+        repair.verify(Snapshot.folder(snapshots, index));
       }
-      snapshot = newest;
+      snapshot = index == 0 ? null : repair.read(Snapshot.folder(snapshots, index));
       return true;
     } catch (Corrupt e) {
       LOG.warn("Group {} must be copied afresh: {}", settings.name(), e.getMessage());
@@ -86,13 +106,14 @@ final class Disk {
 
   /** A log is of no use without the snapshot that it carries on from. */
   private void setEverythingAside() throws IOException {
-    Position end = SegmentLog.furthest(logFolder).max(Snapshot.furthest(snapshots));
-    Path remains = damage.admit(end);
-    for (Path part : new Path[] {machineFolder, logFolder, snapshots}) {
+    Path remains = damage.admit(furthest(settings.folder()));
+    Path parity = settings.folder().resolve(SnapshotRepair.FOLDER);
+    for (Path part : new Path[] {machineFolder, logFolder, snapshots, parity}) {
       if (Files.exists(part)) {
         Files.move(part, remains.resolve(part.getFileName()));
       }
     }
+    Folders.sync(remains);
     Folders.sync(settings.folder());
   }
 
@@ -101,18 +122,26 @@ final class Disk {
     return new SegmentLog(logFolder, after, segmentBytes, background, damage::admit, onFailure);
   }
 
+  /** Throws {@link Corrupt} for a damaged machine: it may go only once the snapshot is verified. */
   private Machine openMachine(Machine.Opener opener, boolean rebuild) throws IOException {
+    Position reached = damage.lost();
     if (!rebuild) {
-      try {
-        Machine opened = opener.open(Folders.create(machineFolder));
-        // If it ran ahead of the log, it holds entries that an operator may be about to give up.
-        if (opened.appliedIndex() <= end().index()) {
-          return opened;
-        }
-        opened.close();
-      } catch (Corrupt e) {
-        LOG.warn("Rebuilding the machine of group {}: {}", settings.name(), e.getMessage());
+      Machine opened = opener.open(Folders.create(machineFolder));
+      long appliedIndex = opened.appliedIndex();
+      // If it ran ahead of the log, it holds entries that an operator may be about to give up.
+      if (appliedIndex <= end().index()) {
+        return opened;
       }
+      opened.close();
+      reached = reached.max(new Position(end().term(), appliedIndex));
+    }
+    // Until the log has those entries again, the machine may be all that is left of them.
+    if (!end().reaches(reached)
+        && Files.exists(machineFolder)
+        && !damage.holds(reached, machineFolder)) {
+      Path remains = damage.admit(reached);
+      Files.move(machineFolder, remains.resolve(machineFolder.getFileName()));
+      Folders.sync(remains);
     }
     // Renamed first, so that a crash cannot leave half a machine.
     Path doomed = settings.folder().resolve("machine-discarded");
@@ -157,6 +186,26 @@ final class Disk {
     return found;
   }
 
+  /** For a replica that has caught up. Deletes what was set aside, unless it may be a last copy. */
+  void forgetDamage() throws IOException {
+    long groupTerm = term();
+    Position saved = snapshotPosition();
+    damage.forget(
+        end ->
+            !KeptData.mayBeLastCopy(end, groupTerm)
+                || log.holds(end)
+                || (saved.term() == end.term() && saved.reaches(end)));
+  }
+
+  /** The mark only helps to tell damage from a crash, so a disk that refuses it has not failed. */
+  void markLog() {
+    try {
+      log.markSynced();
+    } catch (IOException e) {
+      LOG.debug("The log of group {} was not marked", settings.name(), e);
+    }
+  }
+
   long term() {
     return Math.max(ballot.getTerm(), end().term());
   }
@@ -169,6 +218,7 @@ final class Disk {
 
   void close() throws IOException {
     background.await(ballot.saved().exceptionally(alreadyReported -> null));
+    markLog();
     try {
       machine.close();
     } finally {

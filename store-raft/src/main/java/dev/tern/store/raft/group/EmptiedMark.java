@@ -10,6 +10,8 @@ import java.nio.file.Path;
  * replica that restarts half filled has forgotten as much as before. Its methods block.
  */
 final class EmptiedMark {
+  private static final String NAME = "emptied";
+
   private final Path folder;
   private final Path file;
   private final boolean set;
@@ -19,12 +21,17 @@ final class EmptiedMark {
    */
   EmptiedMark(Path folder, boolean emptiedNow) throws IOException {
     this.folder = folder;
-    file = folder.resolve("emptied");
+    file = folder.resolve(NAME);
     if (emptiedNow) {
       Files.write(file, new byte[0]);
       Folders.sync(folder);
     }
     set = Files.exists(file);
+  }
+
+  /** Unless the disk can say that it is not. */
+  static boolean isIn(Path folder) {
+    return !Files.notExists(folder.resolve(NAME));
   }
 
   /** Whether the mark was there when the replica opened. */

@@ -1,6 +1,7 @@
 package dev.tern.store.raft.group;
 
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.scrub.ScrubSettings;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -23,7 +24,8 @@ public record GroupSettings(
     boolean founding,
     int electionTimeoutMs,
     long snapshotLogBytes,
-    int batchGapUs) {
+    int batchGapUs,
+    ScrubSettings scrub) {
   private static final int REGION_ELECTION_TIMEOUT_MS = 400;
   private static final int WIDE_AREA_ELECTION_TIMEOUT_MS = 1500;
   private static final long SNAPSHOT_LOG_BYTES = 128 << 20;
@@ -45,7 +47,14 @@ public record GroupSettings(
    */
   public static GroupSettings founding(String name, Path folder, List<Address> founders) {
     return new GroupSettings(
-        name, folder, founders, true, REGION_ELECTION_TIMEOUT_MS, SNAPSHOT_LOG_BYTES, BATCH_GAP_US);
+        name,
+        folder,
+        founders,
+        true,
+        REGION_ELECTION_TIMEOUT_MS,
+        SNAPSHOT_LOG_BYTES,
+        BATCH_GAP_US,
+        ScrubSettings.DEFAULT);
   }
 
   /** A replica of a group that exists. If its disk is empty, it counts as having forgotten. */
@@ -57,7 +66,8 @@ public record GroupSettings(
         false,
         REGION_ELECTION_TIMEOUT_MS,
         SNAPSHOT_LOG_BYTES,
-        BATCH_GAP_US);
+        BATCH_GAP_US,
+        ScrubSettings.DEFAULT);
   }
 
   /** For members that are hundreds of milliseconds apart. */
@@ -67,16 +77,28 @@ public record GroupSettings(
 
   public GroupSettings withElectionTimeoutMs(int timeoutMs) {
     return new GroupSettings(
-        name, folder, contacts, founding, timeoutMs, snapshotLogBytes, batchGapUs);
+        name, folder, contacts, founding, timeoutMs, snapshotLogBytes, batchGapUs, scrub);
   }
 
   public GroupSettings withSnapshotLogBytes(long bytes) {
     return new GroupSettings(
-        name, folder, contacts, founding, electionTimeoutMs, bytes, batchGapUs);
+        name, folder, contacts, founding, electionTimeoutMs, bytes, batchGapUs, scrub);
   }
 
   public GroupSettings withBatchGapUs(int gapUs) {
     return new GroupSettings(
-        name, folder, contacts, founding, electionTimeoutMs, snapshotLogBytes, gapUs);
+        name, folder, contacts, founding, electionTimeoutMs, snapshotLogBytes, gapUs, scrub);
+  }
+
+  public GroupSettings withScrub(ScrubSettings scrubbing) {
+    return new GroupSettings(
+        name,
+        folder,
+        contacts,
+        founding,
+        electionTimeoutMs,
+        snapshotLogBytes,
+        batchGapUs,
+        scrubbing);
   }
 }

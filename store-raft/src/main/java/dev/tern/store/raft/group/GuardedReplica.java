@@ -1,7 +1,9 @@
 package dev.tern.store.raft.group;
 
+import dev.tern.core.Check;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Health.Phase;
+import dev.tern.store.raft.group.guard.Standing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A replica that answers any failure of its disk by starting a new {@link Run}. */
+/**
+ * A replica that answers any failure of its disk by starting a new {@link Run}, and a failed check
+ * by stopping for as long as the process lives.
+ */
 final class GuardedReplica implements Replica, Run.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedReplica.class);
   private static final int REOPEN_GAP_MS = 1_000;
@@ -26,7 +31,9 @@ final class GuardedReplica implements Replica, Run.Owner {
     static final View CLOSED = new View(null, false, false, List.of());
   }
 
+  private final CheckedLoop loop;
   private final Wire wire;
+  private final ReopenPolicy policy = new ReopenPolicy();
   private final Machine.Opener opener;
   private final boolean guarded;
   private final String jraftId;
@@ -35,7 +42,10 @@ final class GuardedReplica implements Replica, Run.Owner {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private CompletableFuture<Void> lastRunClosed = CompletableFuture.completedFuture(null);
   private @Nullable Run run;
-  private Disk.Doubt doubt = Disk.Doubt.NONE;
+
+  /** What it tells the others between a failure and the next run that opens. */
+  private @Nullable Standing lastStanding;
+
   private long reopenMs;
   private boolean stopping;
   private long stopByMs;
@@ -43,8 +53,9 @@ final class GuardedReplica implements Replica, Run.Owner {
   private volatile View view = View.CLOSED;
   private volatile Health health = new Health(Phase.OPENING, 0, 0, 0, 0, "starting");
 
-  GuardedReplica(Wire wire, Machine.Opener opener, boolean guarded) {
-    this.wire = wire;
+  GuardedReplica(Wire shared, Machine.Opener opener, boolean guarded) {
+    loop = new CheckedLoop(shared.loop(), this::halt);
+    wire = shared.on(loop);
     this.opener = opener;
     this.guarded = guarded;
     jraftId = wire.raft().register(wire.settings().name(), wire.loop(), wire.background());
@@ -68,29 +79,41 @@ final class GuardedReplica implements Replica, Run.Owner {
     if (stopping && leads()) {
       transferLeadership(null); // Again, in case nobody was ready.
     }
-    if (run == null && lastRunClosed.isDone() && wire.nowMs() >= reopenMs) {
+    if (run == null && !policy.halted() && lastRunClosed.isDone() && wire.nowMs() >= reopenMs) {
       reopenMs = wire.nowMs() + REOPEN_GAP_MS;
       run = new Run(jraftId, wire, this, guarded);
-      run.open(opener, doubt);
+      run.open(opener, policy.doubt());
     }
     if (run != null) {
       run.tick();
     }
     changed();
-    if (run != null) {
-      health = run.health();
-    }
+    Member member = member();
+    policy.observe(
+        run != null && run.hasOpened(),
+        member != null && member.caughtUp() && member.failedSnapshots() == 0,
+        wire.nowMs());
+    // While it keeps failing, the cause says more than that it is being opened again.
+    publish(run != null && (run.hasOpened() || !policy.failing()) ? run.health() : health);
+  }
+
+  private void publish(Health now) {
+    String problem = run == null || run.problem().isEmpty() ? policy.problem() : run.problem();
+    health = now.with(wire.counters().health(policy.failing(), problem));
   }
 
   void receive(Envelope envelope) {
-    if (run != null) {
-      run.receive(envelope);
+    boolean open = run != null && run.hasOpened();
+    if (!open && lastStanding != null && envelope.kind() == Envelope.Kind.QUESTION) {
+      wire.send(envelope.replyTo(), Envelope.Kind.ANSWER, envelope.id(), lastStanding::write);
+    } else if (run instanceof Run current) {
+      loop.run(() -> current.receive(envelope));
     }
   }
 
   void disconnected(Address peer) {
-    if (run != null) {
-      run.disconnected(peer);
+    if (run instanceof Run current) {
+      loop.run(() -> current.disconnected(peer));
     }
   }
 
@@ -121,14 +144,56 @@ final class GuardedReplica implements Replica, Run.Owner {
 
   @Override
   public void failed(Run failed, Exception cause, Disk.Doubt newDoubt) {
-    LOG.error("Group {} failed on this node, and will reopen", wire.settings().name(), cause);
-    doubt = failed.hasOpened() || newDoubt.compareTo(doubt) > 0 ? newDoubt : doubt;
-    health = new Health(Phase.OPENING, 0, 0, 0, 0, "reopening after " + cause + "; check the disk");
+    for (Throwable link = cause; link != null; link = link.getCause()) {
+      if (link instanceof Check.Failed broken) {
+        halt(broken);
+        return;
+      }
+    }
+    if (!cause.toString().equals(policy.problem())) {
+      LOG.error("Group {} failed on this node, and will reopen", wire.settings().name(), cause);
+    }
+    wire.counters().failures.increment();
+    if (newDoubt != Disk.Doubt.NONE) {
+      wire.counters().rebuilds.increment();
+    }
+    policy.failed(cause.toString(), newDoubt, failed.hasOpened(), wire.nowMs());
+    standBy(true);
+    publish(new Health(Phase.OPENING, 0, 0, 0, 0, "reopening after " + cause + "; check the disk"));
+  }
+
+  @Override
+  public void halt(Check.Failed broken) {
+    if (policy.halted()) {
+      return;
+    }
+    LOG.error(
+        "Group {} broke an invariant, and stops on this node", wire.settings().name(), broken);
+    wire.counters().failures.increment();
+    wire.counters().failedChecks.increment();
+    policy.halt(
+        "stopped, because "
+            + broken.getMessage()
+            + ": report this bug with the node's log, and restart the node");
+    standBy(false);
+    publish(new Health(Phase.STOPPED, 0, 0, 0, 0, policy.problem()));
+  }
+
+  /** Closes the run, and then learns what to tell members that ask meanwhile. */
+  private void standBy(boolean trustMemory) {
+    Run last = run;
     closeRun();
+    if (last != null && lastStanding == null) {
+      lastRunClosed =
+          lastRunClosed
+              .thenApplyAsync(_ -> last.lastStanding(trustMemory), wire.background())
+              .thenAcceptAsync(standing -> lastStanding = standing, loop::execute);
+    }
   }
 
   private void closeRun() {
     if (run != null) {
+      lastStanding = run.hasOpened() ? null : lastStanding;
       lastRunClosed = run.close();
       run = null;
       changed();
@@ -160,7 +225,7 @@ final class GuardedReplica implements Replica, Run.Owner {
     if (member == null || term == 0) {
       refuse("this replica does not lead", callback);
     } else {
-      action.accept(member, term);
+      loop.run(() -> action.accept(member, term));
     }
   }
 

@@ -6,13 +6,28 @@ package dev.tern.store.raft.group;
  * @param detail in words; when the replica is waiting, for what, and what an operator can do
  */
 public record Health(
-    Phase phase, long term, long lastLogIndex, long appliedIndex, long logBytes, String detail) {
+    Phase phase,
+    long term,
+    long lastLogIndex,
+    long appliedIndex,
+    long logBytes,
+    String detail,
+    DiskHealth disk) {
   /** The detail of a replica that has caught up, and knows of no leader. */
   public static final String NO_LEADER = "waiting for a majority to elect a leader";
 
   /** Whether the replica has caught up, and its group has a leader. */
   public boolean serves() {
     return phase == Phase.LEADING || (phase == Phase.FOLLOWING && !detail.equals(NO_LEADER));
+  }
+
+  Health(
+      Phase phase, long term, long lastLogIndex, long appliedIndex, long logBytes, String detail) {
+    this(phase, term, lastLogIndex, appliedIndex, logBytes, detail, DiskHealth.UNKNOWN);
+  }
+
+  Health with(DiskHealth newer) {
+    return new Health(phase, term, lastLogIndex, appliedIndex, logBytes, detail, newer);
   }
 
   public enum Phase {

@@ -1,5 +1,7 @@
 package dev.tern.store.raft.group;
 
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.error.RaftError;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.guard.Verdict;
@@ -38,6 +40,9 @@ final class Member {
   private boolean caughtUp;
   private final SnapshotSchedule schedule;
   private long snapshotNotBeforeMs = Long.MIN_VALUE;
+  private boolean snapshotWanted;
+  private int failedSnapshots;
+  private String snapshotFailure = "";
 
   Member(
       String jraftId,
@@ -149,9 +154,23 @@ final class Member {
     }
     leadership.tick();
     barriers.tick();
-    if (wire.nowMs() >= snapshotNotBeforeMs && snapshotDue() && !logStillNeeded()) {
+    if (wire.nowMs() >= snapshotNotBeforeMs
+        && (snapshotWanted || (snapshotDue() && !logStillNeeded()))) {
       snapshot();
     }
+  }
+
+  void snapshotSoon() {
+    snapshotWanted = true;
+  }
+
+  /** How many in a row the machine has failed to write. */
+  int failedSnapshots() {
+    return failedSnapshots;
+  }
+
+  String snapshotFailure() {
+    return snapshotFailure;
   }
 
   private boolean snapshotDue() {
@@ -205,13 +224,19 @@ final class Member {
                       } else if (written != null) {
                         disk.adopt(written);
                       }
-                      wire.loop().execute(() -> endSnapshot(status.isOk(), writtenBytes));
+                      wire.loop().execute(() -> endSnapshot(status, writtenBytes));
                     }));
   }
 
-  private void endSnapshot(boolean saved, long writtenBytes) {
+  private void endSnapshot(Status status, long writtenBytes) {
+    boolean saved = status.isOk();
     if (saved) {
       schedule.taken(writtenBytes, wire.nowMs());
+      snapshotWanted = false;
+      failedSnapshots = 0;
+    } else if (status.getRaftError() == RaftError.EAGAIN) {
+      failedSnapshots++;
+      snapshotFailure = status.getErrorMsg();
     }
     snapshotNotBeforeMs = wire.nowMs() + (saved ? 0 : SNAPSHOT_RETRY_MS);
   }

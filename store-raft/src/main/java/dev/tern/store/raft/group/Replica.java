@@ -1,5 +1,6 @@
 package dev.tern.store.raft.group;
 
+import dev.tern.core.Check;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import java.util.List;
@@ -75,6 +76,9 @@ public interface Replica {
 
   /** Has the machine's state discarded and rebuilt, because a reader found it damaged. */
   void reportCorrupt(String problem);
+
+  /** Stops the replica, until its node restarts, because a check failed while it was in use. */
+  void halt(Check.Failed broken);
 
   /** Hands over leadership if it leads, then closes the machine. The loop must run until then. */
   CompletableFuture<Void> stop();

@@ -76,7 +76,9 @@ public final class Replicas {
     }
     GuardedReplica replica =
         new GuardedReplica(
-            new Wire(settings, self, loop, network, background, raft, owner), opener, guarded);
+            new Wire(settings, self, loop, network, background, raft, owner, new DiskCounters()),
+            opener,
+            guarded);
     groups.put(settings.name(), replica);
     replica.tick();
     return replica;

@@ -10,6 +10,7 @@ import dev.tern.store.raft.group.guard.Standing;
 import dev.tern.store.raft.group.guard.Standing.Role;
 import dev.tern.store.raft.group.guard.Verdict;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -55,6 +56,7 @@ final class Run {
   private @Nullable Opened opened;
   private @Nullable Member member;
   private @Nullable EmptiedMark emptied;
+  private @Nullable DiskUpkeep upkeep;
   private boolean forgettingDamage;
   private boolean closed;
 
@@ -68,7 +70,7 @@ final class Run {
   void open(Machine.Opener opener, Disk.Doubt doubt) {
     then(
         () -> {
-          Disk disk = new Disk(wire.settings(), opener, doubt, wire.background(), this::fail);
+          Disk disk = new Disk(wire, opener, doubt, this::fail);
           diskToClose = disk;
           boolean mayFound = wire.settings().founding() && doubt != Disk.Doubt.OUTGROWN;
           boolean empty = disk.end().max(disk.damage.lost()).equals(Position.NONE);
@@ -118,6 +120,7 @@ final class Run {
           onLoop(
               () -> {
                 member = admitted;
+                upkeep = new DiskUpkeep(wire, disk, this::fail);
                 admitted.tick();
               });
         });
@@ -140,7 +143,12 @@ final class Run {
     admission.heardFrom(envelope.sender());
     switch (envelope.kind()) {
       case QUESTION -> answer(envelope, disk);
-      case ANSWER -> admission.take(envelope);
+      case ANSWER -> {
+        admission.take(envelope);
+        if (upkeep != null) {
+          upkeep.take(envelope);
+        }
+      }
       case SALVAGE -> admission.mending.answer(envelope);
       case SALVAGED -> {
         if (starting == null) {
@@ -219,11 +227,12 @@ final class Run {
       emptied = null;
       then(mark::clear);
     }
-    if (member != null) {
+    if (member != null && upkeep != null) {
       member.tick();
+      upkeep.tick(member, roster().everyone());
       if (!forgettingDamage && !disk.damage.lost().equals(Position.NONE) && member.caughtUp()) {
         forgettingDamage = true;
-        then(disk.damage::forget);
+        then(disk::forgetDamage);
       }
     }
   }
@@ -233,6 +242,40 @@ final class Run {
       member.barriers.release();
       owner.changed();
     }
+  }
+
+  /** What is wrong with the disk, though the run carries on; or empty. */
+  String problem() {
+    return upkeep == null ? "" : upkeep.problem();
+  }
+
+  /**
+   * What a replica that cannot open its disk may say of it, which is what a new run would: a member
+   * that has restarted needs to know only how far this one had come. It blocks, is for after {@link
+   * #close}, and is null if the disk cannot even be read.
+   *
+   * @param trusted whether this run's memory will do
+   */
+  @Nullable Standing lastStanding(boolean trusted) {
+    if (trusted && diskToClose instanceof Disk disk) {
+      return closedStanding(disk.term(), disk.end(), disk.damage.lost(), disk.roster());
+    }
+    Path folder = wire.settings().folder();
+    try {
+      Disk.requireReadable(folder);
+      Position end = Disk.furthest(folder);
+      long term = Math.max(Ballot.storedTerm(folder), end.term());
+      return closedStanding(term, end, new Damage(folder).lost(), Roster.UNKNOWN);
+    } catch (IOException e) {
+      LOG.debug("The disk of group {} cannot be read", name(), e);
+      return null;
+    }
+  }
+
+  private Standing closedStanding(long term, Position log, Position lost, Roster roster) {
+    boolean empty =
+        log.max(lost).equals(Position.NONE) || EmptiedMark.isIn(wire.settings().folder());
+    return new Standing(Role.RETURNING, term, log, lost, empty, roster, List.of(), false, 0, false);
   }
 
   Health health() {
@@ -264,6 +307,10 @@ final class Run {
     if (last != null) {
       last.close();
       then(last.engine::stop);
+    }
+    if (upkeep != null) {
+      CompletableFuture<Void> idle = upkeep.close();
+      then(() -> wire.background().await(idle));
     }
     then(
         () -> {

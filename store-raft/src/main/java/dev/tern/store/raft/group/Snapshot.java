@@ -2,6 +2,7 @@ package dev.tern.store.raft.group;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
@@ -16,16 +17,17 @@ import dev.tern.store.raft.group.guard.Roster;
 import dev.tern.store.raft.group.jraft.Names;
 import dev.tern.store.raft.group.log.Background;
 import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.scrub.UncachedFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
   private static final String PREFIX = "snapshot_";
   private static final String MANIFEST = "manifest";
+  private static final String LISTING = "__raft_snapshot_meta";
   private static final String FILES = "machine";
 
   /**
@@ -56,23 +59,26 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
     return folder.resolve(FILES);
   }
 
-  /** The snapshot that JRaft will start from, if any. */
-  static @Nullable Snapshot newest(Path snapshots) throws IOException {
-    long index = newestIndex(snapshots);
-    return index == 0 ? null : read(folder(snapshots, index));
+  static Path manifest(Path folder) {
+    return folder.resolve(MANIFEST);
+  }
+
+  static long indexOf(Path folder) {
+    return Long.parseLong(folder.getFileName().toString().substring(PREFIX.length()));
   }
 
   /** A position that the newest snapshot is sure to reach, however damaged it is. */
   static Position furthest(Path snapshots) throws IOException {
+    long index = newestIndex(snapshots);
     try {
-      Snapshot newest = newest(snapshots);
-      return newest == null ? Position.NONE : newest.position();
+      return index == 0 ? Position.NONE : read(folder(snapshots, index)).position();
     } catch (Corrupt e) {
-      return new Position(1, newestIndex(snapshots));
+      return new Position(1, index);
     }
   }
 
-  private static long newestIndex(Path snapshots) throws IOException {
+  /** Of the snapshot that JRaft will start from, or 0. */
+  static long newestIndex(Path snapshots) throws IOException {
     long newest = 0;
     for (Path path : Folders.list(snapshots)) {
       String name = path.getFileName().toString();
@@ -89,8 +95,10 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
       SnapshotWriter writer,
       Path folder,
       @Nullable Snapshot previous,
+      SnapshotRepair repair,
       Background background)
       throws IOException {
+    repair.keepOnly(previous);
     machine.save(machineFiles(folder));
     Map<String, Integer> checksums = new HashMap<>();
     long bytes = 0;
@@ -100,15 +108,20 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
       if (known == null) {
         Folders.sync(file);
         background.rest(Math.min(Files.size(file) * REST_NANOS_A_BYTE, LONGEST_REST_NANOS));
+        known = repair.protect(file);
+        // It may have been damaged before its checksum was taken. The older snapshot and the log,
+        // from which it can be made again, are about to be deleted on the strength of it.
+        machine.verify(file);
       }
-      checksums.put(name, known == null ? checksum(file) : known);
+      checksums.put(name, known);
       bytes += Files.size(file);
       writer.addFile(FILES + "/" + name);
     }
     Folders.sync(machineFiles(folder));
     Snapshot snapshot = new Snapshot(writer.getCurrentMeta(), checksums, bytes);
-    Path manifest = folder.resolve(MANIFEST);
-    Folders.sync(Files.write(manifest, Sealed.write(new Output(), snapshot::write).toBytes()));
+    byte[] manifest = Sealed.write(new Output(), snapshot::write).toBytes();
+    Folders.sync(Files.write(manifest(folder), manifest));
+    repair.protectManifest(snapshot, manifest);
     writer.addFile(MANIFEST);
     if (previous != null) {
       Path oldFiles = machineFiles(folder.resolveSibling(PREFIX + previous.position().index()));
@@ -136,42 +149,61 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
     out.writeVarLong(bytes);
   }
 
-  /** Reads a manifest, and checks JRaft's own list against it. */
-  static Snapshot read(Path folder) throws IOException {
+  /** A manifest, or null if it is damaged. */
+  static @Nullable Snapshot parse(byte[] manifest) {
     try {
-      Input in = Sealed.open(new Input(Files.readAllBytes(folder.resolve(MANIFEST))));
+      Input in = Sealed.open(new Input(manifest));
       SnapshotMeta meta = SnapshotMeta.parseFrom(in.readBytes());
       Map<String, Integer> checksums = new HashMap<>();
       for (int left = in.readCount(); left > 0; left--) {
         checksums.put(in.readString(), in.readInt());
       }
-      Set<String> names = new HashSet<>(Set.of(MANIFEST));
-      checksums.keySet().forEach(name -> names.add(FILES + "/" + name));
+      return new Snapshot(meta, checksums, in.readVarLong());
+    } catch (Malformed | InvalidProtocolBufferException e) {
+      return null;
+    }
+  }
 
-      Input listing = new Input(Files.readAllBytes(folder.resolve("__raft_snapshot_meta")));
+  /** Reads a manifest, and checks JRaft's own list against it. */
+  static Snapshot read(Path folder) throws IOException {
+    try {
+      Snapshot snapshot = parse(UncachedFile.readAll(manifest(folder)));
+      if (snapshot == null) {
+        throw new Malformed("its manifest fails its checksum");
+      }
+      Input listing = new Input(UncachedFile.readAll(folder.resolve(LISTING)));
       String type = new String(listing.readRaw(listing.readInt()), UTF_8);
       LocalSnapshotPbMeta listed =
           LocalSnapshotPbMeta.parseFrom(listing.readRaw(listing.readInt()));
       List<String> listedNames = listed.getFilesList().stream().map(it -> it.getName()).toList();
       if (!type.equals(LocalSnapshotPbMeta.getDescriptor().getFullName())
-          || !listed.getMeta().equals(meta)
-          || !names.equals(Set.copyOf(listedNames))) {
+          || !listed.getMeta().equals(snapshot.meta)
+          || !snapshot.names().equals(Set.copyOf(listedNames))) {
         throw new Malformed("its two lists of contents differ");
       }
-      return new Snapshot(meta, checksums, in.readVarLong());
+      return snapshot;
     } catch (Malformed | InvalidProtocolBufferException | NoSuchFileException e) {
       throw new Corrupt("the snapshot in " + folder + " is damaged", e);
     }
   }
 
-  /** Reads every file, and throws {@link Corrupt} unless it is as it was saved. */
-  void verify(Path folder) throws IOException {
-    for (Map.Entry<String, Integer> expected : checksums.entrySet()) {
-      Path file = machineFiles(folder).resolve(expected.getKey());
-      if (!Files.exists(file) || checksum(file) != expected.getValue()) {
-        throw new Corrupt("the snapshot file " + file + " is damaged");
-      }
+  /** Writes JRaft's own list anew, as JRaft would. */
+  void writeListing(Path folder) throws IOException {
+    LocalSnapshotPbMeta.Builder listed = LocalSnapshotPbMeta.newBuilder().setMeta(meta);
+    for (String name : names()) {
+      listed.addFilesBuilder().setName(name).setMeta(LocalFileMeta.getDefaultInstance());
     }
+    byte[] type = LocalSnapshotPbMeta.getDescriptor().getFullName().getBytes(UTF_8);
+    byte[] body = listed.build().toByteArray();
+    Output out = new Output().writeInt(type.length).writeRaw(type);
+    out.writeInt(body.length).writeRaw(body);
+    Folders.sync(Files.write(folder.resolve(LISTING), out.toBytes()));
+  }
+
+  private Set<String> names() {
+    Set<String> names = new TreeSet<>(Set.of(MANIFEST));
+    checksums.keySet().forEach(name -> names.add(FILES + "/" + name));
+    return names;
   }
 
   Position position() {
@@ -186,7 +218,7 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
     return Names.addresses(peers.stream().map(PeerId::parsePeer).toList());
   }
 
-  private static int checksum(Path file) throws IOException {
+  static int checksum(Path file) throws IOException {
     CRC32C crc = new CRC32C();
     byte[] chunk = new byte[256 << 10];
     try (InputStream in = Files.newInputStream(file)) {

@@ -24,7 +24,8 @@ record Wire(
     Network network,
     Background background,
     RaftLibrary raft,
-    ReplicaOwner owner) {
+    ReplicaOwner owner,
+    DiskCounters counters) {
   private record Letter(Wire wire, Kind kind, long id, Consumer<Output> body) implements Message {
     @Override
     public Protocol protocol() {
@@ -45,6 +46,10 @@ record Wire(
             body.accept(out.writeByte(kind.ordinal()).writeVarLong(id));
           });
     }
+  }
+
+  Wire on(Loop other) {
+    return new Wire(settings, self, other, network, background, raft, owner, counters);
   }
 
   boolean send(Address to, Kind kind, long id, Consumer<Output> body) {

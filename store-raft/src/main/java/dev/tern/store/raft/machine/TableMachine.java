@@ -1,7 +1,9 @@
 package dev.tern.store.raft.machine;
 
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Check;
 import dev.tern.store.raft.group.Machine;
 import dev.tern.store.raft.table.SortedFiles;
 import dev.tern.store.raft.table.Tables;
@@ -32,6 +34,7 @@ public final class TableMachine implements Machine {
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
 
   private volatile @Nullable Tables tables;
+  private volatile boolean halfApplied;
 
   public TableMachine(Path folder, Rules rules, Storage storage) throws IOException {
     this.live = Files.createDirectories(folder).resolve("tables");
@@ -49,21 +52,40 @@ public final class TableMachine implements Machine {
   @Override
   public byte[] apply(long index, long term, Input entry) throws IOException {
     Tables open = open();
-    return open.apply(index, writer -> rules.apply(term, entry, open, writer));
+    Check.that(index > open.appliedIndex(), "an entry would be applied twice, or out of order");
+    return open.apply(index, writer -> applyRules(term, entry, open, writer));
   }
 
-  /** As {@link Rules#check}, or null if the machine is closed. */
+  private byte[] applyRules(long term, Input entry, Tables open, Tables.Writer writer)
+      throws IOException {
+    boolean whole = false;
+    try {
+      byte[] result = rules.apply(term, entry, open, writer);
+      whole = true;
+      return result;
+    } catch (Malformed e) {
+      throw Check.failed("an entry that was validated cannot be applied", e);
+    } finally {
+      // Before the tables let a reader see the part of it that was written.
+      halfApplied = halfApplied || !whole;
+    }
+  }
+
+  /** As {@link Rules#check}, or null if the machine is closed or has failed. */
   public byte @Nullable [] check(long term, Input question) {
     Tables open = tables;
-    return open == null ? null : rules.check(term, question, open);
+    byte[] stale = open == null ? null : rules.check(term, question, open);
+    return halfApplied ? null : stale;
   }
 
-  /** As {@link Rules#answer}. A closed machine is behind. */
+  /** As {@link Rules#answer}. A machine that is closed, or has failed, is behind. */
   public Rules.Standing answer(Input question, Output answer) throws IOException {
     inUse.readLock().lock();
     try {
       Tables open = tables;
-      return open == null ? Rules.Standing.BEHIND : rules.answer(question, open, answer);
+      Rules.Standing standing =
+          open == null ? Rules.Standing.BEHIND : rules.answer(question, open, answer);
+      return halfApplied ? Rules.Standing.BEHIND : standing;
     } finally {
       inUse.readLock().unlock();
     }

@@ -58,6 +58,7 @@ public final class Holdings implements ReplicaOwner {
   private final Replicas replicas;
   private final IdentityAgent identity;
   private final StoreIdentity store;
+  private final DiskMonitor monitor;
   private final Map<Integer, HeldGroup> held = new ConcurrentHashMap<>();
 
   /** The groups that count on this node already, unlike those that it is only joining. */
@@ -92,6 +93,7 @@ public final class Holdings implements ReplicaOwner {
     workers = platform.workers();
     self = settings.self().address();
     folder = new StoreFolder(root);
+    monitor = new DiskMonitor(root, loop, workers, settings.replaceAfterMs());
     memory = platform.tables();
     replicas = new Replicas(loop, network, self, platform.raft(), platform.background(), this);
 
@@ -144,6 +146,14 @@ public final class Holdings implements ReplicaOwner {
     Map<String, Health> health = new TreeMap<>();
     held.forEach((number, group) -> health.put(GroupView.nameOf(number), group.replica().health()));
     return health;
+  }
+
+  public DiskStatus disk() {
+    return monitor.status();
+  }
+
+  DiskStatus checkDisk() {
+    return monitor.update(health());
   }
 
   public void declareGone(Address node) {
@@ -273,7 +283,7 @@ public final class Holdings implements ReplicaOwner {
     if (!unwanted && !astray) {
       plansAgainst.remove(number);
     } else if (plansAgainst.merge(number, 1, Integer::sum) >= PLANS_TO_GIVE_UP) {
-      close(number, group, unwanted);
+      close(number, group, unwanted, plan.view().term());
     }
   }
 
@@ -282,7 +292,8 @@ public final class Holdings implements ReplicaOwner {
   }
 
   private void open(int group, GroupSettings base) {
-    GroupSettings sized = base.withSnapshotLogBytes(settings.snapshotLogBytes());
+    GroupSettings sized =
+        base.withSnapshotLogBytes(settings.snapshotLogBytes()).withScrub(settings.scrub());
     Rules rules =
         group == DIRECTORY ? new DirectoryRules() : new RegionRules(group, settings.groups());
     GroupSettings paced =
@@ -301,16 +312,18 @@ public final class Holdings implements ReplicaOwner {
   }
 
   /** Closes a replica. If it is not retired, the next plan opens it again. */
-  private void close(int number, HeldGroup group, boolean retire) {
+  private void close(int number, HeldGroup group, boolean retire, long term) {
     LOG.info("{} the replica of {}", retire ? "Retiring" : "Reopening", GroupView.nameOf(number));
     plansAgainst.remove(number);
     closing.add(number);
     held.remove(number);
+    monitor.retired(GroupView.nameOf(number), group.replica().health());
     Runnable finish =
         () -> {
           if (retire) {
             attempt(
-                "delete the replica of " + GroupView.nameOf(number), () -> folder.retire(number));
+                "delete the replica of " + GroupView.nameOf(number),
+                () -> folder.retire(number, term));
             needed.remove(number);
           }
           loop.execute(() -> closing.remove(number));

@@ -3,6 +3,7 @@ package dev.tern.store.raft.node;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Check;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import dev.tern.store.raft.group.Corrupt;
@@ -82,6 +83,9 @@ final class Reading {
       };
     } catch (Malformed e) {
       return ReplicaService.invalid(id, e);
+    } catch (Check.Failed e) {
+      loop.execute(() -> held.replica().halt(e));
+      return Reply.refusal(id, Verdict.ELSEWHERE, "this replica has stopped");
     } catch (IOException e) {
       if (e instanceof Corrupt) {
         loop.execute(() -> reportCorrupt(held, machine, e));

@@ -146,6 +146,7 @@ public final class Steward {
             self.zone(),
             holdings.ready(),
             draining,
+            holdings.checkDisk().failing(),
             holdings.led(),
             followed.version()));
   }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.store.raft.group.KeptData;
 import dev.tern.store.raft.group.log.Folders;
 import dev.tern.store.raft.table.WholeFolders;
 import dev.tern.store.raft.wire.GroupView;
@@ -57,8 +58,10 @@ final class StoreFolder {
         .anyMatch(name -> name.startsWith(IDENTITY_MARK) && !name.equals(identityMark(identity)));
   }
 
-  void retire(int group) throws IOException {
+  /** Deletes a replica that its group, now in a term, has replaced. */
+  void retire(int group, long term) throws IOException {
     touch(foundedMark(group));
+    KeptData.keepLastCopies(of(group), term);
     WholeFolders.delete(of(group));
   }
 

@@ -19,8 +19,9 @@ import java.util.stream.Stream;
 
 /**
  * Plans a region's groups from its nodes' reports. It runs wherever group 0 is led. In order of
- * urgency it replaces members that are gone or draining, brings groups up to three, spreads each
- * over zones, evens out replicas, and evens out leaders. A node receives one new replica at a time.
+ * urgency it replaces members that are gone, draining or failing, brings groups up to three,
+ * spreads each over zones, evens out replicas, and evens out leaders. A node receives one new
+ * replica at a time.
  */
 public final class RegionPlanner {
   private static final int OFFERED_NODES = 5;

@@ -12,7 +12,8 @@ import java.util.Map;
  * every node's silence from zero, which can delay a replacement but never hasten one.
  */
 final class Roster {
-  private record Heard(Report report, long atMs) {}
+  /** {@code wellAtMs} is when its disk was last not failing, or the node was first heard. */
+  private record Heard(Report report, long atMs, long wellAtMs) {}
 
   static final long FRESH_MS = 3000;
 
@@ -28,7 +29,9 @@ final class Roster {
   }
 
   void heard(Report report, long atMs) {
-    nodes.put(report.node(), new Heard(report, atMs));
+    Heard last = nodes.get(report.node());
+    long wellAtMs = report.diskFailing() && last != null ? last.wellAtMs() : atMs;
+    nodes.put(report.node(), new Heard(report, atMs, wellAtMs));
   }
 
   void advance(long toMs) {
@@ -47,13 +50,16 @@ final class Roster {
     return heard != null
         && nowMs - heard.atMs() < FRESH_MS
         && heard.report().ready()
-        && !heard.report().draining();
+        && !heard.report().draining()
+        && !heard.report().diskFailing();
   }
 
   /** Whether its replicas should be made anew elsewhere. */
   boolean unwanted(Address node) {
     Heard heard = nodes.get(node);
-    return gone(node) || (heard != null && heard.report().draining());
+    return gone(node)
+        || (heard != null
+            && (heard.report().draining() || heard.atMs() - heard.wellAtMs() > replaceAfterMs));
   }
 
   List<Address> usableNodes() {

@@ -112,7 +112,7 @@ final class Database implements AutoCloseable {
       rocks = RocksDB.open(options, folder.toString());
     } catch (RocksDBException e) {
       closeOptions();
-      throw failure(e);
+      throw readFailure(e);
     }
   }
 
@@ -171,7 +171,9 @@ final class Database implements AutoCloseable {
 
   /** A block that the disk will not give back is as lost as one that has changed. */
   static IOException readFailure(RocksDBException e) {
-    return e.getStatus() != null && e.getStatus().getCode() == Status.Code.IOError
+    return e.getStatus() != null
+            && e.getStatus().getCode() == Status.Code.IOError
+            && e.getStatus().getSubCode() != Status.SubCode.NoSpace
         ? new Corrupt("RocksDB could not read its files: " + e.getMessage(), e)
         : failure(e);
   }

@@ -37,11 +37,12 @@ final class Progress {
   }
 
   void publish(int shard, ShardState state) {
-    ShardState before = states.getAndSet(shard, state);
+    ShardState before = states.get(shard);
     Check.that(state.epoch() >= before.epoch(), "a shard's epoch fell");
     Check.that(
         state.epoch() > before.epoch() || state.sequence() >= before.sequence(),
         "a shard's sequence fell within an epoch");
+    states.set(shard, state);
   }
 
   long appliedIndex() {
@@ -49,7 +50,6 @@ final class Progress {
   }
 
   void publishIndex(long index) {
-    Check.that(index > appliedIndex, "an entry was applied twice, or out of order");
     appliedIndex = index;
   }
 

@@ -22,7 +22,7 @@ public final class SortedFiles {
       reader.open(file.toString());
       reader.verifyChecksum();
     } catch (RocksDBException e) {
-      throw Database.failure(e);
+      throw Database.readFailure(e);
     }
   }
 }

@@ -32,6 +32,7 @@ public sealed interface StoreMessage extends Message {
               in.readString(),
               in.readBoolean(),
               in.readBoolean(),
+              in.readBoolean(),
               in.readList(GroupView::read),
               in.readLong());
       case Layout.TAG -> new Layout(in.readLong(), in.readList(Plan::read));
@@ -150,6 +151,7 @@ public sealed interface StoreMessage extends Message {
       String zone,
       boolean ready,
       boolean draining,
+      boolean diskFailing,
       List<GroupView> led,
       long layoutVersion)
       implements StoreMessage {
@@ -158,7 +160,7 @@ public sealed interface StoreMessage extends Message {
     @Override
     public void write(Output out) {
       node.write(out.writeByte(TAG));
-      out.writeString(zone).writeBoolean(ready).writeBoolean(draining);
+      out.writeString(zone).writeBoolean(ready).writeBoolean(draining).writeBoolean(diskFailing);
       out.writeList(led, GroupView::write).writeLong(layoutVersion);
     }
   }

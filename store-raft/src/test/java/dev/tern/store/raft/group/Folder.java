@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /** A stopped replica's folder, and the things that can happen to it. */
 record Folder(Path path) {
@@ -45,6 +48,20 @@ record Folder(Path path) {
     throw new AssertionError("the entry is not in the log");
   }
 
+  /** Whether any file in or beneath a folder has the entry in it. */
+  static boolean holds(Path folder, byte[] entry) {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file, ISO_8859_1).contains(new String(entry, ISO_8859_1))) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   void cutLogShort(Random random) throws IOException {
     for (Path file : Folders.list(path.resolve("log"))) {
       if (random.nextInt(4) == 0) {
@@ -62,9 +79,12 @@ record Folder(Path path) {
   }
 
   static void flipBit(Path file, int offset) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[offset] ^= 4;
-    Files.write(file, bytes);
+    try (RandomAccessFile inPlace = new RandomAccessFile(file.toFile(), "rw")) {
+      inPlace.seek(offset);
+      int sound = inPlace.readUnsignedByte();
+      inPlace.seek(offset);
+      inPlace.write(sound ^ 4);
+    }
   }
 
   private static void copy(Path from, Path to) throws IOException {

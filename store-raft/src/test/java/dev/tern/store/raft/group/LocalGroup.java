@@ -3,6 +3,7 @@ package dev.tern.store.raft.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Input;
+import dev.tern.core.Check;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
@@ -11,6 +12,7 @@ import dev.tern.store.raft.Ports;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,6 +138,26 @@ final class LocalGroup implements AutoCloseable {
     }
   }
 
+  long freshNumber() {
+    return nextNumber++;
+  }
+
+  /** Stops every node, with no hand-over. */
+  void cutPower() {
+    nodes.forEach(this::isolate);
+    nodes.forEach(Node::stop);
+    heal();
+  }
+
+  /** Checks that some node comes to say this, and that none leads for many elections' time. */
+  void assertWaits(String explanation) {
+    await(() -> nodes.stream().anyMatch(node -> node.toString().contains(explanation)));
+    for (int waitedMs = 0; waitedMs < 2500; waitedMs += 10) {
+      assertThat(nodes).noneMatch(Node::leads);
+      Await.ms(10);
+    }
+  }
+
   void await(BooleanSupplier condition) {
     Await.until(
         condition, () -> nodes.stream().map(Node::toString).collect(Collectors.joining("\n")));
@@ -167,6 +189,13 @@ final class LocalGroup implements AutoCloseable {
     final Address address;
     final Folder folder;
     volatile boolean diskFull;
+
+    /** The machine cannot even be opened, as RocksDB cannot on a full disk. */
+    volatile boolean unwritable;
+
+    /** The machine breaks an invariant at its next entry. */
+    volatile boolean buggy;
+
     volatile Ledger ledger;
     Replica replica;
     private Transport transport;
@@ -190,13 +219,27 @@ final class LocalGroup implements AutoCloseable {
                   ? GroupSettings.founding("test", folder.path(), founders)
                   : GroupSettings.joining("test", folder.path(), founders));
       startedBefore = true;
-      Machine.Opener opener = path -> ledger = new Ledger(path, () -> diskFull);
+      Machine.Opener opener = this::openLedger;
       replica =
           endpoint
               .submit(
                   () ->
                       new Replicas(endpoint, new Links(), address, guarded).open(settings, opener))
               .join();
+    }
+
+    private Ledger openLedger(Path path) throws IOException {
+      if (unwritable) {
+        throw new IOException("No space left on device");
+      }
+      ledger =
+          new Ledger(
+              path,
+              () -> {
+                Check.that(!buggy, "the ledger is wrong");
+                return diskFull || unwritable;
+              });
+      return ledger;
     }
 
     void stop() {

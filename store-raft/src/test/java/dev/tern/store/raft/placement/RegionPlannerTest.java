@@ -26,6 +26,7 @@ class RegionPlannerTest {
 
   private final List<Node> live = new ArrayList<>();
   private final Set<Node> draining = new HashSet<>();
+  private final Set<Node> failing = new HashSet<>();
   private final List<GroupView> groups = new ArrayList<>();
   private RegionPlanner planner;
   private long nowMs;
@@ -64,6 +65,36 @@ class RegionPlannerTest {
 
     assertThat(groups).noneMatch(group -> group.members().contains(gone));
     assertEachGroupSpansThreeZones();
+  }
+
+  @Test
+  void replacesANodeWhoseDiskKeepsFailingButNotOneThatRecovers() {
+    found(6, 4);
+    runSeconds(10);
+    for (int spell = 0; spell < 3; spell++) {
+      failing.clear();
+      runSeconds(1);
+      failing.add(live.getFirst());
+      runSeconds(55);
+    }
+    assertThat(moves).isZero();
+
+    runSeconds(20);
+
+    assertThat(groups).noneMatch(group -> group.members().contains(live.getFirst().address()));
+    assertEachGroupSpansThreeZones();
+  }
+
+  @Test
+  void givesNothingToASpareWhoseDiskIsFailing() {
+    found(3, 1);
+    live.add(node(3));
+    failing.add(live.getLast());
+    draining.add(live.getFirst());
+
+    runSeconds(30);
+
+    assertThat(moves).isZero();
   }
 
   @Test
@@ -120,7 +151,15 @@ class RegionPlannerTest {
         List<GroupView> led =
             groups.stream().filter(group -> node.address().equals(group.leader())).toList();
         planner.heard(
-            new Report(node.address(), node.zone(), true, draining.contains(node), led, 0), nowMs);
+            new Report(
+                node.address(),
+                node.zone(),
+                true,
+                draining.contains(node),
+                failing.contains(node),
+                led,
+                0),
+            nowMs);
       }
       planner.plan(nowMs).forEach(this::obey);
     }

@@ -1,8 +1,11 @@
 package dev.tern.store.raft.group.log;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
@@ -30,13 +33,14 @@ public final class Folders {
     return folder;
   }
 
-  /** What a folder holds, by name; nothing if it does not exist. */
+  /** What a folder holds, by name; nothing if it does not exist. An unreadable one is not empty. */
   public static List<Path> list(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
-      return List.of();
-    }
     try (Stream<Path> paths = Files.list(folder)) {
       return paths.sorted().toList();
+    } catch (NoSuchFileException | NotDirectoryException e) {
+      return List.of();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 

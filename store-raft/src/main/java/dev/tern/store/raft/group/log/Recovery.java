@@ -62,7 +62,7 @@ final class Recovery {
     }
 
     Position end = kept.isEmpty() ? snapshot : kept.getLast().last();
-    Position seen = Position.NONE;
+    Position seen = SyncMark.read(folder);
     int firstSuspect = Math.max(to - 1, 0);
     for (int i = firstSuspect; i < all.size(); i++) {
       Segment suspect = all.get(i);
@@ -72,16 +72,23 @@ final class Recovery {
     }
     if (!end.reaches(seen)) {
       Path aside = quarantine.admit(seen);
-      for (Segment suspect : all.subList(firstSuspect, all.size())) {
-        Folders.sync(Files.copy(suspect.path, aside.resolve(suspect.path.getFileName())));
+      // Moved, not copied: what cannot be read today may be readable tomorrow.
+      for (Segment suspect : all.subList(firstSuspect, all.size()).reversed()) {
+        Path remains = aside.resolve(suspect.path.getFileName());
+        if (kept.contains(suspect)) {
+          suspect.moveLeavingSoundPart(remains);
+        } else {
+          Files.move(suspect.path, remains);
+        }
       }
       Folders.sync(aside);
+      SyncMark.erase(folder);
+      Folders.sync(folder);
     }
-
     for (Segment segment : all.reversed()) {
       if (!kept.contains(segment)) {
         segment.close();
-        Files.delete(segment.path);
+        Files.deleteIfExists(segment.path);
       }
     }
     if (kept.size() < all.size()) {

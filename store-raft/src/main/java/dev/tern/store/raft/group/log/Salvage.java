@@ -11,7 +11,9 @@ import java.util.List;
 
 /**
  * Finds the entries that follow a position in a copy of a log, however damaged. Two logs that share
- * an entry share all before it, so they may be appended to any log that ends at that position.
+ * an entry share all before it, so they may be appended to any log that ends at that position. The
+ * entry at the position may itself be damaged, if the next is of the same term: one leader made
+ * both.
  */
 public final class Salvage {
   private static final int CHUNK_BYTES = 4 << 20;
@@ -31,7 +33,7 @@ public final class Salvage {
       for (Frame frame : Segment.soundFrames(paths.get(i))) {
         if (frame.position().index() <= end.index()) {
           joined = frame.position().equals(end);
-        } else if (joined
+        } else if ((joined || out.size() > 0 || frame.position().term() == end.term())
             && frame.position().index() == nextIndex
             && (out.size() == 0 || out.size() + frame.size() <= CHUNK_BYTES)) {
           ByteBuffer body = frame.body();

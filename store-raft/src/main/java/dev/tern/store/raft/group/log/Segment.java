@@ -4,11 +4,16 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tern.core.Check;
 import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.scrub.ReadPacer;
+import dev.tern.store.raft.group.scrub.UncachedFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,7 +36,7 @@ final class Segment implements Closeable {
   final Path path;
   final long firstIndex;
   private final int salt;
-  private final FileChannel file;
+  private volatile FileChannel file;
 
   /** Where each frame starts, and then where the last one ends. */
   private int[] offsets = new int[256];
@@ -59,13 +64,17 @@ final class Segment implements Closeable {
     return new Segment(path, CREATE, READ, WRITE);
   }
 
+  static Segment openToRead(Path path) throws IOException {
+    return new Segment(path, READ);
+  }
+
   static long firstIndex(Path path) {
     return Long.parseLong(path.getFileName().toString().substring(0, 19));
   }
 
   /** Every frame in a file whose checksum holds, in order, with gaps where it is damaged. */
   static List<Frame> soundFrames(Path path) throws IOException {
-    try (Segment segment = new Segment(path, READ)) {
+    try (Segment segment = openToRead(path)) {
       return segment.soundFrames();
     }
   }
@@ -156,9 +165,61 @@ final class Segment implements Closeable {
     int got = 0;
     while (got >= 0 && bytes.position() < length) {
       bytes.limit(bytes.position() + Math.min(length - bytes.position(), MAX_READ_BYTES));
-      got = file.read(bytes, (long) start + bytes.position());
+      long from = (long) start + bytes.position();
+      try {
+        got = file.read(bytes, from);
+      } catch (ClosedChannelException e) {
+        throw e;
+      } catch (IOException unreadable) {
+        // What the disk will not give is damage, and the frames around it are still of use.
+        UncachedFile.readBlocks(file, from, bytes.array(), bytes.position(), bytes.remaining());
+        bytes.position(bytes.limit());
+      }
     }
     return bytes.flip();
+  }
+
+  /**
+   * Moves the file away as it is, and puts in its place a copy of the frames that were taken in.
+   */
+  void moveLeavingSoundPart(Path remains) throws IOException {
+    Path staged = path.resolveSibling("sound-part");
+    byte[] sound = new byte[usedBytes()];
+    UncachedFile.readBlocks(file, 0, sound, 0, sound.length);
+    if (firstDamaged(ByteBuffer.wrap(sound), nextIndex()) != nextIndex()) {
+      throw new IOException(path + " reads differently each time; check the disk");
+    }
+    Folders.sync(Files.write(staged, sound));
+    Files.move(path, remains);
+    Folders.sync(remains.resolveSibling("."));
+    Files.move(staged, path);
+    file.close();
+    file = FileChannel.open(path, READ, WRITE);
+  }
+
+  /** Reads the frames from the disk, and returns the index of one that is damaged, or 0. */
+  long scrub(ReadPacer pacer) throws IOException {
+    long end;
+    int length;
+    synchronized (this) {
+      end = nextIndex();
+      length = usedBytes();
+    }
+    try (UncachedFile disk = new UncachedFile(path)) {
+      long damaged = firstDamaged(ByteBuffer.wrap(disk.read(0, length, pacer)), end);
+      // Frames that have been cut off meanwhile do not count.
+      return damaged < Math.min(end, nextIndex()) ? damaged : 0;
+    }
+  }
+
+  private long firstDamaged(ByteBuffer bytes, long end) {
+    long index = firstIndex;
+    for (int at = 0;
+        index < end && Frame.read(bytes, at, salt, index, index) instanceof Frame frame;
+        index++) {
+      at += frame.size();
+    }
+    return index;
   }
 
   /** Durably ends the file just before an index, so that nothing beyond can ever reappear. */
@@ -175,6 +236,7 @@ final class Segment implements Closeable {
       offsets = Arrays.copyOf(offsets, offsets.length * 2);
       terms = Arrays.copyOf(terms, terms.length * 2);
     }
+    Check.that(frame.position().index() == nextIndex(), "a segment's entries are not consecutive");
     terms[count] = frame.position().term();
     offsets[count + 1] = Math.addExact(offsets[count], frame.size());
     count++;

@@ -5,13 +5,16 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import dev.tern.core.Check;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Roster;
 import dev.tern.store.raft.group.jraft.Names;
+import dev.tern.store.raft.group.scrub.ReadPacer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,12 +101,12 @@ public final class SegmentLog implements LogStorage, Closeable {
     spares = new Spares(folder, segmentBytes, background);
   }
 
-  /** The furthest sound entry anywhere in a log's folder, which is left as it is. */
+  /** The furthest that the log in a folder is known to have reached. It is left as it is. */
   public static Position furthest(Path folder) throws IOException {
-    Position furthest = Position.NONE;
+    Position furthest = SyncMark.read(folder);
     for (Path path : Folders.list(folder)) {
       if (Segment.isSegment(path)) {
-        try (Segment segment = Segment.open(path)) {
+        try (Segment segment = Segment.openToRead(path)) {
           furthest = furthest.max(segment.scan(frame -> {})).max(segment.last());
         }
       }
@@ -114,6 +117,40 @@ public final class SegmentLog implements LogStorage, Closeable {
   /** The last fsynced entry, or {@code NONE}. */
   public Position last() {
     return last;
+  }
+
+  /** Whether the log has this very entry, and so all that went before it in any other log. */
+  public boolean holds(Position entry) {
+    Map.Entry<Long, Segment> holder = segments.floorEntry(entry.index());
+    return holder != null
+        && entry.index() < holder.getValue().nextIndex()
+        && holder.getValue().position(entry.index()).equals(entry);
+  }
+
+  /** Notes on the disk how far the log is fsynced; see {@link SyncMark}. Any thread may call it. */
+  public void markSynced() throws IOException {
+    SyncMark.write(folder, last);
+  }
+
+  /** The first index of each segment. */
+  public List<Long> segments() {
+    return List.copyOf(segments.keySet());
+  }
+
+  /** Reads a segment from the disk, and returns the index of an entry that is damaged, or 0. */
+  public long scrub(long firstIndex, ReadPacer pacer) throws IOException {
+    Segment segment = segments.get(firstIndex);
+    if (segment == null) {
+      return 0;
+    }
+    long damaged;
+    try {
+      damaged = segment.scrub(pacer);
+    } catch (NoSuchFileException e) {
+      damaged = firstIndex;
+    }
+    // Unless it has been dropped meanwhile, and its file put to other use.
+    return segment.equals(segments.get(firstIndex)) ? damaged : 0;
   }
 
   /** The newest members named after an index. */
@@ -207,9 +244,9 @@ public final class SegmentLog implements LogStorage, Closeable {
   private void append(List<LogEntry> entries) throws IOException {
     List<Frame> frames = new ArrayList<>(entries.size());
     for (LogEntry entry : entries) {
-      if (entry.getId().getIndex() != nextIndex + frames.size()) {
-        throw new IOException(entry.getId() + " does not follow entry " + (nextIndex - 1));
-      }
+      Check.that(
+          entry.getId().getIndex() == nextIndex + frames.size(), "an append would leave a gap");
+      Check.that(entry.getId().getTerm() >= last.term(), "the terms in a log fall");
       frames.add(Frame.of(entry, frames.isEmpty()));
     }
     syncStartNanos = background.nanos();
@@ -271,6 +308,7 @@ public final class SegmentLog implements LogStorage, Closeable {
   }
 
   private void cut(long index) throws IOException {
+    SyncMark.erase(folder);
     nextIndex = index;
     tail = null;
     recent.clear();
@@ -300,6 +338,9 @@ public final class SegmentLog implements LogStorage, Closeable {
       return true;
     } catch (IOException e) {
       onFailure.accept(e);
+      return false;
+    } catch (Check.Failed e) {
+      onFailure.accept(new IOException("the log in " + folder + " broke an invariant", e));
       return false;
     }
   }

@@ -1,0 +1,114 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.Standing;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Looks after the disk of a replica that runs. Trouble that does not stop it at once is put right
+ * by a new run, and only when the group can spare it: a replica with one bad block serves all the
+ * rest, and one that has closed needs every other member to come back.
+ */
+final class DiskUpkeep {
+  private static final int ROUND_MS = 1_000;
+
+  /** RocksDB refuses all writes after some errors, until it is opened again. */
+  private static final int FAILED_SNAPSHOTS_BEFORE_REOPEN = 3;
+
+  private final Wire wire;
+  private final Disk disk;
+  private final Consumer<Exception> reopen;
+  private final Scrubber scrubber;
+  private final Poll poll;
+  private CompletableFuture<Void> marking = CompletableFuture.completedFuture(null);
+  private Position marked = Position.NONE;
+  private String snapshottedFor = "";
+  private String problem = "";
+  private long nextRoundMs;
+
+  DiskUpkeep(Wire wire, Disk disk, Consumer<Exception> reopen) {
+    this.wire = wire;
+    this.disk = disk;
+    this.reopen = reopen;
+    scrubber = new Scrubber(wire, disk);
+    poll = new Poll(wire);
+    nextRoundMs = wire.nowMs();
+  }
+
+  /** Whether all the other members have answered that they are caught up and undamaged. */
+  static boolean canSpare(Address self, Set<Address> members, Map<Address, Standing> answers) {
+    return members.stream()
+        .filter(member -> !member.equals(self))
+        .allMatch(
+            member ->
+                answers.get(member) instanceof Standing standing
+                    && standing.role() != Standing.Role.RETURNING
+                    && standing.lost().equals(Position.NONE));
+  }
+
+  /** What is wrong and has yet to be put right, or empty. */
+  String problem() {
+    return problem;
+  }
+
+  void tick(Member member, Set<Address> members) {
+    if (member.caughtUp()) {
+      scrubber.tick();
+    }
+    if (wire.nowMs() < nextRoundMs) {
+      return;
+    }
+    nextRoundMs = wire.nowMs() + ROUND_MS;
+    markLog();
+    if (scrubber.finding() instanceof Scrubber.Finding found) {
+      problem = found.problem() + "; the replica is rebuilt once all other members are sound";
+      if (!found.inTables() && !snapshottedFor.equals(found.problem())) {
+        // The tables may be sound, and a snapshot of them needs nothing that is damaged.
+        snapshottedFor = found.problem();
+        member.snapshotSoon();
+      }
+      if (members.size() > 1 || found.inTables()) {
+        reopenIfSpared(member, members, new Corrupt(found.problem()));
+      }
+    } else if (member.failedSnapshots() >= FAILED_SNAPSHOTS_BEFORE_REOPEN) {
+      problem = "its snapshots fail: " + member.snapshotFailure();
+      reopenIfSpared(member, members, new IOException(problem));
+    } else {
+      problem = "";
+      poll.close();
+    }
+  }
+
+  void take(Envelope answer) {
+    poll.take(answer);
+  }
+
+  /** Completes once it has let go of the disk. */
+  CompletableFuture<Void> close() {
+    return CompletableFuture.allOf(scrubber.close(), marking);
+  }
+
+  private void reopenIfSpared(Member member, Set<Address> members, IOException cause) {
+    boolean spared = canSpare(wire.self(), members, poll.answers());
+    poll.close();
+    if (!spared) {
+      poll.ask(members);
+    } else if (member.engine.holdsOffice() && members.size() > 1) {
+      member.leadership.handOver();
+    } else {
+      reopen.accept(cause);
+    }
+  }
+
+  private void markLog() {
+    if (marking.isDone() && !marked.equals(disk.log.last())) {
+      marked = disk.log.last();
+      marking = CompletableFuture.runAsync(disk::markLog, wire.background());
+    }
+  }
+}

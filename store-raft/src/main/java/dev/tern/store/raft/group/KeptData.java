@@ -1,0 +1,66 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.store.raft.group.guard.Guard;
+import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.log.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Files that a replica has no more use for, but that may be the last copy of something confirmed.
+ * They lie beside the replica's folder, and only an operator deletes them.
+ */
+public final class KeptData {
+  static final String DAMAGED = "damaged";
+
+  private static final Logger LOG = LoggerFactory.getLogger(KeptData.class);
+  private static final String SUFFIX = ".kept";
+
+  private KeptData() {}
+
+  /** Durably moves a replica's folder, or a part of it, to where it is kept. */
+  static void keep(Path replica, Path part) throws IOException {
+    Path kept = Folders.create(replica.resolveSibling(replica.getFileName() + SUFFIX));
+    int number = 0;
+    while (Files.exists(kept.resolve(number + "-" + part.getFileName()))) {
+      number++;
+    }
+    Path target = Files.move(part, kept.resolve(number + "-" + part.getFileName()));
+    Folders.sync(kept);
+    LOG.warn("Keeping {}, since it may be the last copy of what it holds", target);
+  }
+
+  /**
+   * Whether a log may hold confirmed entries that its group, which has a leader in a term, lacks.
+   * Raft and the guard see to it that it cannot, unless an operator has accepted a loss since.
+   */
+  static boolean mayBeLastCopy(Position end, long groupTerm) {
+    return !end.equals(Position.NONE) && Guard.predatesLoss(end, new Position(groupTerm, 0));
+  }
+
+  /** Takes out of a closed replica's folder whatever must not be deleted with it. */
+  public static void keepLastCopies(Path replica, long groupTerm) throws IOException {
+    if (Guard.lossesBefore(groupTerm) > 0) {
+      new Damage(replica).forget(end -> !mayBeLastCopy(end, groupTerm));
+      if (mayBeLastCopy(Disk.furthest(replica), groupTerm)) {
+        keep(replica, replica);
+      }
+    }
+  }
+
+  /** The folders of kept data among a store's replicas. */
+  public static List<Path> folders(Path store) throws IOException {
+    List<Path> folders = new ArrayList<>();
+    for (Path path : Folders.list(store)) {
+      if (path.getFileName().toString().endsWith(SUFFIX) && !Folders.list(path).isEmpty()) {
+        folders.add(path);
+      }
+    }
+    return folders;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tern.store.raft.group.log;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.scrub.UncachedFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/**
+ * A note of how far a log has been fsynced. Without it, damage to the last batch, or a file cut
+ * short, cannot be told from a write that a crash has torn. It is written after the fact and not
+ * synced, so it may lag or be missing. It names only entries that were once fsynced here.
+ */
+final class SyncMark {
+  private static final String FILE = "synced";
+  private static final int POSITION_BYTES = 2 * Long.BYTES;
+
+  private SyncMark() {}
+
+  static Position read(Path folder) throws IOException {
+    Path file = folder.resolve(FILE);
+    ByteBuffer bytes =
+        ByteBuffer.wrap(Files.exists(file) ? UncachedFile.readAll(file) : new byte[0]);
+    if (bytes.limit() != POSITION_BYTES + Integer.BYTES
+        || bytes.getInt(POSITION_BYTES) != checksum(bytes)) {
+      return Position.NONE;
+    }
+    return new Position(bytes.getLong(), bytes.getLong());
+  }
+
+  static void write(Path folder, Position synced) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(POSITION_BYTES + Integer.BYTES);
+    bytes.putLong(synced.term()).putLong(synced.index()).putInt(checksum(bytes)).flip();
+    try (FileChannel file = FileChannel.open(folder.resolve(FILE), CREATE, WRITE)) {
+      file.write(bytes);
+    }
+  }
+
+  /** Before entries are removed on purpose, which would otherwise be taken for damage. */
+  static void erase(Path folder) throws IOException {
+    Files.deleteIfExists(folder.resolve(FILE));
+  }
+
+  private static int checksum(ByteBuffer bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes.slice(0, POSITION_BYTES));
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,230 @@
+package dev.tern.store.raft.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.store.raft.group.LocalGroup.Node;
+import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.scrub.ScrubSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bits that rot: they are found, mended if they can be, and no last copy is ever deleted. */
+@Execution(ExecutionMode.CONCURRENT)
+class DamagedDiskTest {
+  private static final String LEDGER = "machine/ledger";
+
+  @TempDir Path root;
+  private LocalGroup group;
+
+  @BeforeEach
+  void nameNodes() {
+    group = new LocalGroup(root, 3);
+  }
+
+  @AfterEach
+  void stop() {
+    group.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LEDGER, "manifest", "__raft_snapshot_meta"})
+  void aFlippedBitInEachOfTwoSnapshotsAndAnEmptyThirdDiskLoseNothing(String file)
+      throws IOException {
+    fillSnapshots(false);
+    group.cutPower();
+    Folder.flipBit(node(0).folder.snapshot().resolve(file), 20);
+    Folder.flipBit(node(1).folder.snapshot().resolve(file), 60);
+    node(2).folder.wipe();
+
+    group.start();
+
+    group.assertNothingLost(group.nodes);
+  }
+
+  @Test
+  void twoSnapshotsBeyondRepairAreMadeGoodFromTheThird() throws IOException {
+    fillSnapshots(false);
+    group.cutPower();
+    ruin(node(0));
+    ruin(node(1));
+
+    group.start();
+
+    group.assertNothingLost(group.nodes);
+    group.await(() -> group.nodes.stream().noneMatch(DamagedDiskTest::hasDamage));
+    assertThat(KeptData.folders(root)).isEmpty();
+  }
+
+  @Test
+  void flippedBitsInTheLastEntriesOfTwoLogsAreNotTakenForTornWrites() throws IOException {
+    group.start();
+    group.write(10);
+    group.assertNothingLost(group.nodes);
+    List<Long> written = List.copyOf(group.confirmed);
+    group.cutPower();
+    node(0).folder.flipBitIn(Ledger.entry(written.getLast(), 100));
+    node(1).folder.flipBitIn(Ledger.entry(written.get(written.size() - 2), 100));
+    node(2).folder.wipe();
+    Folders.delete(node(0).folder.path().resolve("machine"));
+    Folders.delete(node(1).folder.path().resolve("machine"));
+
+    group.start();
+
+    group.assertNothingLost(group.nodes);
+  }
+
+  @Test
+  void aLastEntryThatIsDamagedEverywhereIsNotDroppedInSilence() throws IOException {
+    group.start();
+    group.assertNothingLost(group.nodes);
+    group.cutPower();
+    for (Node node : group.nodes) {
+      node.folder.flipBitIn(Ledger.entry(group.confirmed.getLast(), 100));
+      Folders.delete(node.folder.path().resolve("machine"));
+      node.start();
+    }
+
+    group.assertWaits("damaged");
+  }
+
+  @Test
+  void aMachineThatIsAllThatIsLeftOfSomeEntriesIsNotDeleted() throws IOException {
+    group.start();
+    group.write(20);
+    group.assertNothingLost(group.nodes);
+    group.cutPower();
+    byte[] state = Files.readAllBytes(node(0).folder.path().resolve(LEDGER));
+    for (Node node : group.nodes) {
+      node.folder.flipBitIn(Ledger.entry(group.confirmed.get(5), 100));
+      node.start();
+    }
+
+    group.assertWaits("damaged");
+
+    assertThat(contents(node(0).folder.path().resolve("damaged"))).contains(state);
+  }
+
+  @Test
+  void theScrubberMendsASnapshotAndATermFileWhileTheReplicaServes() throws IOException {
+    fillSnapshots(true);
+    Node victim = node(0);
+    Ledger serving = victim.ledger;
+    Path snapshot = victim.folder.snapshot();
+    for (Path file :
+        List.of(
+            snapshot.resolve(LEDGER),
+            snapshot.resolve("manifest"),
+            snapshot.resolve("__raft_snapshot_meta"),
+            victim.folder.path().resolve("ballot"))) {
+      long repairs = disk(victim).repairs();
+      Folder.flipBit(file, 10);
+      group.await(() -> disk(victim).repairs() > repairs);
+    }
+    awaitWholePass(victim);
+
+    assertThat(disk(victim).repairs()).isEqualTo(4);
+    assertThat(disk(victim).scrubbedBytes()).isGreaterThan(Files.size(snapshot.resolve(LEDGER)));
+    assertThat(victim.ledger).isSameAs(serving);
+    assertThat(Ballot.storedTerm(victim.folder.path())).isEqualTo(victim.replica.health().term());
+  }
+
+  @Test
+  void theScrubberHasADamagedLogReplacedButOnlyWhenTheGroupCanSpareTheReplica() throws IOException {
+    group.tuning = settings -> settings.withScrub(new ScrubSettings(100, 100 << 20));
+    Node leader = group.start();
+    Node victim = group.others(leader).getFirst();
+    Node away = group.others(leader).getLast();
+    group.write(20);
+    group.assertNothingLost(group.nodes);
+    away.stop();
+
+    victim.folder.flipBitIn(Ledger.entry(group.confirmed.get(5), 100));
+    group.await(() -> disk(victim).problem().contains("of the log is damaged"));
+    Await.ms(3000);
+    group.write(20, List.of(leader, victim));
+    assertThat(disk(victim).rebuilds()).isZero();
+
+    away.start();
+    group.await(() -> disk(victim).rebuilds() == 1 && victim.replica.caughtUp());
+    awaitWholePass(victim);
+    assertThat(disk(victim).problem()).isEmpty();
+    group.assertNothingLost(group.nodes);
+  }
+
+  @Test
+  void theScrubberFindsNothingWrongWithFilesThatComeAndGo() {
+    group.tuning =
+        settings ->
+            settings.withSnapshotLogBytes(64 << 10).withScrub(new ScrubSettings(1, 4 << 20));
+    group.start();
+    group.await(
+        () -> {
+          group.write(200);
+          assertThat(group.nodes).allMatch(node -> disk(node).problem().isEmpty());
+          return group.nodes.stream().allMatch(node -> disk(node).scrubPasses() >= 30);
+        });
+    assertThat(group.nodes).allMatch(node -> disk(node).repairs() + disk(node).failures() == 0);
+  }
+
+  /**
+   * Leaves each replica with a snapshot of several blocks, and a log that no longer starts at 1.
+   */
+  private void fillSnapshots(boolean scrubbing) {
+    ScrubSettings scrub = scrubbing ? new ScrubSettings(100, 100 << 20) : ScrubSettings.DEFAULT;
+    group.tuning = settings -> settings.withSnapshotLogBytes(64 << 10).withScrub(scrub);
+    group.start();
+    for (int round = 0; round < 12; round++) {
+      group.write(400);
+      group.assertNothingLost(group.nodes);
+      Await.ms(100);
+    }
+    Await.ms(500);
+  }
+
+  /** Damages the machine, and two blocks of one stripe of the snapshot. */
+  private static void ruin(Node node) throws IOException {
+    Folder.flipBit(node.folder.snapshot().resolve(LEDGER), 100);
+    Folder.flipBit(node.folder.snapshot().resolve(LEDGER), 5000);
+    Folder.flipBit(node.folder.path().resolve(LEDGER), 100);
+  }
+
+  private void awaitWholePass(Node node) {
+    long passes = disk(node).scrubPasses();
+    group.await(() -> disk(node).scrubPasses() >= passes + 2);
+    Await.ms(1200);
+  }
+
+  private static boolean hasDamage(Node node) {
+    return Files.exists(node.folder.path().resolve("damaged"));
+  }
+
+  private static List<byte[]> contents(Path folder) throws IOException {
+    List<byte[]> contents = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        contents.add(Files.readAllBytes(file));
+      }
+    }
+    return contents;
+  }
+
+  private static DiskHealth disk(Node node) {
+    return node.replica.health().disk();
+  }
+
+  private Node node(int number) {
+    return group.nodes.get(number);
+  }
+}
