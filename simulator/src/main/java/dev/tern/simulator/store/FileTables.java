@@ -51,12 +51,16 @@ final class FileTables implements Tables {
     }
   }
 
-  private void read(Input file) {
+  private static byte[] body(Input file) {
     byte[] body = file.readBytes();
     if (file.readInt() != checksum(body)) {
       throw new Malformed("the checksum is wrong");
     }
-    Input in = new Input(body);
+    return body;
+  }
+
+  private void read(Input file) {
+    Input in = new Input(body(file));
     appliedIndex = in.readLong();
     while (in.remaining() > 0) {
       Rows rows = rows(in.readVarInt());
@@ -138,6 +142,15 @@ final class FileTables implements Tables {
   @Override
   public List<Path> files() {
     return List.of();
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    try {
+      body(new Input(Files.readAllBytes(file)));
+    } catch (Malformed e) {
+      throw new Corrupt(file + " is damaged", e);
+    }
   }
 
   @Override

@@ -5,7 +5,6 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
 import dev.tern.store.raft.group.Machine;
-import dev.tern.store.raft.table.SortedFiles;
 import dev.tern.store.raft.table.Tables;
 import dev.tern.store.raft.table.WholeFolders;
 import java.io.IOException;
@@ -114,7 +113,7 @@ public final class TableMachine implements Machine {
 
   @Override
   public void verify(Path file) throws IOException {
-    SortedFiles.verify(file);
+    open().verify(file);
   }
 
   @Override

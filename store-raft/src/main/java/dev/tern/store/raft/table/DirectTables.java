@@ -84,6 +84,11 @@ public final class DirectTables implements Tables {
   }
 
   @Override
+  public void verify(Path file) throws IOException {
+    SortedFiles.verify(file);
+  }
+
+  @Override
   public void close() {
     rows.close();
     database.close();

@@ -239,6 +239,11 @@ public final class FoldedTables implements Tables {
   }
 
   @Override
+  public void verify(Path file) throws IOException {
+    SortedFiles.verify(file);
+  }
+
+  @Override
   public void close() {
     foldUrgent = true;
     fold.join();

@@ -8,11 +8,11 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
 /** RocksDB's sorted files, read apart from any database and its cache. */
-public final class SortedFiles {
+final class SortedFiles {
   private SortedFiles() {}
 
   /** Checks each block against the checksum that it was written with. Other files pass. */
-  public static void verify(Path file) throws IOException {
+  static void verify(Path file) throws IOException {
     if (!file.toString().endsWith(".sst")) {
       return;
     }

@@ -51,6 +51,9 @@ public interface Tables extends AutoCloseable {
   /** The sorted files in use just now. They never change, but may be deleted at any time. */
   List<Path> files();
 
+  /** Checks one of {@link #files}, or a file of a checkpoint, against its own checksums. */
+  void verify(Path file) throws IOException;
+
   @Override
   void close();
 }
