@@ -171,7 +171,8 @@ public final class Visit implements Peer {
         track.from(),
         track.to(),
         track.except(),
-        track.issuedAtS());
+        track.issuedAtS(),
+        track.laterFrom());
   }
 
   private boolean charge(long ticket, int argumentBytes) {

@@ -168,10 +168,31 @@ public sealed interface CallMessage extends Message {
    * @param issuedAtS no later than any of their receipts was issued; see {@link UpdateReceipt}
    * @param except sorted numbers in the range that have had no tentative answer and are being
    *     retried
+   * @param laterFrom the receipts from this number on are younger, so that time must not be held
+   *     against them. The client asks again once the older ones have ended.
    */
   record Track(
-      int region, ActorId actor, long client, long from, long to, List<Long> except, long issuedAtS)
+      int region,
+      ActorId actor,
+      long client,
+      long from,
+      long to,
+      List<Long> except,
+      long issuedAtS,
+      long laterFrom)
       implements CallMessage {
+    /** For receipts that are all of about one age. */
+    public Track(
+        int region,
+        ActorId actor,
+        long client,
+        long from,
+        long to,
+        List<Long> except,
+        long issuedAtS) {
+      this(region, actor, client, from, to, except, issuedAtS, Long.MAX_VALUE);
+    }
+
     /** Asks for nothing, and says what a call's floor would. */
     public static Track ofFloor(int region, ActorId actor, long client, long floor) {
       return new Track(region, actor, client, floor, floor - 1, List.of(), 0);
@@ -227,7 +248,7 @@ public sealed interface CallMessage extends Message {
         it.actor().write(out.writeByte(3).writeVarLong(it.region()));
         out.writeLong(it.client()).writeVarLong(it.from()).writeVarLong(it.to());
         out.writeList(it.except(), (number, to) -> to.writeVarLong(number));
-        out.writeVarLong(it.issuedAtS());
+        out.writeVarLong(it.issuedAtS()).writeVarLong(it.laterFrom());
       }
       case Await it -> {
         it.question().write(out.writeByte(20).writeLong(it.watch()));
@@ -258,6 +279,7 @@ public sealed interface CallMessage extends Message {
               in.readVarLong(),
               in.readVarLong(),
               in.readList(Input::readVarLong),
+              in.readVarLong(),
               in.readVarLong());
       case 4 -> new Inquiry(in.readVarLong(), UpdateReceipt.read(in));
       case 5 -> new Verdicts(ActorId.read(in), VerdictRun.read(in));

@@ -223,14 +223,7 @@ final class NumberedUpdates {
     /** The host that was last asked for verdicts, and up to which number. */
     @Nullable Address host;
 
-    /**
-     * No open update was accepted before this time; nor any from the mark's number before its time.
-     */
-    long issuedSinceS;
-
-    long markNumber;
-    long markS;
-
+    final IssueTimes issued = new IssueTimes();
     long trackedTo;
     int verdictsSinceFloor;
     long quietMs;
@@ -254,7 +247,7 @@ final class NumberedUpdates {
           NumberedUpdates.this.tentative--;
           close(number);
           CallId id = CallId.numbered(client, number);
-          watched.takeOver(new UpdateReceipt(region, actor, method, id, issuedSinceS), slot);
+          watched.takeOver(new UpdateReceipt(region, actor, method, id, issued.of(number)), slot);
         }
       }
       region = routes.region();
@@ -262,7 +255,6 @@ final class NumberedUpdates {
 
     void await(Update update, UpdateReceipt receipt) {
       long number = update.id.sequence();
-      long issuedAtS = receipt.issuedAtS();
       followRegion();
       if (receipt.region() != region) {
         close(number);
@@ -270,11 +262,11 @@ final class NumberedUpdates {
         return;
       }
       method = receipt.method();
-      if (tentative == 0 || window.first() >= markNumber) {
-        issuedSinceS = tentative == 0 ? issuedAtS : markS;
-        markNumber = window.next();
-        markS = issuedAtS;
+      if (tentative == 0) {
+        issued.clear();
       }
+      issued.forgetBelow(window.first());
+      issued.add(number, receipt.issuedAtS(), number > highestTentative);
       window.replace(number, update.listener);
       highestTentative = Math.max(highestTentative, number);
       NumberedUpdates.this.tentative++;
@@ -330,11 +322,19 @@ final class NumberedUpdates {
       }
       retriedFrom = retried.isEmpty() ? number : retried.getFirst();
       trackedTo = highestTentative;
+      issued.forgetBelow(window.first());
       host =
           courier.post(
               actor.shard(),
               new CallMessage.Track(
-                  region, actor, client, window.first(), trackedTo, retried, issuedSinceS));
+                  region,
+                  actor,
+                  client,
+                  window.first(),
+                  trackedTo,
+                  retried,
+                  issued.earliest(),
+                  issued.laterFrom()));
       expectProgressWithin(thenQuietMs);
     }
 

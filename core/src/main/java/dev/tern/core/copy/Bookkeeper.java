@@ -202,7 +202,8 @@ final class Bookkeeper {
           replayFromArchive(track, account, number);
         }
         break;
-      } else if (shard.backlog() != null) {
+      } else if (shard.backlog() != null
+          || (number >= track.laterFrom() && !wouldBeKept(track, account, number))) {
         break;
       } else {
         run = missing(track, account, archived, number, last);
@@ -242,14 +243,13 @@ final class Bookkeeper {
     long end = start + 1;
     while (end <= last
         && end % VerdictRun.SPAN != 0
+        && end != track.laterFrom()
         && !queued.contains(CallId.numbered(account.client, end))
         && account.holding(end, archived) == null
         && !retried(track, end)) {
       end++;
     }
-    boolean lost =
-        Estate.recent(track.issuedAtS(), shard.clockS())
-            || account.vouchesFor(start, queued.lowest(account.client));
+    boolean lost = wouldBeKept(track, account, start);
     shard.site().stats().add(Stats.Event.UPDATE_LOST, lost ? end - start : 0);
     shard.site().stats().add(Stats.Event.OUTCOME_FORGOTTEN, lost ? 0 : end - start);
     // Unknown is kept too, or an account that has grown since would seem to vouch for them.
@@ -257,6 +257,12 @@ final class Bookkeeper {
         lost ? Kind.LOST : Kind.UNKNOWN,
         CallId.numbered(account.client, start),
         (int) (end - start));
+  }
+
+  /** Whether an update would have a record, had it been journaled. */
+  private boolean wouldBeKept(Track track, Account account, long number) {
+    return Estate.recent(track.issuedAtS(), shard.clockS())
+        || account.vouchesFor(number, queued.lowest(account.client));
   }
 
   private static boolean retried(Track track, long number) {

@@ -11,6 +11,7 @@ import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -90,6 +91,26 @@ final class ReceiptRecordTest {
     assertThat(world.runUntil(() -> scenario.west.is(Standing.LEFT), 60_000)).isTrue();
     world.runForMs(3000);
     assertAlternating(scenario.inEast, calls);
+  }
+
+  @Test
+  void aFreshLossIsRejectedThoughItsClientStillAwaitsAVerdictThatHasExpired() {
+    List<Answer> old = scenario.call(scenario.inWest, append(2));
+    SimProcess client = scenario.inWest.process();
+    Links.Cut away = (from, to) -> from == client || to == client;
+    scenario.cluster.links().add(away);
+    world.runForMs(45 * 60_000);
+    settled(scenario.inEast, append(3));
+    settled(scenario.newClientInWest(), append(4));
+    scenario.cluster.links().remove(away);
+    cutOffStore();
+    List<Answer> fresh = scenario.call(scenario.inWest, append(5));
+    restartWest();
+    world.runForMs(10_000);
+
+    assertThat(old).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.InDoubt.class);
+    assertThat(fresh).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Rejected.class);
+    assertThat(scenario.inquire(scenario.inWest, old)).isInstanceOf(Answer.Invalid.class);
   }
 
   private void assertAlternating(SimClient asker, List<List<Answer>> calls) {
