@@ -31,7 +31,8 @@ since that may be the one with the old disk.
 between hosts are far more, so their connections are checked once, in the handshake. A replica's folder is marked with its store's id too.
 
 **A node stops** if most of its own group 0 belongs to another store, or if another store serves on more nodes than hold its own. One stranger
-is not enough: else a founder that was wiped and founded again by mistake would stop the nodes that have the real data.
+is not enough: else a founder that was wiped and founded again by mistake would stop the nodes that have the real data. The disk of a store of one
+passes its own guard, so it also stops when a store that serves counts it as a member. It learns of that store from the messages that it drops.
 
 **An empty majority waits.** A replica that starts empty is marked so on its disk until it has caught up, since one that restarts half
 filled has forgotten as much as before. A leader's presence does not help: it may have been deposed by the very members that were then wiped.
@@ -65,6 +66,6 @@ We weighed these on paper, and built none of them.
 
 A group of one replica cannot know that its disk was rolled back. Once it has grown, its old disk still says that it is alone. It now waits for
 each node of `store.seeds` to answer or to say that it has no such replica. If the configuration names none, and no later member reaches it within an election
-timeout, it serves old state.
+timeout, it serves old state. So does the disk of an earlier store of one, until it hears from the present one.
 
 If every founder, seed and directory member that a configuration names is empty, `tern init` founds a new cluster. It has other ids, so it cannot mix with the old.

@@ -58,7 +58,7 @@ public final class StoreAdapters {
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException("list at least one store node of the region");
     }
-    Network network = new StampedNetwork(unstamped, identity);
+    Network network = new StampedNetwork(unstamped, identity, _ -> {});
     List<Address> near = StoreSettings.atEndpoint(seeds);
     List<Address> all =
         StoreSettings.atEndpoint(Stream.concat(seeds.stream(), directorySeeds.stream()).toList());

@@ -54,7 +54,7 @@ public final class StoreNode {
     identity =
         new IdentityAgent(
             folder, loop, network, settings, platform.workers()::chore, platform.database());
-    Network stamped = new StampedNetwork(network, identity::store);
+    Network stamped = new StampedNetwork(network, identity::store, identity::heardStranger);
     if (identity.store() != null) {
       run(folder, stamped, settings);
       return;

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,30 @@ class FoundingIT {
         rig.callerOf(former, nodes).attempt((adapters, done) -> adapters.store().fence(1, 1, done));
 
     assertThat(stray).isInstanceOf(Result.Failed.class);
+  }
+
+  @Test
+  void aDiskOfAStoreOfOneStopsOnceTheStoreThatReplacedItSpeaksToIt()
+      throws IOException, InterruptedException {
+    List<Node> alone = nodes.subList(0, 1);
+    Function<Node, StoreSettings> grown =
+        node -> StoreSettings.defaults(node, alone, 1, Rig.addresses(alone), Rig.MEMORY_BYTES);
+    Node first = alone.getFirst();
+    rig.start(grown.apply(first));
+    rig.awaitReady();
+    rig.stop(first);
+    Path shelf = Files.move(rig.folder(first), root.resolve("shelf"));
+    rig.forgetFounding(alone);
+    nodes.forEach(node -> rig.start(grown.apply(node)));
+    rig.eventually("three replicas", () -> rig.serving("shards-0").size() == 3);
+    Thread.sleep(3000); // The last newcomer has caught up a moment before it becomes a member.
+
+    rig.stop(first);
+    rig.wipe(first);
+    Files.move(shelf, rig.folder(first));
+    rig.restart(first);
+
+    assertThat(Rig.await(rig.store(first).identity().mismatch())).contains("from another cluster");
   }
 
   @Test

@@ -58,6 +58,22 @@ record AdoptionRules(Address self, NodeIdentity own, Map<Address, NodeIdentity> 
         .findFirst();
   }
 
+  /**
+   * A store of several nodes that serves and counts this node as a member, though this disk is of a
+   * store of one. That one passes its own guard, so its serving proves nothing.
+   */
+  Optional<StoreIdentity> claimant() {
+    if (!own.replicas().members().equals(List.of(self))) {
+      return Optional.empty();
+    }
+    return neighbours.values().stream()
+        .filter(node -> node.replicas().serving() && node.replicas().members().contains(self))
+        .map(NodeIdentity::store)
+        .filter(Objects::nonNull)
+        .filter(other -> !other.equals(own.store()))
+        .findFirst();
+  }
+
   /** Whether the store has passed the guard on this node or on a neighbour. */
   boolean serves(StoreIdentity store) {
     return holders(store).anyMatch(node -> node.replicas().serving());

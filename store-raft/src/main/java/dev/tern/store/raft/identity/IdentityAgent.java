@@ -56,6 +56,7 @@ public final class IdentityAgent {
 
   private boolean busy;
   private boolean confirmed;
+  private long strangerHeardAtMs;
   private @Nullable String refusal;
   private long lossAcceptedUntilMs = Long.MIN_VALUE;
   private volatile DiskIdentity disk;
@@ -94,6 +95,7 @@ public final class IdentityAgent {
     }
     poll = new IdentityPoll(loop, network, settings);
     startedAtMs = loop.millis();
+    strangerHeardAtMs = startedAtMs - EAGER_FOR_MS;
     network.listen(Protocol.IDENTITY, this::receive);
     round = loop.scheduleMs(0, this::round);
   }
@@ -151,6 +153,17 @@ public final class IdentityAgent {
         .toList();
   }
 
+  /**
+   * On the loop: a node of another store counts on this address. That may be all that tells the
+   * disk of a store of one node that it has been replaced.
+   */
+  public void heardStranger(Peer from) {
+    if (store() != null && loop.millis() - strangerHeardAtMs >= SLOW_ROUND_MS) {
+      strangerHeardAtMs = loop.millis();
+      poll.askForMembers(from);
+    }
+  }
+
   /** On the loop: stops asking. */
   public void stop() {
     round.cancel();
@@ -160,7 +173,8 @@ public final class IdentityAgent {
     boolean eager = loop.millis() - startedAtMs < EAGER_FOR_MS;
     round = loop.scheduleMs(eager ? ROUND_MS : SLOW_ROUND_MS, this::round);
     ReplicaSummary summary = replicas.get();
-    if (!mismatch.isDone() && (!confirmed || summary.asking())) {
+    boolean challenged = loop.millis() - strangerHeardAtMs < EAGER_FOR_MS;
+    if (!mismatch.isDone() && (!confirmed || challenged || summary.asking())) {
       poll.meet(summary.members());
       boolean mayFound = settings.founders().getFirst().address().equals(settings.self().address());
       poll.ask(mayFound && store() == null);
@@ -194,7 +208,7 @@ public final class IdentityAgent {
     AdoptionRules rules = new AdoptionRules(settings.self().address(), own(), poll.neighbours());
     if (store() instanceof StoreIdentity store) {
       confirmed = confirmed || rules.serves(store);
-      if (rules.successor().orElse(null) instanceof StoreIdentity other) {
+      if (rules.successor().or(rules::claimant).orElse(null) instanceof StoreIdentity other) {
         refuse(
             "%s belongs to %s, but %s belong to %s. This disk is from another cluster, or from before the region left and joined again. Give the node its own disk, or move this data folder away to start empty and catch up"
                 .formatted(folder, store, rules.holdersOf(other), other));

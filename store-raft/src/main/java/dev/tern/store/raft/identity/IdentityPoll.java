@@ -3,6 +3,7 @@ package dev.tern.store.raft.identity;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
 import dev.tern.store.raft.StoreSettings;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -49,11 +50,18 @@ final class IdentityPoll {
     }
   }
 
+  /** Asks a node whose address is not known, only to learn whom else to ask. */
+  void askForMembers(Peer stranger) {
+    stranger.send(new IdentityMessage.Who(run, loop.millis(), self));
+  }
+
   void take(IdentityMessage.IAm answer) {
     IdentityMessage.Who question = answer.question();
     Heard last = heard.get(question.whom());
     if (question.run() == run && (last == null || question.askedAtMs() >= last.askedAtMs())) {
-      heard.put(question.whom(), new Heard(answer.node(), question.askedAtMs()));
+      if (!question.whom().equals(self)) {
+        heard.put(question.whom(), new Heard(answer.node(), question.askedAtMs()));
+      }
       meet(answer.node().replicas().members());
     }
   }

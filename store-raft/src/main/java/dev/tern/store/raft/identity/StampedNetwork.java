@@ -53,8 +53,14 @@ public final class StampedNetwork implements Network {
 
   private final Network network;
   private final Supplier<@Nullable StoreIdentity> identity;
+  private final Consumer<Peer> onStranger;
 
-  public StampedNetwork(Network network, Supplier<@Nullable StoreIdentity> identity) {
+  /**
+   * @param onStranger hears who sent each message that is dropped
+   */
+  public StampedNetwork(
+      Network network, Supplier<@Nullable StoreIdentity> identity, Consumer<Peer> onStranger) {
+    this.onStranger = onStranger;
     this.network = network;
     this.identity = identity;
   }
@@ -71,6 +77,8 @@ public final class StampedNetwork implements Network {
         (from, message) -> {
           if (isOurs(message.readLong(), message.readString(), message.readLong())) {
             receiver.receive(new StampingPeer(from, identity), message);
+          } else {
+            onStranger.accept(from);
           }
         });
   }
