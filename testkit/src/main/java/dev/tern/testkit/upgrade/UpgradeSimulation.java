@@ -116,6 +116,10 @@ public final class UpgradeSimulation {
     Catalog build = startedOn.get(node.name());
     if (node.ready()) {
       servedWith.put(node.name(), build);
+      if (!cluster.directory().topology().schemas().includes(build.schema())) {
+        throw new Violation(
+            "SchemaIsRecorded", node.name() + " serves a build that is not recorded");
+      }
     } else if (!node.process().alive() && !node.refusal().isEmpty()) {
       world.count(
           "upgrade: refused "
