@@ -1,0 +1,69 @@
+# Schemas: a stored name never changes, and a save can be read
+
+Two ways to lose an actor were found together. Renaming the field `gold` and upgrading turned 10,000 gold into a confirmed 100,
+because nothing knew what had been deployed before. And a state could be written, and confirmed, that its own build could not
+read. [actors.md](../docs/actors.md#changing-a-class-that-is-in-use) and [upgrades.md](../docs/operating/upgrades.md) give the rules.
+This page gives the reasons. Only the cost of reading back was measured. The other options were weighed, and not built.
+
+## Renaming changes no byte
+
+`@RenamedFrom("gold")` could have meant "read `gold`, and write `coins`". But while two builds run, an old node would then find no
+`gold`, start it from its initial value, and carry `coins` along unread. The actor would hold two purses, and no later build could tell
+which was right. So the annotation gives the name that is *stored*, for good. The same goes for updates, constants and types.
+It needs no migration, and no rule about which build may touch an actor first.
+
+A widened number has to be stored wider. So reading converts in both directions, and a narrow build refuses only an actor whose
+value does not fit. Arguments have no tags, which is why a bare parameter cannot be widened.
+
+A dropped field is carried and not erased, because an old node that is still using it would start it afresh.
+
+## The record is the latest schema, and it lives in the topology
+
+The topology was already all that the record had to be: installed one version at a time by the directory, kept in each region's own
+store, passed to every host, and written into each backup. A record in each region would have let two regions admit builds that
+contradict each other, and actors move between them.
+
+Keeping every schema would have made the topology grow with each release. Instead a drop must stay in the source, as a reserved
+number does in Protocol Buffers. Then each schema accounts for all before it, and only the latest is kept, with the fingerprints of the others.
+Every update is recorded, because any may be named by a letter. Tern does not find out which are, so removing one that nothing names
+takes a `@Dropped` as well. The price of the topology is that Java clients, which are sent it for routing, could read the names in it.
+
+## Going back, and merely restarting
+
+A build that lacks a field is either careless or earlier. The fingerprints tell which: a schema that was admitted before may lack
+what it can carry. So taking out exactly what the last release added counts as going back. Nothing is lost by that, and the
+next new schema is still judged against the latest.
+
+An earlier build that could not read newer data is refused. Taken alone, that rule would keep a region from restarting in the middle
+of an upgrade, if another region had just widened a number. So a node's data folder remembers its last build, and a restart
+on it is always admitted. That is no worse than the node having run on: it refuses the actors that it cannot read.
+
+A type is dropped by leaving an empty class, and not by a list somewhere else. Handovers, leaves and letters all need the type
+to exist, and with an empty class they needed no new case.
+
+## What the tests found
+
+The test of a dropped update failed at first, for another reason than the drop. A shard looked for reminders only if its build had an
+update that could set one. So a build without any never fired those of its predecessor. The record now says whether any build could.
+
+The first seeds did not notice a node that served before its schema was recorded: 40 of 40 passed with that bug planted, since they
+ended on the first build, which could read all that the others wrote. They now check that each node that serves is in the record.
+
+## Reading a save back
+
+Whether a state can be read is known only by reading it, if reading runs the application's code. Most actors have no such code, and
+the compiler can see that (`ReadBackProof`). Every actor of the sample and of the bench is proved, and only the others pay.
+
+The times below are for loading an actor, updating it and encoding it through `LiveState`. The state is a list of records, which in the
+second case have a constructor that checks a component. Each figure is the best of seven JVMs, with their median in brackets, in µs of the
+thread's CPU time. Old and new ran in turn. **The machine had a load of 60 on 32 cores**, and runs of one kind differed by up to 80%.
+
+| state | before | after |
+| --- | --- | --- |
+| 20 records, proved | 0.73 (0.81) | 0.82 (0.94) |
+| 20 records, read back | 0.73 (1.05) | 1.18 (1.24) |
+| 2,000 records, proved | 65 (69) | 68 (73) |
+| 2,000 records, read back | 69 (78) | 107 (160) |
+
+Reading back costs one more decoding for each save, and not for each update. A proved type does no such work. Its rise of 4 to 12% in the best runs
+is within the noise, but may be real: each field now asks whether its numbers must be converted.
