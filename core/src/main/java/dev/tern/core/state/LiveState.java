@@ -130,9 +130,13 @@ public final class LiveState {
     return taken;
   }
 
-  /** Whether the update names a method that only another build has. */
+  /** Whether the update is one that only another build has. */
   public boolean lacks(Update update) {
-    return type.method(update.method()) == null && !type.hasDropped(update.method());
+    return !isUpdate(update.method()) && !type.hasDropped(update.method());
+  }
+
+  private boolean isUpdate(int method) {
+    return type.method(method) instanceof ActorMethod it && it.kind() == ActorMethod.Kind.UPDATE;
   }
 
   public long version() {
@@ -356,8 +360,10 @@ public final class LiveState {
     }
     if (turn.method() == Update.DELETE) {
       context.delete();
-    } else {
+    } else if (isUpdate(turn.method())) {
       type.invoke(target, turn.method(), turn.arguments(), context, scratch);
+    } else {
+      throw new Malformed("this build of " + type.name() + " has no such update");
     }
     if (context.deletes()) {
       type.onDelete(target, context);

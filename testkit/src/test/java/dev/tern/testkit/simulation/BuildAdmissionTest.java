@@ -236,6 +236,31 @@ final class BuildAdmissionTest {
     assertThat(result(heard.getLast())).isEqualTo(2);
   }
 
+  @Test
+  void anUpdateThatItsSequencersBuildHasAsAQueryWaitsAndIsNotConfirmedUnapplied() {
+    ActorType<?> old =
+        CompiledActors.type(
+            "Hall",
+            Instances.MULTI,
+            "long n; @Update void open() {} @Query long next() { return n; }");
+    ActorType<?> later =
+        CompiledActors.type(
+            "Hall",
+            Instances.MULTI,
+            "long n; @Update void open() {} @Update long next() { return ++n; }");
+    restart(new Catalog(List.of(first, old)), cluster.nodes());
+    call(inEast, CompiledActors.request(old, "h", "open", new Output()));
+    world.runForMs(3000);
+    restart(new Catalog(List.of(first, later)), west.nodes());
+    List<Answer> heard = new ArrayList<>();
+    inWest.caller().call(CompiledActors.request(later, "h", "next", new Output()), heard::add);
+    world.runForMs(3000);
+
+    restart(new Catalog(List.of(first, later)), east.nodes());
+
+    assertThat(result(heard.getLast())).isEqualTo(1);
+  }
+
   private void restart(Catalog build, List<SimNode> nodes) {
     cluster.deploy(build);
     nodes.forEach(SimNode::crash);
