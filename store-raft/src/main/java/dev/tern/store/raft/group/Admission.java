@@ -31,6 +31,7 @@ final class Admission {
   private long neededAtMs;
   private boolean foundLeaderless;
   private Verdict.@Nullable Admit admitted;
+  private boolean newcomer;
   private boolean mayElect;
   private boolean reachedMark;
   private volatile String waitingFor = "asking the other members for the term";
@@ -145,6 +146,10 @@ final class Admission {
       poll.ask(contacts);
     } else {
       foundLeaderless = false;
+      newcomer =
+          !verdict.leaderless()
+              && poll.answers().values().stream()
+                  .noneMatch(answer -> answer.roster().everyone().contains(wire.self()));
       poll.close();
       admit(verdict);
     }
@@ -166,6 +171,11 @@ final class Admission {
     if (first) {
       onAdmit.accept(verdict);
     }
+  }
+
+  /** Whether the group has a leader and counted on this node for nothing when it was admitted. */
+  boolean isNewcomer() {
+    return newcomer;
   }
 
   /** Whether the log again holds all that the replica may once have acknowledged. */

@@ -6,6 +6,7 @@ import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Roster;
 import dev.tern.store.raft.group.guard.Standing;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,7 @@ final class Elections {
   private final Engine engine;
   private final Admission admission;
   private final Patience patience;
+  private final LongPredicate mayEnterTerm;
   private final Poll poll;
   private @Nullable Address leader;
   private long leaderTerm;
@@ -39,7 +41,9 @@ final class Elections {
       Engine engine,
       Admission admission,
       Patience patience,
-      boolean leaderExpected) {
+      boolean leaderExpected,
+      LongPredicate mayEnterTerm) {
+    this.mayEnterTerm = mayEnterTerm;
     this.patience = patience;
     this.wire = wire;
     this.disk = disk;
@@ -145,7 +149,9 @@ final class Elections {
     if (supported && !engine.holdsOffice()) {
       long ownTerm = disk.ballot.getTerm();
       long highestTerm = answers.values().stream().mapToLong(Standing::term).max().orElse(0);
-      step(wire.self(), () -> engine.stand(ownTerm, highestTerm));
+      if (mayEnterTerm.test(Math.max(ownTerm, highestTerm))) {
+        step(wire.self(), () -> engine.stand(ownTerm, highestTerm));
+      }
     }
   }
 

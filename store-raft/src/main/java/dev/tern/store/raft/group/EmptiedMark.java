@@ -4,6 +4,7 @@ import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 
 /**
  * Says that a replica began on an empty disk and has not caught up since. It is a file, since a
@@ -11,10 +12,12 @@ import java.nio.file.Path;
  */
 final class EmptiedMark {
   private static final String NAME = "emptied";
+  private static final String NEWCOMER = "newcomer";
 
   private final Path folder;
   private final Path file;
   private final boolean set;
+  private final boolean excused;
 
   /**
    * @param emptiedNow whether the disk has just been found empty, and is not a founder's first
@@ -22,11 +25,12 @@ final class EmptiedMark {
   EmptiedMark(Path folder, boolean emptiedNow) throws IOException {
     this.folder = folder;
     file = folder.resolve(NAME);
-    if (emptiedNow) {
+    if (emptiedNow && !Files.exists(folder.resolve(NEWCOMER))) {
       Files.write(file, new byte[0]);
       Folders.sync(folder);
     }
     set = Files.exists(file);
+    excused = Files.exists(folder.resolve(NEWCOMER));
   }
 
   /** Unless the disk can say that it is not. */
@@ -39,8 +43,19 @@ final class EmptiedMark {
     return set;
   }
 
+  boolean wasExcused() {
+    return excused;
+  }
+
+  /** Turns the mark into a note that this replica is empty because it was never a member. */
+  void excuse() throws IOException {
+    Files.move(file, folder.resolve(NEWCOMER), StandardCopyOption.ATOMIC_MOVE);
+    Folders.sync(folder);
+  }
+
   void clear() throws IOException {
     Files.deleteIfExists(file);
+    Files.deleteIfExists(folder.resolve(NEWCOMER));
     Folders.sync(folder);
   }
 }

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.error.RaftError;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Envelope.Kind;
+import dev.tern.store.raft.group.guard.Guard;
 import dev.tern.store.raft.group.guard.Verdict;
 import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
@@ -38,6 +39,8 @@ final class Member {
   private final Callee callee;
   private long catchUpIndex = Long.MAX_VALUE;
   private boolean caughtUp;
+  private final Runnable onOutdated;
+  private boolean outdated;
   private final SnapshotSchedule schedule;
   private long snapshotNotBeforeMs = Long.MIN_VALUE;
   private boolean snapshotWanted;
@@ -56,10 +59,14 @@ final class Member {
     this.disk = disk;
     this.admission = admission;
     this.verdict = verdict;
+    onOutdated =
+        () -> onFailure.accept(new IOException("a loss was accepted while this replica ran"));
     applier = new Applier(wire, disk, onFailure, onProgress);
     engine = new Engine(jraftId, wire, disk, applier);
     patience = new Patience(wire.loop(), wire.timeoutMs(), wire.tickMs());
-    elections = new Elections(wire, disk, engine, admission, patience, !verdict.leaderless());
+    elections =
+        new Elections(
+            wire, disk, engine, admission, patience, !verdict.leaderless(), this::mayEnter);
     callee = new Callee(wire, disk.ballot, engine.node, admission, elections);
     leadership = new Leadership(wire, disk, engine);
     proposals = new Proposals(wire.loop(), engine.node, elections::leader);
@@ -113,7 +120,23 @@ final class Member {
     proposals.flush();
   }
 
+  /**
+   * Whether this run may take part in a term. If a loss has been accepted since it was admitted,
+   * its log and its machine may hold what was given up, so it ends, and the next run asks the
+   * guard.
+   */
+  private boolean mayEnter(long term) {
+    if (!outdated && Guard.lossesBefore(term) > Guard.lossesBefore(verdict.term())) {
+      outdated = true;
+      onOutdated.run();
+    }
+    return !outdated;
+  }
+
   void receive(Envelope envelope) {
+    if (!mayEnter(disk.ballot.getTerm())) {
+      return;
+    }
     switch (envelope.kind()) {
       case APPEND -> callee.append(envelope);
       case VOTE -> callee.vote(envelope);

@@ -57,6 +57,7 @@ final class Run {
   private @Nullable Member member;
   private @Nullable EmptiedMark emptied;
   private @Nullable DiskUpkeep upkeep;
+  private boolean hasForgotten;
   private boolean forgettingDamage;
   private boolean closed;
 
@@ -80,7 +81,8 @@ final class Run {
   }
 
   private void ask(Disk disk, EmptiedMark mark, boolean mayFound) {
-    emptied = mark.wasSet() ? mark : null;
+    emptied = mark.wasSet() || mark.wasExcused() ? mark : null;
+    hasForgotten = mark.wasSet();
     Supplier<Standing> own = () -> standing(disk, false);
     Admission admission = new Admission(wire, disk, mayFound, own, this::admit);
     opened = new Opened(disk, admission);
@@ -111,6 +113,11 @@ final class Run {
       LOG.warn("By an operator's word, group {} gives up all after {}", name(), verdict.mark());
     }
     LOG.info("Group {} resumes in term {}, at {} or later", name(), verdict.term(), verdict.mark());
+    if (hasForgotten && admission.isNewcomer() && emptied instanceof EmptiedMark mark) {
+      // Before JRaft starts, for its leader makes a member of whoever first answers an append.
+      hasForgotten = false;
+      then(mark::excuse);
+    }
     Member admitted =
         new Member(jraftId, wire, disk, admission, verdict, this::fail, this::progress);
     starting = admitted;
@@ -197,7 +204,7 @@ final class Run {
         term,
         log,
         disk.damage.lost(),
-        emptied != null && role == Role.RETURNING,
+        hasForgotten && role == Role.RETURNING,
         roster(),
         owner.declaredGone(),
         owner.lossAccepted(),
@@ -225,6 +232,7 @@ final class Run {
     admission.tick(member != null && member.elections.leader() != null);
     if (emptied instanceof EmptiedMark mark && admission.isVoter()) {
       emptied = null;
+      hasForgotten = false;
       then(mark::clear);
     }
     if (member != null && upkeep != null) {

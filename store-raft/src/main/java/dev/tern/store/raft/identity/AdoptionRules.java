@@ -50,6 +50,8 @@ record AdoptionRules(Address self, NodeIdentity own, Map<Address, NodeIdentity> 
     }
     return stores()
         .filter(other -> !other.equals(mine) && other.fixed().region().equals(self.region()))
+        // The members as this node knows them may be out of date, so they are not enough.
+        .filter(other -> holders(other).count() > holders(mine).count() || serves(other))
         .filter(
             other ->
                 (serves(other) && keepers(other) > keepers(mine))

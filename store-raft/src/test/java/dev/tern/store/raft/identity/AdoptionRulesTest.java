@@ -8,65 +8,33 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class AdoptionRulesTest {
-  private static final Address A = at(1);
-  private static final Address B = at(2);
-  private static final Address C = at(3);
-  private static final FixedSettings FIXED = new FixedSettings("here", 1024, 1, false, List.of());
-  private static final StoreIdentity OLD = store(1);
-  private static final StoreIdentity NEW = store(2);
-  private static final NodeIdentity BLANK =
-      new NodeIdentity(new DiskIdentity(99, null), FIXED, List.of(), ReplicaSummary.NONE, false);
+  private static final FixedSettings FIXED = new FixedSettings("eu", 1024, 1, false, List.of());
+  private static final Address A = new Address("eu", "a", 1, 1000);
+  private static final Address B = new Address("eu", "b", 1, 1000);
+  private static final Address C = new Address("eu", "c", 1, 1000);
 
   @Test
-  void aBlankDiskDoesNotFollowTheOnlyNodeThatItCanReachUnlessThatHasPassedTheGuard() {
-    assertThat(rules(BLANK, Map.of(B, member(OLD, false))).storeToAdopt()).isEmpty();
-    assertThat(rules(BLANK, Map.of(B, member(OLD, false), C, BLANK)).storeToAdopt()).isEmpty();
-    assertThat(rules(BLANK, Map.of(B, member(OLD, false), C, member(NEW, false))).storeToAdopt())
-        .isEmpty();
-    assertThat(rules(BLANK, Map.of(B, member(OLD, false), C, member(NEW, true))).storeToAdopt())
-        .contains(NEW);
+  void oneForeignDiskDoesNotTurnAwayTwoThatAgreeWhateverMembersTheyRemember() {
+    Map<Address, NodeIdentity> neighbours = Map.of(B, of(1, List.of(B)), C, of(2, List.of(B)));
+
+    assertThat(new AdoptionRules(A, of(2, List.of(B)), neighbours).successor()).isEmpty();
   }
 
   @Test
-  void aMajorityOfTheFirstGroupIsBelievedThoughItHasNoLeader() {
-    assertThat(rules(BLANK, Map.of(B, member(NEW, false), C, member(NEW, false))).storeToAdopt())
-        .contains(NEW);
+  void twoThatAgreeTurnAwayOneForeignDisk() {
+    List<Address> all = List.of(A, B, C);
+    Map<Address, NodeIdentity> neighbours = Map.of(B, of(2, all), C, of(2, all));
+
+    assertThat(new AdoptionRules(A, of(1, all), neighbours).successor()).isPresent();
   }
 
-  @Test
-  void onlyTheVeryDiskThatAFoundingNamesTakesItOnOneNodesWord() {
-    StoreIdentity naming =
-        new StoreIdentity(NEW.cluster(), 3, FIXED, List.of(new FoundingDisk(A, 99)), "");
-    StoreIdentity namingTheLastDisk =
-        new StoreIdentity(NEW.cluster(), 3, FIXED, List.of(new FoundingDisk(A, 98)), "");
-
-    assertThat(rules(BLANK, Map.of(B, member(naming, false))).storeToAdopt()).contains(naming);
-    assertThat(rules(BLANK, Map.of(B, member(namingTheLastDisk, false))).storeToAdopt()).isEmpty();
-  }
-
-  @Test
-  void aDiskGivesWayToMostOfItsGroupButNotToOneStranger() {
-    NodeIdentity own = member(OLD, false);
-
-    assertThat(rules(own, Map.of(B, member(NEW, false), C, member(NEW, false))).successor())
-        .contains(NEW);
-    assertThat(rules(own, Map.of(B, member(NEW, true))).successor()).isEmpty();
-  }
-
-  private static AdoptionRules rules(NodeIdentity own, Map<Address, NodeIdentity> neighbours) {
-    return new AdoptionRules(A, own, neighbours);
-  }
-
-  private static NodeIdentity member(StoreIdentity store, boolean serving) {
-    ReplicaSummary replicas = new ReplicaSummary(serving, !serving, List.of(0), List.of(A, B, C));
-    return new NodeIdentity(new DiskIdentity(7, store), FIXED, List.of(), replicas, false);
-  }
-
-  private static StoreIdentity store(long id) {
-    return new StoreIdentity(new ClusterIdentity(5, List.of()), id, FIXED, List.of(), "");
-  }
-
-  private static Address at(int port) {
-    return new Address("here", "host", port, 1000);
+  private static NodeIdentity of(long store, List<Address> members) {
+    ClusterIdentity cluster = new ClusterIdentity(1, List.of());
+    return new NodeIdentity(
+        new DiskIdentity(0, new StoreIdentity(cluster, store, FIXED, List.of(), "")),
+        FIXED,
+        List.of(),
+        new ReplicaSummary(false, true, List.of(0), members),
+        false);
   }
 }

@@ -45,6 +45,16 @@ class RegionPlannerTest {
   }
 
   @Test
+  void leavesLoneReplicasWhereTheyAre() {
+    found(1, 4);
+    live.add(node(1));
+
+    runSeconds(30);
+
+    assertThat(moves).isZero();
+  }
+
+  @Test
   void spreadsLeaders() {
     found(3, 9);
 

@@ -68,6 +68,13 @@ public record Guard(Address self, Roster founders) {
     if (silent.isEmpty()) {
       Verdict loss = emptyMajority(roster, answers);
       loss = loss != null || led ? loss : damagedMajority(roster, answers, mark);
+      Standing best =
+          answers.values().stream().max(Comparator.comparing(Standing::log)).orElse(own);
+      if (!led && !best.log().reaches(mark) && best.roster().isKnown()) {
+        // The best log is on a node that is no member and cannot lead, so nobody could reach it.
+        admit = new Verdict.Admit(admit.term(), best.log(), roster, true);
+        loss = loss != null ? loss : missedChange(roster, best.roster(), mark);
+      }
       return loss == null ? admit : unlessAccepted(loss, admit, answers);
     }
     Predicate<Address> remembers =
@@ -107,6 +114,20 @@ public record Guard(Address self, Roster founders) {
         empty
             + " came back empty, and the other members may lack confirmed updates: put those disks"
             + " back, or run 'tern accept-loss' to go on without what only they held");
+  }
+
+  /**
+   * Each entry since a change began is committed on a majority of the new members. If none of them
+   * has even heard of the change, they have lost entries. Otherwise they lack only uncommitted
+   * ones.
+   */
+  private static @Nullable Verdict missedChange(Roster newest, Roster ofMembers, Position mark) {
+    if (Set.copyOf(newest.members()).equals(Set.copyOf(ofMembers.members()))) {
+      return null;
+    }
+    return new Verdict.Wait(
+        "only a node that has left the group holds %s: put the disks of %s back, or run 'tern accept-loss' to go on without it"
+            .formatted(mark, newest.members()));
   }
 
   /**

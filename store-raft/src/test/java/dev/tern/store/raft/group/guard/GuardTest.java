@@ -153,6 +153,22 @@ class GuardTest {
         .isInstanceOf(Verdict.Mend.class);
   }
 
+  @Test
+  void theMarkIsOneThatAMemberHasWhenTheBestLogHasLeftTheGroup() {
+    Roster after = Roster.of(List.of(A, B, D));
+    Standing joint = says(RETURNING, 4, 80, new Roster(after.members(), THREE.members()));
+    Standing leaver = says(RETURNING, 4, 81, after);
+    Standing unaware = says(RETURNING, 4, 70, THREE);
+
+    assertThat(guard.weigh(joint, Map.of(B, joint, C, leaver, D, joint), false))
+        .isEqualTo(new Verdict.Admit(4, joint.log(), after, true));
+    assertThat(guard.weigh(unaware, Map.of(B, unaware, C, leaver, D, unaware), false))
+        .isInstanceOf(Verdict.Wait.class);
+    assertThat(guard.weigh(EMPTY, Map.of(B, accepting(unaware), C, leaver, D, EMPTY), false))
+        .isInstanceOfSatisfying(
+            Verdict.Admit.class, admit -> assertThat(admit.mark()).isEqualTo(unaware.log()));
+  }
+
   private static Standing accepting(Standing it) {
     return new Standing(
         it.role(),
