@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** What a seed of {@code tern sim} simulates. Its number decides, unless a kind is asked for. */
 public enum SeedKind {
   /** The replicated store, with its founding, its guard and its placement, on failing disks. */
-  STORE(0, StoreSimulation::run),
+  STORE(4, StoreSimulation::run),
 
   /** Calls, watches and letters under faults, joins and leaves. It has all the other seeds. */
   CALLS(0, SeedKind::calls),

@@ -188,6 +188,7 @@ final class LeaderTerm {
           }
         });
     node.noteMembers();
+    node.library.onDelicateStep().run();
     replicate();
   }
 

@@ -8,8 +8,13 @@ import dev.tern.testkit.world.World;
 import java.nio.file.FileSystem;
 import java.util.concurrent.Executor;
 
-/** The Raft library of one simulated process. */
-public record SimRaft(World world, Loop loop, SimThreads threads, FileSystem files)
+/**
+ * The Raft library of one simulated process.
+ *
+ * @param onDelicateStep told of each step after which a crash is rare and hard to bear
+ */
+public record SimRaft(
+    World world, Loop loop, SimThreads threads, FileSystem files, Runnable onDelicateStep)
     implements RaftLibrary {
   @Override
   public String register(String group, Loop replicaLoop, Executor background) {

@@ -220,6 +220,7 @@ final class SnapshotFolders {
     }
     download = null;
     loading = true;
+    node.library.onDelicateStep().run();
     node.machine.tell(
         _ -> {
           boolean loaded = load(meta);

@@ -6,9 +6,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** What can happen to a machine's disk. */
 final class DiskFaults {
+  private static final int LAST_BATCH_BYTES = 400;
+
   private final StoreCluster cluster;
   private final World world;
   private final Map<StoreMachine, List<SimDisk>> copies = new HashMap<>();
@@ -41,16 +44,32 @@ final class DiskFaults {
 
   /** Flips a bit or a few, in any files. */
   void damage(StoreMachine machine) {
+    damage(machine, 0);
+  }
+
+  /**
+   * Spares the end of each log file. Damage to a log's last batch looks like a write that a crash
+   * tore, so on a majority of disks it is a loss that nothing can notice.
+   */
+  void damageBeforeTheEnd(StoreMachine machine) {
+    damage(machine, LAST_BATCH_BYTES);
+  }
+
+  private void damage(StoreMachine machine, int sparedLogBytes) {
     note(machine, "came back damaged");
-    List<Map.Entry<String, byte[]>> files =
-        machine.disk.files().entrySet().stream()
-            .filter(it -> usedBytes(it.getValue()) > 0)
-            .toList();
-    for (int left = world.random().nextInt(1, 4); left > 0 && !files.isEmpty(); left--) {
-      Map.Entry<String, byte[]> file = cluster.any(files);
-      int bit = world.random().nextInt(8 * Math.max(1, usedBytes(file.getValue())));
-      world.trace(() -> "  bit " + bit + " of " + file.getKey());
-      machine.disk.flip(file.getKey(), bit);
+    Map<String, Integer> targets = new TreeMap<>();
+    machine
+        .disk
+        .files()
+        .forEach(
+            (path, file) ->
+                targets.put(path, usedBytes(file) - (path.endsWith(".log") ? sparedLogBytes : 0)));
+    targets.values().removeIf(bytes -> bytes <= 0);
+    for (int left = world.random().nextInt(1, 5); left > 0 && !targets.isEmpty(); left--) {
+      String path = cluster.any(List.copyOf(targets.keySet()));
+      int bit = world.random().nextInt(8 * targets.get(path));
+      world.trace(() -> "  bit " + bit + " of " + path);
+      machine.disk.flip(path, bit);
     }
   }
 

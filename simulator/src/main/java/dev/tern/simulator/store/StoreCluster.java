@@ -8,12 +8,18 @@ import dev.tern.store.raft.wire.GroupView;
 import dev.tern.testkit.world.Internet;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,15 +53,18 @@ final class StoreCluster {
   /** Whether the clients are holding still. */
   boolean quiet;
 
+  /** Told when a machine appends a list of members, or has just fetched a snapshot. */
+  Consumer<StoreMachine> onDelicateStep = _ -> {};
+
   private final Map<String, Long> confirmedAskedNanos = new HashMap<>();
   private List<StoreSettings.Node> founders = List.of();
   private List<Address> directoryFounders = List.of();
   private int machinesMade;
 
-  StoreCluster(World world, StoreLog log) {
+  StoreCluster(World world, StoreLog log, StoreShape shape) {
     this.world = world;
     this.log = log;
-    shape = StoreShape.draw(world.random());
+    this.shape = shape;
     links = new Links(world);
     internet = new Internet(world, links);
     if (shape.otherRegions()) {
@@ -160,6 +169,32 @@ final class StoreCluster {
         && replicas.size() == (candidates.size() < REPLICAS ? 1 : REPLICAS)
         && replicas.stream().map(Health::term).distinct().count() == 1
         && replicas.stream().allMatch(it -> it.detail().startsWith("led by"));
+  }
+
+  /** For each group, the longest or the shortest of its replicas' logs. */
+  Map<String, Long> logEnds(BinaryOperator<Long> choice) {
+    Map<String, Long> ends = new TreeMap<>();
+    for (StoreMachine machine : machines) {
+      machine.health().forEach((group, it) -> ends.merge(group, it.lastLogIndex(), choice));
+    }
+    return ends;
+  }
+
+  /** The ids of the writes that are anywhere on a disk, in whatever file. */
+  Set<Long> writesOnDisks() {
+    Set<Long> found = new HashSet<>();
+    for (SimDisk disk :
+        Stream.concat(machines.stream().map(it -> it.disk), shelf.stream()).toList()) {
+      for (byte[] file : disk.files().values()) {
+        ByteBuffer bytes = ByteBuffer.wrap(file);
+        for (int at = 0; at + Long.BYTES <= file.length; at++) {
+          if (bytes.getInt(at) == StoreHistory.WRITE_MARK) {
+            found.add(bytes.getLong(at));
+          }
+        }
+      }
+    }
+    return found;
   }
 
   String status() {

@@ -1,12 +1,15 @@
 package dev.tern.simulator.store;
 
 import dev.tern.simulator.disk.SimDisk;
+import dev.tern.store.raft.StoreNode;
+import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +25,7 @@ final class StoreEpisodes {
     FULL_DISK,
     TWO_BAD_DISKS,
     TWO_EMPTY_DISKS_AND_A_LAGGARD,
+    EMPTY_DISK_AND_A_MEMBER_GIVEN_UP,
     ADD_NODE,
     DRAIN_NODE,
     LOSE_NODE,
@@ -31,13 +35,13 @@ final class StoreEpisodes {
 
   private static final int MAX_MACHINES = 5;
 
-  /** With no faults, every replica has a write within this time of its being confirmed. */
-  private static final int CATCH_UP_MS = 1_500;
+  /** With no faults, a request has reached the log by this time. */
+  private static final int LONGEST_REQUEST_MS = 3_000;
 
   private final StoreCluster cluster;
   private final World world;
-  private final StoreNemesis nemesis;
-  private final StoreOperator operator;
+  final StoreNemesis nemesis;
+  final StoreOperator operator;
   private final DiskFaults disks;
 
   StoreEpisodes(StoreCluster cluster) {
@@ -51,7 +55,8 @@ final class StoreEpisodes {
   /** Founds the region, and grows it if one node founded it. */
   void begin() {
     disks.forgetCopies();
-    operator.found();
+    operator.found(this::disturbFounding);
+    disks.copyAll();
     if (cluster.machines.size() < StoreCluster.REPLICAS) {
       world.count("store: one founder grew to three");
       maybeRage();
@@ -61,6 +66,17 @@ final class StoreEpisodes {
       }
       cluster.runMs(0, 4_000);
       operator.heal();
+    }
+  }
+
+  private void disturbFounding() {
+    disks.copyAll();
+    if (cluster.machines.size() == StoreCluster.REPLICAS && world.chance(0.3)) {
+      world.count("store: a founder lost its disk during the founding");
+      StoreMachine victim = cluster.any(cluster.machines);
+      victim.halt(false);
+      disks.empty(victim);
+      victim.start();
     }
   }
 
@@ -79,6 +95,7 @@ final class StoreEpisodes {
       case FULL_DISK -> refuseWrites();
       case TWO_BAD_DISKS -> spoilTwo();
       case TWO_EMPTY_DISKS_AND_A_LAGGARD -> loseTheNewestWrites();
+      case EMPTY_DISK_AND_A_MEMBER_GIVEN_UP -> giveUpALivingMember();
       case ADD_NODE -> addNode();
       case DRAIN_NODE -> drainNode();
       case LOSE_NODE -> loseNode();
@@ -154,8 +171,7 @@ final class StoreEpisodes {
 
   /** Two disks go bad while the others have every write, so the operator's word loses nothing. */
   private void spoilTwo() {
-    cluster.quiet = true;
-    world.runForMs(2 * CATCH_UP_MS);
+    holdStill();
     List<StoreMachine> victims = cluster.shuffled().subList(0, 2);
     victims.forEach(victim -> victim.halt(world.chance(0.5)));
     for (StoreMachine victim : victims) {
@@ -172,10 +188,16 @@ final class StoreEpisodes {
     }
   }
 
+  private void holdStill() {
+    cluster.quiet = true;
+    world.runForMs(LONGEST_REQUEST_MS);
+    operator.awaitReplication();
+  }
+
   private void loseTheNewestWrites() {
     List<StoreMachine> order = cluster.shuffled();
     long sinceNanos = world.nanos();
-    world.runForMs(CATCH_UP_MS);
+    operator.awaitReplication();
     nemesis.isolate(order.get(2));
     cluster.runMs(1_000, 3_000);
     List<StoreMachine> victims = order.subList(0, 2);
@@ -193,6 +215,46 @@ final class StoreEpisodes {
           new StoreHistory.AcceptedLoss(sinceNanos, destroyedNanos, world.nanos()));
       operator.heal(operator::acceptLoss);
     }
+  }
+
+  /**
+   * The operator takes a node that is only cut off for dead, and it returns with the lost writes.
+   */
+  private void giveUpALivingMember() {
+    List<StoreMachine> order = cluster.shuffled();
+    StoreMachine emptied = order.getFirst();
+    StoreMachine living = order.get(1);
+    long sinceNanos = world.nanos();
+    operator.awaitReplication();
+    Links.Cut lag = nemesis.isolate(order.get(2));
+    cluster.runMs(1_000, 3_000);
+    emptied.halt(false);
+    disks.empty(emptied);
+    nemesis.isolate(living);
+    long destroyedNanos = world.nanos();
+    cluster.links.remove(lag);
+    emptied.start();
+    cluster.runMs(2_000, 4_000);
+    cluster.history.accept(
+        new StoreHistory.AcceptedLoss(sinceNanos, destroyedNanos, world.nanos()));
+    for (int times = 0; times < 4; times++) {
+      for (StoreMachine machine : cluster.everyone()) {
+        if (machine != living) {
+          machine.ask(node -> node.declareGone(living.self.address()));
+          machine.ask(StoreNode::acceptLoss);
+        }
+      }
+      cluster.runMs(500, 1_500);
+    }
+    operator.heal(operator::acceptLoss);
+    for (StoreMachine other : order) {
+      // So that the one who was given up may come to lead.
+      Links.Cut cut = other == living ? (_, _) -> false : nemesis.isolate(other);
+      cluster.runMs(1_000, 2_000);
+      cluster.links.remove(cut);
+    }
+    // The word that a node is gone holds for a minute, and would weaken the guard in what follows.
+    cluster.everyone().forEach(machine -> machine.crash(false, 0));
   }
 
   private void addNode() {
@@ -246,6 +308,45 @@ final class StoreEpisodes {
     victim.start();
     cluster.runMs(2_000, 6_000);
     operator.heal(operator::replaceRefusedDisks);
+  }
+
+  /**
+   * A seed's last episode: one disk is emptied and all the others are damaged. The store may be
+   * past saving, but whatever the operator then does, no write that is still on a disk may be
+   * deleted.
+   */
+  void spoilAll() {
+    world.count("store episode: ALL_DISKS_BAD");
+    world.trace(() -> "EPISODE ALL_DISKS_BAD");
+    holdStill();
+    List<StoreMachine> order = cluster.shuffled();
+    order.forEach(machine -> machine.halt(false));
+    disks.empty(order.getFirst());
+    order.subList(1, order.size()).forEach(disks::damageBeforeTheEnd);
+    long destroyedNanos = world.nanos();
+    Set<Long> left = cluster.writesOnDisks();
+    cluster.quiet = false;
+    startInAnyOrder();
+    if (operator.heals(15_000, () -> {})) {
+      world.count("store: mended itself with every disk bad");
+    } else {
+      cluster.history.accept(new StoreHistory.AcceptedLoss(0, destroyedNanos, world.nanos()));
+      if (operator.heals(15_000, operator::acceptLoss)) {
+        world.count("store: went on from damaged disks, by an operator's word");
+      }
+    }
+    cluster.runMs(2_000, 6_000);
+    left.removeAll(cluster.writesOnDisks());
+    for (int shard : cluster.shape.shards()) {
+      for (long write : cluster.history.writesBy(cluster.subject(shard), destroyedNanos)) {
+        if (left.contains(write)) {
+          throw new Violation(
+              "LastCopyKept",
+              "write %x of %s was confirmed and outlived the damage, and is now on no disk"
+                  .formatted(write, cluster.subject(shard)));
+        }
+      }
+    }
   }
 
   private void changeGroups() {

@@ -31,7 +31,8 @@ final class StoreHistory {
       implements Answer {}
 
   /**
-   * What was confirmed between the first two times may be gone, but only from the third on.
+   * What was confirmed between the first two times may be gone, but only from the third on. No
+   * epoch may be granted again.
    *
    * @param sinceNanos all before this was on a disk that survived
    * @param destroyedNanos when the other disks were destroyed
@@ -39,7 +40,9 @@ final class StoreHistory {
    */
   record AcceptedLoss(long sinceNanos, long destroyedNanos, long acceptedNanos) {
     boolean covers(Answer answer) {
-      return answer.heardNanos() >= sinceNanos && answer.askedNanos() <= destroyedNanos;
+      return answer instanceof View
+          && answer.heardNanos() >= sinceNanos
+          && answer.askedNanos() <= destroyedNanos;
     }
   }
 

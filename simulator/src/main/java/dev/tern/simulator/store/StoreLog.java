@@ -32,7 +32,7 @@ final class StoreLog implements AutoCloseable {
               "Handing group", "store: a leader handed over",
               "will tell the term", "store: a ballot was damaged",
               "Setting damaged data aside", "store: damaged data was set aside",
-              "Rebuilding the machine", "store: a machine was rebuilt",
+              "accepted while this replica ran", "store: a running replica learned of a loss",
               "failed on this node", "store: a replica failed and reopened",
               "does not wait for", "store: a member was declared gone"));
 
@@ -61,10 +61,11 @@ final class StoreLog implements AutoCloseable {
     }
     var tuple = MessageFormatter.arrayFormat(format, arguments);
     Throwable thrown = given == null ? tuple.getThrowable() : given;
-    world.trace(() -> "log: " + tuple.getMessage() + (thrown == null ? "" : ": " + thrown));
+    String line = tuple.getMessage() + (thrown == null ? "" : ": " + thrown);
+    world.trace(() -> "log: " + line);
     BRANCHES.forEach(
         (words, counter) -> {
-          if (tuple.getMessage().contains(words)) {
+          if (line.contains(words)) {
             world.count(counter);
           }
         });

@@ -97,7 +97,12 @@ final class StoreMachine {
     SimThreads threads = new SimThreads(loop, () -> loop.random().nextLong(diskNanos));
     StorePlatform platform =
         new StorePlatform(
-            new SimRaft(world, loop, threads, root.getFileSystem()),
+            new SimRaft(
+                world,
+                loop,
+                threads,
+                root.getFileSystem(),
+                () -> cluster.onDelicateStep.accept(this)),
             threads,
             new Workers(threads.memoryThread(), threads.diskThread()),
             new FileStorage());

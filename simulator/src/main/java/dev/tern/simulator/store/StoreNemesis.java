@@ -42,6 +42,7 @@ final class StoreNemesis {
     List<Kind> kinds = Stream.of(Kind.values()).filter(_ -> world.chance(0.5)).toList();
     cluster.links.setMishaps(cluster.shape.mishaps());
     storm++;
+    cluster.onDelicateStep = world.chance(0.5) ? this::ambush : _ -> {};
     if (!kinds.isEmpty()) {
       dealLater(storm, kinds, world.random().nextInt(400, 4_000));
     }
@@ -51,6 +52,7 @@ final class StoreNemesis {
   void calm() {
     storm++;
     cluster.links.setMishaps(Mishaps.NONE);
+    cluster.onDelicateStep = _ -> {};
     cuts.forEach(cluster.links::remove);
     cuts.clear();
     cluster.everyone().forEach(StoreMachine::calmDisk);
@@ -78,6 +80,25 @@ final class StoreNemesis {
             dealLater(during, kinds, longestGapMs);
           }
         });
+  }
+
+  /**
+   * A change of members is over in milliseconds, so faults at random times hardly ever meet one.
+   */
+  private void ambush(StoreMachine stepping) {
+    int during = storm;
+    if (world.chance(0.4)) {
+      world.after(
+          world.random().nextLong(4 * World.MS),
+          () -> {
+            if (storm == during) {
+              world.count("store: a fault just after a delicate step");
+              deal(
+                  cluster.any(List.of(Kind.POWER_LOSS, Kind.REGION_POWER_LOSS, Kind.ISOLATION)),
+                  world.chance(0.5) ? stepping : cluster.any(cluster.machines));
+            }
+          });
+    }
   }
 
   private void deal(Kind kind, StoreMachine victim) {

@@ -9,6 +9,7 @@ import dev.tern.store.raft.StoreNode;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.world.World;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
 /** Does what the documents tell an operator to do, and waits for the store to be whole again. */
 final class StoreOperator {
   private static final int LOOK_EVERY_MS = 250;
+
+  /** A newcomer looks like a member for a round trip or two before it is one. */
+  private static final int STEADY_LOOKS = 4;
 
   /** The guard may wait 15 s for old votes, and a node is replaced after as much as 12 s. */
   private static final int RECOVERY_MS = 90_000;
@@ -31,8 +35,12 @@ final class StoreOperator {
     world = cluster.world;
   }
 
-  /** Founds the region, or founds it again, and has it join the other regions if there are any. */
-  void found() {
+  /**
+   * Founds the region, or founds it again, and has it join the other regions if there are any.
+   *
+   * @param meanwhile may be run at some point of the founding
+   */
+  void found(Runnable meanwhile) {
     cluster.configureRegion();
     boolean stormy = world.chance(0.5);
     if (stormy) {
@@ -44,7 +52,9 @@ final class StoreOperator {
       cluster.runMs(0, 200);
     }
     if (stormy) {
-      succeeds(4_000, this::init, () -> false);
+      succeeds(world.random().nextInt(1_500), this::init, () -> false);
+      meanwhile.run();
+      succeeds(3_000, this::init, () -> false);
     }
     nemesis.calm();
     require(
@@ -154,7 +164,25 @@ final class StoreOperator {
     nemesis.calm();
     world.trace(() -> "CALM");
     long sinceNanos = world.nanos();
-    return succeeds(limitMs, action, () -> cluster.isWhole(sinceNanos));
+    int[] looks = {0};
+    return succeeds(
+        limitMs,
+        action,
+        () -> {
+          looks[0] = cluster.isWhole(sinceNanos) ? looks[0] + 1 : 0;
+          return looks[0] == STEADY_LOOKS;
+        });
+  }
+
+  /** Waits until every replica has all that any replica of its group has now. */
+  void awaitReplication() {
+    Map<String, Long> ends = cluster.logEnds(Math::max);
+    require(
+        "a replica did not catch up",
+        () -> {},
+        () ->
+            cluster.logEnds(Math::min).entrySet().stream()
+                .allMatch(it -> it.getValue() >= ends.getOrDefault(it.getKey(), 0L)));
   }
 
   void require(String otherwise, Runnable action, BooleanSupplier goal) {

@@ -18,12 +18,17 @@ public final class StoreSimulation {
   public static Report run(long seed, @Nullable Consumer<String> trace) {
     World world = new World(seed);
     world.traceTo(trace);
+    return run(seed, world, StoreShape.draw(world.random()), StoreSimulation::play);
+  }
+
+  /** Runs a script in place of the seed's episodes, and then makes the same checks. */
+  static Report run(long seed, World world, StoreShape shape, Consumer<StoreCluster> script) {
     Throwable failure = null;
     try (StoreLog log = new StoreLog(world)) {
-      StoreCluster cluster = new StoreCluster(world, log);
+      StoreCluster cluster = new StoreCluster(world, log, shape);
       world.trace(cluster.shape::toString);
       try {
-        play(cluster);
+        script.accept(cluster);
       } finally {
         // A wrong answer matters more than whatever it led to.
         judge(cluster.history);
@@ -41,6 +46,9 @@ public final class StoreSimulation {
     episodes.begin();
     for (int left = cluster.world.random().nextInt(MAX_EPISODES) + 1; left > 0; left--) {
       episodes.play(cluster.any(List.of(StoreEpisodes.Episode.values())));
+    }
+    if (cluster.world.chance(0.15)) {
+      episodes.spoilAll();
     }
   }
 

@@ -1,0 +1,174 @@
+package dev.tern.simulator.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.simulator.disk.SimDisk;
+import dev.tern.simulator.store.StoreEpisodes.Episode;
+import dev.tern.store.raft.StoreNode;
+import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.World;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** What the store's seeds have found, each played on purpose, under a few different timings. */
+final class StoreRegressionTest {
+  private static final int TIMINGS = 10;
+
+  @Test
+  void anOperatorsWordDoesNotCoverASecondLoss() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          episodes.play(Episode.TWO_EMPTY_DISKS_AND_A_LAGGARD);
+          episodes.play(Episode.TWO_EMPTY_DISKS_AND_A_LAGGARD);
+          assertThat(cluster.world.counters())
+              .containsEntry("store: an operator accepted a loss", 2L);
+        });
+  }
+
+  @Test
+  void aMemberThatRanThroughAnAcceptedLossSetsItsLogAside() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine emptied = cluster.machines.get(0);
+          StoreMachine living = cluster.machines.get(1);
+          StoreMachine lagging = cluster.machines.get(2);
+          Links.Cut lag = episodes.nemesis.isolate(lagging);
+          cluster.world.runForMs(4_000);
+          emptied.halt(false);
+          emptied.disk = new SimDisk();
+          episodes.nemesis.isolate(living);
+          cluster.links.remove(lag);
+          emptied.start();
+          long nowNanos = cluster.world.nanos();
+          cluster.history.accept(new StoreHistory.AcceptedLoss(0, nowNanos, nowNanos));
+          episodes.operator.require(
+              "the two did not go on",
+              () -> {
+                episodes.operator.declareGone(living);
+                List.of(emptied, lagging).forEach(it -> it.ask(StoreNode::acceptLoss));
+              },
+              emptied::isReady);
+
+          episodes.operator.heal(episodes.operator::acceptLoss);
+
+          assertThat(cluster.world.counters()).containsKey("store: damaged data was set aside");
+        });
+  }
+
+  @Test
+  void aGroupRestartsThoughItsLastEntryIsOnlyOnTheLeaderThatRemovedItself() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine leader = leaderOfFirstGroup(cluster);
+          cluster.addMachine().start();
+          afterLastStepOfAChange(
+              cluster,
+              leader,
+              () -> {
+                cluster.machines.forEach(episodes.nemesis::isolate);
+                cluster.world.after(
+                    20 * World.MS, () -> cluster.machines.forEach(it -> it.crash(true, 100)));
+              });
+          cluster.world.runForMs(100);
+
+          episodes.operator.heal();
+        });
+  }
+
+  @Test
+  void aLoneFounderThatCrashesAsItsGroupLeavesItFindsTheGroupAgain() {
+    run(
+        1,
+        cluster -> {
+          StoreEpisodes episodes = new StoreEpisodes(cluster);
+          episodes.operator.found(() -> {});
+          StoreMachine founder = cluster.machines.getFirst();
+          founder.knowsSeeds = false;
+          cluster.addMachine().start();
+          afterLastStepOfAChange(cluster, founder, () -> {});
+          cluster.world.runForMs(100);
+          founder.crash(false, 100);
+          cluster.addMachine().start();
+
+          episodes.operator.heal();
+        });
+  }
+
+  @Test
+  void aGroupThatCrashesAsItReplacesALostNodeHasNoLossToAccept() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine lost = cluster.machines.removeLast();
+          lost.halt(true);
+          cluster.addMachine().start();
+          cluster.world.runForMs(2_000);
+          boolean[] joint = {false};
+          cluster.onDelicateStep =
+              stepping -> {
+                if (!joint[0] && stepping == leaderOfFirstGroup(cluster)) {
+                  joint[0] = true;
+                  cluster.machines.forEach(episodes.nemesis::isolate);
+                }
+              };
+          assertThat(cluster.world.runUntil(() -> joint[0], 30_000)).isTrue();
+          cluster.world.runForMs(100);
+          cluster.machines.forEach(it -> it.crash(false, 100));
+
+          episodes.operator.heal(() -> episodes.operator.declareGone(lost));
+        });
+  }
+
+  /** Drains a leader, and runs on until it appends the list of members that no longer has it. */
+  private static void afterLastStepOfAChange(
+      StoreCluster cluster, StoreMachine leader, Runnable then) {
+    int[] steps = {0};
+    cluster.onDelicateStep =
+        stepping -> {
+          if (stepping == leader && ++steps[0] == 2) {
+            then.run();
+          }
+        };
+    leader.ask(StoreNode::drain);
+    assertThat(cluster.world.runUntil(() -> steps[0] >= 2, 30_000)).isTrue();
+  }
+
+  private static StoreMachine leaderOfFirstGroup(StoreCluster cluster) {
+    return cluster.machines.stream()
+        .filter(
+            machine ->
+                machine.health().get(GroupView.nameOf(0)) instanceof Health health
+                    && health.phase() == Health.Phase.LEADING)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void play(int founders, BiConsumer<StoreCluster, StoreEpisodes> script) {
+    run(
+        founders,
+        cluster -> {
+          StoreEpisodes episodes = new StoreEpisodes(cluster);
+          episodes.begin();
+          script.accept(cluster, episodes);
+        });
+  }
+
+  /** With other regions, so that the directory's changes of members are led from elsewhere. */
+  private static void run(int founders, Consumer<StoreCluster> script) {
+    StoreShape shape =
+        new StoreShape(founders, 1, true, List.of(0, 1), 12_000, 1 << 20, Mishaps.NONE);
+    for (long seed = 1; seed <= TIMINGS; seed++) {
+      Report report = StoreSimulation.run(seed, new World(seed), shape, script);
+      assertThat(report.failure()).as("seed %d", seed).isNull();
+    }
+  }
+}

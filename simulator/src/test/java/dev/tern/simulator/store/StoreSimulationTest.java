@@ -1,0 +1,79 @@
+package dev.tern.simulator.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.simulator.store.StoreEpisodes.Episode;
+import dev.tern.testkit.simulation.Campaign;
+import dev.tern.testkit.simulation.Report;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class StoreSimulationTest {
+  private static final int SEEDS = 500;
+
+  /** About one seed in a thousand reaches this. */
+  private static final String RAREST = "store: a replica that knew no member was reopened";
+
+  /** Beside the branches that the store logs, and the episodes and faults themselves. */
+  private static final List<String> RARE =
+      List.of(
+          "disk: a crash between two changes",
+          "disk: unsynced writes met a power cut",
+          "disk: became FULL",
+          "disk: became READ_ONLY",
+          "disk: became DEAD",
+          "disk: came back from an earlier life of the region",
+          "raft: a follower's entries were overwritten",
+          "raft: a handover timed out",
+          "raft: a leader lost its majority",
+          "raft: a leader removed itself",
+          "raft: a new leader resumed a change of members",
+          "raft: a newcomer failed to catch up",
+          "raft: a snapshot was installed",
+          "raft: fetching a snapshot was cut short",
+          "store episode: ALL_DISKS_BAD",
+          "store: a fault just after a delicate step",
+          "store: a founder lost its disk during the founding",
+          "store: a node refused its disk or its settings",
+          "store: an operator accepted a loss",
+          "store: mended itself with every disk bad",
+          "store: one founder grew to three",
+          "store: waited for an operator, though nothing was lost");
+
+  @Test
+  void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {
+    Campaign campaign =
+        Campaign.runEach(
+            seed -> StoreSimulation.run(seed, null),
+            1,
+            SEEDS,
+            Math.min(8, Runtime.getRuntime().availableProcessors()),
+            _ -> {});
+
+    assertThat(campaign.failures())
+        .extracting(it -> "./tern sim --kind store --seed " + it.seed() + " shows " + it.failure())
+        .isEmpty();
+    assertThat(campaign.seedsReaching().keySet())
+        .filteredOn(name -> campaign.seedsReaching().get(name) > 0)
+        .containsAll(RARE)
+        .containsAll(StoreLog.BRANCHES.values().stream().filter(it -> !it.equals(RAREST)).toList())
+        .containsAll(Stream.of(Episode.values()).map(it -> "store episode: " + it).toList())
+        .containsAll(
+            Stream.of(StoreNemesis.Kind.values()).map(it -> "store fault: " + it).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void aSeedReplaysExactlyWhetherTracedOrNot(long seed) {
+    List<String> trace = new ArrayList<>();
+    Report traced = StoreSimulation.run(seed, trace::add);
+
+    assertThat(trace).isNotEmpty();
+    assertThat(StoreSimulation.run(seed, null)).isEqualTo(traced);
+    assertThat(StoreSimulation.run(seed + 1, null).digest()).isNotEqualTo(traced.digest());
+  }
+}
