@@ -30,6 +30,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Identities, founding on purpose, and accepting a loss](identity.md)
 - [PostgreSQL as a second store](postgres.md)
 - [Backup, restore and upgrades](recovery.md)
+- [What a restore must not believe](restore-eras.md)
 
 ## Speed, and speed under faults
 

@@ -90,6 +90,16 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | renaming the field `gold` (A15) | **10,000 gold became a confirmed 100.** A changed type or a renamed reminder's method stranded actors, and `tern upgrade` exited with 0. | [Schemas are recorded](schemas.md), and such a build is refused. | `SchemaChangeIT`, `BuildAdmissionTest`, `SchemaHistoryTest`, `RestoredSchemaTest` |
 | the test of a dropped update | A build in which no update could set a reminder never looked for those that an earlier build had set. | It looks if any recorded build could. | `BuildAdmissionTest` |
 | reading | If a query became an update, a sequencer on the old build ran the query, and **confirmed an update that changed nothing**. | It waits for the new build, as for any update that it lacks. | `BuildAdmissionTest` |
+| a restore into a new cluster (A8) | An actor in no backup **lived in two regions**. The heir created it by its pointer, and another region by a claim, for the restore had claimed only the names that it installed. | Each name is claimed along with the heir's pointer. | `OneLifeTest` |
+| an heir that left during a restore (A9) | A surviving actor **forked**. The heir's empty shards had passed on their pointers before the restore gave them more. | No shard begins to leave, and no leave ends, during a restore. | `OneLifeTest` |
+| a repeat after a restore (A10) | It was **confirmed and not applied**, from an outcome that a region had kept of the actor's lost past. The same went for clients kept outside the header. | An outcome's key names its era, and [each attempt at a restore has its own](restore-eras.md). | `RestoredOutcomesTest` |
+| the first seeds with restores, and reading | The same for a keyed update of a multi-instance actor, and for a task, whose records do not go back with the state. | They note their era, and such a repeat is in doubt. | `RestoredOutcomesTest` |
+| recovery seed 2 | An actor **forked** when a former cluster's backup, which the new cluster had gone without, was used after a later loss. | That backup is refused. | `OneLifeTest` |
+| reading the restore | After two losses, both heirs **created an actor** that had passed through both regions and was in no backup. | The second heir is left a pointer too. | `OneLifeTest` |
+| the same | Of two restores into one heir, the first could end while the second still installed actors. | Only the latest attempt can install or end. | `OneLifeTest`, which shows the ending and not a fork |
+| the same | Of two backups the **older won**, if its machine's clock was ahead. | The actor's version decides. | `OneLifeTest` |
+| recovery seed 214 | A backup of all regions **left out two of three**, of which the host that it asked had not heard. | It asks the directory. | `OneLifeTest` |
+| recovery seed 1618 | An actor that was on its way out of a lost region was refused for good, if the heir had heard where to. | An heir with no stored record follows the trail from its start. | `OneLifeTest` |
 
 ## Known, and not fixed
 

@@ -43,7 +43,8 @@ Generations that the lost region gave out are unknown, and hints at them are sti
 jumps to a new *era*, the generation's high half. That one number also tells a copy to drop its prefix.
 
 A survey is a promise, as in Paxos: it ends any earlier survey of that shard, and only the latest may install. So two
-operators restoring at once cannot put one actor in two places, and an interrupted restore needs no journal.
+operators restoring at once cannot put one actor in two places, and an interrupted restore needs no journal. That was not
+quite enough: [a later page](restore-eras.md) says why each attempt now has an era of its own.
 
 ### Copies go back too
 
