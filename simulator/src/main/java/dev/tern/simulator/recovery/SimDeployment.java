@@ -142,15 +142,20 @@ final class SimDeployment {
 
   /** Lets a lost region that still runs be heard, then hear that it is lost, and then ends it. */
   void reconnectCutOff() {
-    for (CutOff it : cutOffs) {
+    for (CutOff it : List.copyOf(cutOffs)) {
+      // Its leave may have ended just as it was cut off. Then it was never lost, and may be heard.
+      if (it.region().is(Standing.LEFT)) {
+        continue;
+      }
       note("a lost region is heard again", it.region());
       cluster.links().remove(it.out());
       world.runForMs(world.random().nextLong(5000));
       cluster.links().remove(it.in());
       world.runForMs(world.random().nextLong(3000));
-      destroyCutOff();
+      it.region().destroy();
+      cutOffs.remove(it);
     }
-    cutOffs.clear();
+    destroyCutOff();
   }
 
   void destroyAll() {
