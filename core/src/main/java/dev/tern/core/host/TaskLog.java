@@ -42,6 +42,10 @@ final class TaskLog {
   private final CallMessage.Call call;
   private final List<TaskStep> earlier = new ArrayList<>(0);
   private final List<Long> keptAtS = new ArrayList<>(0);
+
+  /** A run may outlast a restore, which then may have undone what it did at first. */
+  private final int beganInEra;
+
   private Origin origin;
   private int length;
 
@@ -49,6 +53,7 @@ final class TaskLog {
     this.shard = shard;
     this.storage = storage;
     this.call = call;
+    this.beganInEra = era();
     Site site = shard.site();
     this.origin =
         new Origin(
@@ -154,7 +159,7 @@ final class TaskLog {
 
   private boolean keep(CallId id, Answer value) {
     return !shard.batchFull()
-        && storage.keep(id, new Memory(shard.clockS(), call.method(), value, era()));
+        && storage.keep(id, new Memory(shard.clockS(), call.method(), value, beganInEra));
   }
 
   /** The log tells of other actors, which a restore may have taken back without it. */

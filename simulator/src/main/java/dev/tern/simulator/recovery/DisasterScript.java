@@ -87,11 +87,12 @@ final class DisasterScript {
   }
 
   void run() {
-    found(0, world.random().nextInt(2, 5));
+    found(0, pick(List.of(2, 3, 3, 4, 4, 4, 5)));
     workload.start();
     linger();
     for (int rounds = world.chance(0.35) ? 2 : 1; rounds > 0; rounds--) {
-      int wanted = backups.isEmpty() ? pick(List.of(0, 1, 1, 1, 1, 2)) : world.random().nextInt(2);
+      int wanted =
+          backups.isEmpty() ? pick(List.of(0, 0, 1, 1, 1, 1, 2)) : world.random().nextInt(2);
       for (int i = 0; i < wanted; i++) {
         backUp();
         linger();
@@ -128,7 +129,7 @@ final class DisasterScript {
 
   private void backUp() {
     SimDeployment deployment = current();
-    List<SimRegion> read = world.chance(0.5) ? List.of() : List.of(pick(members()));
+    List<SimRegion> read = world.chance(0.4) ? List.of() : List.of(pick(members()));
     List<TrackedActor> actors = List.copyOf(workload.actors());
     List<Optional<Location>> before = residences(actors, read);
     long beganMs = world.millis();
@@ -266,7 +267,9 @@ final class DisasterScript {
         break;
       }
       interferencesLeft--;
-      interfere(pick(List.of(Interference.values())), heir);
+      // Only an heir that is asked early has shards that the restore is yet to reach.
+      boolean early = afterMs < 2000 && world.chance(0.4);
+      interfere(early ? Interference.HEIR_LEAVES : pick(List.of(Interference.values())), heir);
     }
     restores.forEach(this::await);
     restores.forEach(SimCommandRun::result);

@@ -2,7 +2,6 @@ package dev.tern.simulator.recovery;
 
 import dev.tern.simulator.recovery.TrackedActor.Rollback;
 import dev.tern.simulator.recovery.TrackedActor.ShownLog;
-import dev.tern.simulator.recovery.TrackedActor.Source;
 import dev.tern.testkit.invariant.Violation;
 import java.util.HashSet;
 import java.util.List;
@@ -57,8 +56,7 @@ final class RecoveryInvariants {
         }
         boolean missed = later.source().upToDate() && other.heardMs() < later.sentMs();
         boolean diverged = !startsWith(other.log(), later.log());
-        if ((missed || diverged)
-            && (other.source() == Source.REPEAT || later.source() == Source.REPEAT)) {
+        if ((missed || diverged) && (other.source().repeat() || later.source().repeat())) {
           throw broken(
               "ConfirmedIsApplied", "a repeat was confirmed that the state lacks", other, later);
         } else if (diverged) {

@@ -8,7 +8,9 @@ import dev.tern.core.CallId;
 import dev.tern.simulator.recovery.TrackedActor.ShownLog;
 import dev.tern.simulator.recovery.TrackedActor.Source;
 import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.probe.Sight;
+import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +19,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Updates, repeats and reads from every region, which keep moving the actors. Only a few actors are
- * in use at a time. The rest sleep through backups and losses, so that few regions know of them.
+ * Updates, tasks, repeats and reads from every region, which keep moving the actors. Only a few
+ * actors are in use at a time. The rest sleep through backups and losses, so that few regions know
+ * of them.
  */
 final class RecoveryWorkload {
   private static final int MOST_ACTORS = 60;
@@ -49,12 +52,24 @@ final class RecoveryWorkload {
   /** An update whose id can be sent again. */
   record Repeatable(TrackedActor actor, long tag, CallId id, SimClient client) {}
 
+  /** A task that appends three tags in a row, one to each of its actors. */
+  private record RelayTask(
+      List<TrackedActor> actors, long firstTag, SimClient client, long beganMs) {
+    /**
+     * If its own actor has gone back since, so may its log have, and a repeat would be a new task.
+     */
+    boolean remembered() {
+      return actors.getFirst().rollbacks.stream().allMatch(it -> it.restoredMs < beganMs);
+    }
+  }
+
   private final World world;
   private final Supplier<SimDeployment> deployment;
   private final List<TrackedActor> actors = new ArrayList<>();
   private final List<TrackedActor> inUse = new ArrayList<>();
   private final List<Repeatable> repeatables = new ArrayList<>();
   private final List<SentCall> updates = new ArrayList<>();
+  private final List<RelayTask> tasks = new ArrayList<>();
   private final double moveChance;
   private long lastTag;
   private boolean stopped;
@@ -102,12 +117,17 @@ final class RecoveryWorkload {
       if (inUse.size() > IN_USE) {
         inUse.remove(world.random().nextInt(IN_USE));
       }
-      append(inUse.getLast(), client, false);
+      // A key that is minted in one region and used in another leaves the shortest trail.
+      append(inUse.getLast(), pick(deployment.get().clients()), world.chance(0.5));
       return;
     }
     TrackedActor actor = pick(inUse);
     List<Repeatable> earlier = repeatables.stream().filter(it -> it.actor() == actor).toList();
-    if (world.chance(0.15)) {
+    if (world.chance(0.06)) {
+      startTask(actor, client);
+    } else if (!tasks.isEmpty() && world.chance(0.04)) {
+      runTask(pick(tasks), Source.TASK_REPEAT);
+    } else if (world.chance(0.15)) {
       read(actor, client, actor.multi && world.chance(0.7) ? View.CONFIRMED : View.LATEST);
     } else if (!earlier.isEmpty() && world.chance(0.15)) {
       Repeatable update = pick(earlier);
@@ -157,6 +177,57 @@ final class RecoveryWorkload {
           .call(request, update.id(), 0, listen(call, request, Source.REPEAT, update.tag()));
     }
     return call;
+  }
+
+  private void startTask(TrackedActor own, SimClient client) {
+    List<TrackedActor> singles = inUse.stream().filter(it -> !it.multi && it != own).toList();
+    List<TrackedActor> multis = inUse.stream().filter(it -> it.multi).toList();
+    if (!own.multi
+        && !singles.isEmpty()
+        && !multis.isEmpty()
+        && !deployment.get().lost(client.region())) {
+      tasks.add(
+          new RelayTask(
+              List.of(own, pick(singles), pick(multis)), lastTag + 1, client, world.millis()));
+      lastTag += 3;
+      runTask(tasks.getLast(), Source.UPDATE);
+    }
+  }
+
+  private void runTask(RelayTask task, Source source) {
+    SimRegion region = task.client().region();
+    if (region.destroyed() || deployment.get().lost(region) || !task.remembered()) {
+      return;
+    }
+    List<TrackedActor> on = task.actors();
+    Request request =
+        SingleProbeRef.Requests.relay(on.get(0).key, task.firstTag(), on.get(1).key, on.get(2).key)
+            .withIdempotencyKey("task-" + task.firstTag());
+    long sentMs = world.millis();
+    world.trace(
+        () ->
+            "CALL %s of task %d on %s from %s"
+                .formatted(source, task.firstTag(), on, region.name()));
+    Consumer<Answer> listener =
+        answer -> {
+          world.trace(
+              () ->
+                  "ANSWER %s of task %d: %s".formatted(source, task.firstTag(), describe(answer)));
+          if (!deployment.get().lost(region)
+              && answer instanceof Answer.Confirmed it
+              && it.result() instanceof byte[] result) {
+            List<?> sights = (List<?>) ((TypedMethod<?>) request.method()).decode(result);
+            for (int i = 0; i < on.size(); i++) {
+              List<Long> log = ((Sight) sights.get(i)).log();
+              on.get(i)
+                  .shown
+                  .add(
+                      new ShownLog(
+                          source, task.firstTag() + i, region.name(), sentMs, world.millis(), log));
+            }
+          }
+        };
+    task.client().caller().call(request, listener);
   }
 
   SentCall read(TrackedActor actor, SimClient client, View view) {

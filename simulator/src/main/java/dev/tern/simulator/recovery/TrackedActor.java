@@ -22,9 +22,15 @@ final class TrackedActor {
     UPDATE,
     /** The answer to an update that had been sent before, which may be its first outcome. */
     REPEAT,
+    /** The same of a task, whose log lies with another actor. */
+    TASK_REPEAT,
     LATEST_READ,
     /** A copy's confirmed view, which may lag. */
     CACHED_READ;
+
+    boolean repeat() {
+      return this == REPEAT || this == TASK_REPEAT;
+    }
 
     boolean upToDate() {
       return this == UPDATE || this == LATEST_READ;
@@ -85,12 +91,12 @@ final class TrackedActor {
   }
 
   /**
-   * The life that an answer belongs to, or -1 if it could be either of two. What a copy answers by
-   * itself belongs to the earlier life until the restore has told it.
+   * The life that an answer belongs to, or -1 if it could be either of two. What a copy or a task
+   * answers by itself belongs to the earlier life until the restore has told it.
    */
   int lifeOf(ShownLog answer) {
     long earliest =
-        multi && !answer.source().upToDate()
+        (multi && !answer.source().upToDate()) || answer.source() == Source.TASK_REPEAT
             ? rollbacks.stream().filter(it -> it.restoredMs < answer.sentMs()).count()
             : lifeAt(answer.sentMs() - 1);
     return earliest == lifeAt(answer.heardMs()) ? (int) earliest : -1;
