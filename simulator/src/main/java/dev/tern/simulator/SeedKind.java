@@ -21,7 +21,7 @@ public enum SeedKind {
   RECEIPTS(3, ReceiptSimulation::run),
 
   /** Backups, lost regions and restores. */
-  RECOVERY(2, RecoverySimulation::run),
+  RECOVERY(3, RecoverySimulation::run),
 
   /** Nodes that restart on other builds, and updates that leave a state which cannot be loaded. */
   UPGRADES(1, UpgradeSimulation::run);

@@ -68,6 +68,7 @@ final class DisasterScript {
   private final List<SimCommandRun<?>> restores = new ArrayList<>();
   private int commands;
   private int interferencesLeft;
+  private boolean heirLeavesEarly;
 
   DisasterScript(World world) {
     this.world = world;
@@ -212,7 +213,8 @@ final class DisasterScript {
 
   /** Does what the operator's guide says, again and again, until no region awaits its restore. */
   private void recover() {
-    interferencesLeft = world.random().nextInt(4);
+    heirLeavesEarly = world.chance(0.3);
+    interferencesLeft = world.random().nextInt(heirLeavesEarly ? 2 : 4);
     Object last = "";
     for (int repeats = 0; !undeclared.isEmpty() || lossIsOpen(); repeats++) {
       if (repeats > MOST_REPEATS) {
@@ -260,6 +262,12 @@ final class DisasterScript {
 
   private SimCommandRun<?> restore() {
     SimRegion heir = beginRestore();
+    // Only an heir that is asked early has shards that the restore is yet to reach.
+    if (heirLeavesEarly) {
+      heirLeavesEarly = false;
+      world.runForMs(world.random().nextLong(1500));
+      interfere(Interference.HEIR_LEAVES, heir);
+    }
     while (interferencesLeft > 0 && undeclared.isEmpty()) {
       // Most of a restore is its sweep over the shards, but its first instants count as much.
       long afterMs = (long) Math.pow(10, world.random().nextDouble(2.3, 4.1));
@@ -267,9 +275,7 @@ final class DisasterScript {
         break;
       }
       interferencesLeft--;
-      // Only an heir that is asked early has shards that the restore is yet to reach.
-      boolean early = afterMs < 2000 && world.chance(0.4);
-      interfere(early ? Interference.HEIR_LEAVES : pick(List.of(Interference.values())), heir);
+      interfere(pick(List.of(Interference.values())), heir);
     }
     restores.forEach(this::await);
     restores.forEach(SimCommandRun::result);
