@@ -10,6 +10,8 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Reads: a fence check for each, or a lease](reads.md)
 - [Ownership: the record is the authority, and the highest generation wins](ownership.md)
 - [Sequencing: copies follow by state deltas, not by replaying updates](sequencing.md)
+- [Receipts: answers from records, and regions that come back](receipts.md)
+- [Views that do not go back](monotonic-views.md)
 - [A lost update that is sent again](resent-updates.md)
 - [Submission order: a mark for each stream](submission-order.md)
 - [Warm copies: serving without the store, and rebasing a spilled journal](warm-copies.md)

@@ -100,6 +100,14 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same | Of two backups the **older won**, if its machine's clock was ahead. | The actor's version decides. | `OneLifeTest` |
 | recovery seed 214 | A backup of all regions **left out two of three**, of which the host that it asked had not heard. | It asks the directory. | `OneLifeTest` |
 | recovery seed 1618 | An actor that was on its way out of a lost region was refused for good, if the heir had heard where to. | An heir with no stored record follows the trail from its start. | `OneLifeTest` |
+| a region that left and joined again (A11) | A confirmed update was reported **lost**. Its client asked the new region about numbers that only the old one knew. An unanswered attempt could also be run again there. | Calls and tracks name the region's id, and the new region fetches the old one's receipts. | `RejoinTest` |
+| the same (A12) | One idempotency key was **applied three times**, and a rejected one was applied. A key that the heir had called lost could be applied too. | The heir and the new region store the keys as their own, and the heir stores a loss that it declares. | `RejoinTest` |
+| a busy client that closed (A13) | A lost update's receipt said **confirmed**, because the client's floor had passed it and it had no record. | Confirmations are kept as ranges. A closing client sends no floor. | `ReceiptRecordTest` |
+| a crash inside a partition (B5) | A confirmed view fell from 200 to 0 after 200 verdicts. The copy showed a push before it had saved it. | It saves first, and a client remembers the version that it was told. | `MonotonicReadTest` |
+| reading how an inheritance expires | An heir could have called a confirmed update lost, if the record had expired before the clock that vouches for it. | The clock stops vouching three minutes early, and a late repeat cannot renew it. | none: it needs a sweep in a window of seconds |
+| receipts seed 37 | A keyed update was **applied twice**. A cut link held an attempt for 48 minutes, and delivered it once its outcome had expired. | A connection on which nothing has arrived for four minutes is closed. | `TransportTest` |
+| receipts seed 39 | The receipt of a forgotten update was refused as timed out, for as long as anyone asked. | It is `invalid`. | `ReceiptRecordTest` |
+| receipts seed 18 | An update lost seconds ago was left in doubt for good, because its client still awaited an older verdict that had expired. | A track says from which number its receipts are younger. | `ReceiptRecordTest` |
 
 ## Known, and not fixed
 

@@ -59,6 +59,7 @@ has been unused for an hour, asks first.
 - **Receipts are decided by id**, not by a table of epochs and positions. An owner that has no trace of an id
   commits a rejection under it. Confirmed numbered updates need no record: the client's floor above the
   number, with no rejection stored, says as much. That is what lets 150,000 receipts a second last 15 minutes.
+  (This was wrong, and confirmations are now [kept as ranges](receipts.md).)
 - **Retries are by state, not by session.** The starting design gives retries to a pair of shards. That needs a
   numbered, durable stream for each pair, and one slow actor holds up the rest of it. Instead each message
   states a fact that stays true, and only an actor with something undelivered is on the host's list of chores.

@@ -1,0 +1,53 @@
+# Receipts: answers from records, and regions that come back
+
+Three wrong answers (A11, A12 and A13 in [the list of bugs](bugs.md)) had two causes. The lack of a record was read as a verdict, and
+nothing said which incarnation of a region an id belonged to. No seed had a region that came back, a client that closed, or an outcome
+that expired.
+
+## Confirmations are ranges
+
+A copy used to drop a confirmation once the client's floor had passed it, and to read "no record below the floor" as confirmed. That
+trusts every client never to raise its floor past an update whose verdict it has not heard. A closing client did.
+
+| option | why not, or why |
+| --- | --- |
+| Only stop the closing client from sending its floor | It mends one client, and leaves a rule that fails towards "confirmed". We did this as well, so that results are kept. |
+| Keep a record for each update | The lobby makes 150,000 a second. |
+| **Keep ranges of confirmed numbers** | A client that is never rejected costs one range. Scattered ranges overflow to the archive, as rejections do. |
+
+Ranges are cheap only if numbers are consecutive. A client used to start each new lane above the highest number that it had given to any
+actor, so one that called several actors in turn would have made a range for each update. It now remembers the next number of the last
+65,536 multi-instance actors.
+
+## A region that comes back
+
+To its clients a name is one region, and they find the new one at the old addresses. Each call and track now carries the region's id,
+at the cost of a byte. An unanswered attempt under a numbered id stays bound to the id that it was first sent to, and ends in doubt.
+
+| option for keys | why not, or why |
+| --- | --- |
+| Look under each predecessor's id as well | More lookups for every keyed update, and it needs a current topology. |
+| Have the new region ask the heir about each key | Every keyed update would wait for another region for 20 minutes, against promise 5. |
+| Have the sequencer remember keys, so that they hold everywhere | A read and a write for each keyed update inside the ordering, and a region could no longer call an update lost on its own. Not built. |
+| **Store inherited keys as one's own, and have the new region fetch them once** | A call does nothing new, and chains of heirs need no special case. |
+
+The price is that a region which joins again needs its heir before it is ready.
+
+A keyed update that was never journaled leaves nothing to inherit. Only one region may then call it lost, or another could apply its
+repeat. That is the heir until the name has a new bearer, and that bearer afterwards.
+
+## When absence does prove something
+
+"Never journaled" can only be known by absence, so the heir must know that its inheritance is whole. It used to rely on the leaver's
+clock being stored first, and so expiring first. A late repeat of that one message would have undone this, as would a second heir, who
+gives every piece a new term. Now the clock vouches for 17 of the 20 minutes, is passed on only while it does, and is not taken from a
+region that has already left. Without it, a record still answers, and anything else is "expired".
+
+## The seeds
+
+Running every heartbeat of an hour would cost more than the rest of a seed. So a jump freezes all processes with their clocks running. The first
+100 seeds took 17 million turns, about twice what ordinary seeds take.
+
+They found three more bugs. One was a call that a cut link held for 48 minutes. Our first guess was that only the simulated network
+could do that, since the real transport closes idle connections. But it counted its own writes as activity, and did not count a pause.
+The transport and the simulated network now share one bound, `Network.LONGEST_SILENCE_MS`.
