@@ -39,15 +39,18 @@ repeat. That is the heir until the name has a new bearer, and that bearer afterw
 ## When absence does prove something
 
 "Never journaled" can only be known by absence, so the heir must know that its inheritance is whole. It used to rely on the leaver's
-clock being stored first, and so expiring first. A late repeat of that one message would have undone this, as would a second heir, who
-gives every piece a new term. Now the clock vouches for 17 of the 20 minutes, is passed on only while it does, and is not taken from a
-region that has already left. Without it, a record still answers, and anything else is "expired".
+clock being stored first, and so expiring first. A repeat of that one message undoes this.
+
+Our first repair kept the order, let the clock vouch for only 17 of the 20 minutes, and refused repeats from a deposed host or from a region that
+had left. That was not enough, and three of 1,500 seeds showed it. A shard's new owner began the bequest again, renewed the clock, and was
+deleted before it had renewed the rest. Now the leaver first reads the heir's clock, and sends its own last, dated with that reading. No repeat
+can make it younger than any piece. Without a young clock a record still answers, and anything else is "expired".
 
 ## The seeds
 
 Running every heartbeat of an hour would cost more than the rest of a seed. So a jump freezes all processes with their clocks running. The first
 100 seeds took 17 million turns, about twice what ordinary seeds take.
 
-They found three more bugs. One was a call that a cut link held for 48 minutes. Our first guess was that only the simulated network
+They found five more bugs. One was a call that a cut link held for 48 minutes. Our first guess was that only the simulated network
 could do that, since the real transport closes idle connections. But it counted its own writes as activity, and did not count a pause.
 The transport and the simulated network now share one bound, `Network.LONGEST_SILENCE_MS`.

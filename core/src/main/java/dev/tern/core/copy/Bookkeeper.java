@@ -126,7 +126,11 @@ final class Bookkeeper {
   @Nullable Answer outcomeOf(UpdateReceipt receipt, @Nullable Runs archived) {
     long client = receipt.id().client();
     return Estate.outcomeOf(
-        receipt, accounts.find(client), archived, queued.lowest(client), shard.clockS());
+        receipt,
+        accounts.find(client),
+        archived,
+        queued.lowest(client),
+        Estate.judgingTimeS(shard));
   }
 
   /** Records a run and queues it for its client. The copy must be saved afterwards. */
@@ -261,7 +265,7 @@ final class Bookkeeper {
 
   /** Whether an update would have a record, had it been journaled. */
   private boolean wouldBeKept(Track track, Account account, long number) {
-    return Estate.recent(track.issuedAtS(), shard.clockS())
+    return Estate.recent(track.issuedAtS(), Estate.judgingTimeS(shard))
         || account.vouchesFor(number, queued.lowest(account.client));
   }
 

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * The receipts of a region that has left, as it bequeaths them and as its heir answers for them.
  *
  * <p>The pieces of an estate expire one by one, so a missing piece proves nothing by itself. The
- * leaver's clock is kept first, and while that is young, all the rest is still there. Only then is
- * an update that left no trace called lost.
+ * leaver's clock comes last, dated from before the first piece, and while that date is recent all
+ * the rest is still there. Only then is an update that left no trace called lost.
  */
 public final class Estate {
   static final Answer FORGOTTEN =
@@ -75,11 +75,18 @@ public final class Estate {
     return wouldBeKept || account.vouchesFor(number, lowestQueued) ? null : FORGOTTEN;
   }
 
-  /** The leaving shard's clock. It must be bequeathed first, so that it expires before the rest. */
-  public static Store.Entry clock(Shard shard) {
-    return entry(
-        Keys.memoryOfRegion(shard.site().cluster().region()),
-        new Answer.Confirmed(shard.clockS(), null));
+  /**
+   * The time against which a shard's receipts are {@link #recent}. A receipt that was issued in a
+   * lull bears too early a time, but its update cannot have been journaled before the lull ended.
+   */
+  static long judgingTimeS(Shard shard) {
+    return shard.meta().beforeAnyLull(shard.clockS() - RECENT_S) + RECENT_S;
+  }
+
+  /** The leaving shard's clock, to be bequeathed last. {@code beganS} is on the heir's clock. */
+  public static Store.Entry clock(Shard shard, long beganS) {
+    Memory clock = new Memory(beganS, 0, new Answer.Confirmed(judgingTimeS(shard), null));
+    return new Store.Entry(Keys.memoryOfRegion(shard.site().cluster().region()), clock.toBytes());
   }
 
   /** The memory that stands for a stored copy's accounts, if it has any. */
@@ -103,16 +110,17 @@ public final class Estate {
     return Optional.of(entry(key, new Answer.Confirmed(0, page.value())));
   }
 
-  /** What the next heir gets of a stored memory. An old clock would seem young there. */
-  public static Optional<Store.Entry> passedOn(Shard shard, Store.Entry memory) {
-    if (!Keys.isMemoryOfRegion(memory.key())) {
-      return Optional.of(memory);
-    }
+  /** The same, for the stored clock of an earlier leaver, if that still vouches for its estate. */
+  public static Optional<Store.Entry> inheritedClock(Shard shard, Store.Entry stored, long beganS) {
     Cluster cluster = shard.site().cluster();
-    int region = Keys.regionOfMemory(memory.key());
+    int region = Keys.regionOfMemory(stored.key());
+    Memory clock = Memory.read(stored.value());
     boolean inherited =
         region != cluster.region() && cluster.topology().successor(region) == cluster.region();
-    return Optional.of(memory).filter(it -> inherited && whole(shard, Memory.read(it.value())));
+    return inherited && whole(shard, clock)
+        ? Optional.of(
+            new Store.Entry(stored.key(), new Memory(beganS, 0, clock.answer()).toBytes()))
+        : Optional.empty();
   }
 
   /**

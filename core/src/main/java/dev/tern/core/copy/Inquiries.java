@@ -27,7 +27,8 @@ record Inquiries(
 
   void answer(Attempt attempt, UpdateReceipt receipt) {
     if (receipt.id().named()) {
-      answerNamed(attempt, receipt, () -> Estate.recent(receipt.issuedAtS(), shard.clockS()));
+      answerNamed(
+          attempt, receipt, () -> Estate.recent(receipt.issuedAtS(), Estate.judgingTimeS(shard)));
     } else {
       numbered.lookUp(
           receipt.id(), archived -> tell(attempt, receipt, standing(receipt, archived)));

@@ -114,7 +114,7 @@ final class TaskCalls implements TaskContext {
     content.writeString(Objects.requireNonNullElse(request.idempotencyKey(), ""));
     content.writeByte(request.view().ordinal()).writeRaw(request.arguments());
     if (request.method().kind() == ActorMethod.Kind.QUERY) {
-      add(Kind.READ, content, then -> caller.call(request, then), watched);
+      add(Kind.READ, content, then -> caller.query(request, 0, then), watched);
       return;
     }
     boolean multi = request.method().type().instances() == Instances.MULTI;

@@ -74,7 +74,7 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
         out.writeList(it.memories(), Envelope::writeEntry)
             .writeList(it.pointers(), Envelope::writeMoved);
       }
-      case Bequeathed it -> out.writeByte(8).writeLong(it.ticket());
+      case Bequeathed it -> out.writeByte(8).writeLong(it.ticket()).writeVarLong(it.clockS());
       case FetchEstate it ->
           out.writeByte(15).writeLong(it.ticket()).writeVarLong(it.region()).writeBytes(it.from());
       case EstatePage it -> {
@@ -133,7 +133,7 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
       case 7 ->
           new Bequest(
               in.readLong(), in.readList(Envelope::readEntry), in.readList(Envelope::readMoved));
-      case 8 -> new Bequeathed(in.readLong());
+      case 8 -> new Bequeathed(in.readLong(), in.readVarLong());
       case 9 -> new Subscribe(ActorId.read(in), in.readVarLong(), in.readVarLong());
       case 10 -> new Submit(ActorId.read(in), in.readVarLong(), in.readBytes());
       case 11 ->

@@ -71,8 +71,8 @@ public sealed interface ShardMessage {
   record Bequest(long ticket, List<Store.Entry> memories, List<Moved> pointers)
       implements ShardMessage {}
 
-  /** Says that a {@link Bequest} is durable. */
-  record Bequeathed(long ticket) implements ShardMessage {}
+  /** Says that a {@link Bequest} is durable, and what the receiving shard's clock read before. */
+  record Bequeathed(long ticket, long clockS) implements ShardMessage {}
 
   /** Asks an heir for the memories that a region left to it, from a key on. */
   record FetchEstate(long ticket, int region, byte[] from) implements ShardMessage {}

@@ -149,10 +149,7 @@ public final class Departure {
   private void awaitJournals() {
     if (journalsDrained.getAsBoolean()) {
       await("");
-      shard.afterCommit(
-          () ->
-              ownership.bequeath(
-                  shard.heir(), List.of(Estate.clock(shard)), List.of(), this::bequeathReceipts));
+      shard.afterCommit(() -> ownership.readClockOf(shard.heir(), this::bequeathReceipts));
     } else {
       await(
           "some tentative updates have no verdict; check that their sequencers are within reach, and that this build has their type");
@@ -160,11 +157,21 @@ public final class Departure {
     }
   }
 
-  private void bequeathReceipts() {
-    Runnable memories =
-        () ->
-            bequeathAll(
-                Keys.memories(), memory -> Estate.passedOn(shard, memory), () -> emptied = true);
+  /**
+   * The clocks go last, and count as kept since {@code beganS}, the heir's time before the rest.
+   */
+  private void bequeathReceipts(long beganS) {
+    List<Store.Entry> clocks = new ArrayList<>(List.of(Estate.clock(shard, beganS)));
+    Legacy exceptClocks =
+        memory -> {
+          if (!Keys.isMemoryOfRegion(memory.key())) {
+            return Optional.of(memory);
+          }
+          Estate.inheritedClock(shard, memory, beganS).ifPresent(clocks::add);
+          return Optional.empty();
+        };
+    Runnable last = () -> ownership.bequeath(shard.heir(), clocks, List.of(), () -> emptied = true);
+    Runnable memories = () -> bequeathAll(Keys.memories(), exceptClocks, last);
     Runnable archives =
         () -> bequeathAll(Keys.archives(), page -> Estate.archived(shard, page), memories);
     bequeathAll(Keys.images(Keys.Role.COPY), image -> Estate.accounts(shard, image), archives);

@@ -18,6 +18,7 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Chores;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** The homes of one shard, and the way to them for calls and messages. */
@@ -37,7 +39,7 @@ public final class Ownership {
   private final Activations<Home> homes;
   private final Transfers transfers;
   private final Forwarding forwarding;
-  private final Long2ObjectOpenHashMap<Runnable> bequests = new Long2ObjectOpenHashMap<>(2);
+  private final Long2ObjectOpenHashMap<LongConsumer> bequests = new Long2ObjectOpenHashMap<>(2);
 
   /** {@code tasks} takes the calls of tasks whose actors are here. */
   public Ownership(
@@ -96,9 +98,9 @@ public final class Ownership {
           visit(it.actor(), home -> transfers.receive(home, from, it));
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
-        Runnable then = bequests.remove(it.ticket());
+        LongConsumer then = bequests.remove(it.ticket());
         if (then != null) {
-          then.run();
+          then.accept(it.clockS());
         }
       }
       case ShardMessage.Watching _,
@@ -153,6 +155,16 @@ public final class Ownership {
 
   /** Has a region, or whichever answers for it by then, durably keep some memories and pointers. */
   void bequeath(int region, List<Store.Entry> memories, List<Moved> pointers, Runnable then) {
+    deliver(region, memories, pointers, _ -> then.run());
+  }
+
+  /** Tells a time on a region's shard clock before which nothing bequeathed later is kept. */
+  void readClockOf(int region, LongConsumer then) {
+    deliver(region, List.of(), List.of(), then);
+  }
+
+  private void deliver(
+      int region, List<Store.Entry> memories, List<Moved> pointers, LongConsumer then) {
     Bequest bequest = new Bequest(shard.nextTicket(), memories, pointers);
     Retry retry = new Retry();
     Chores.Chore delivery =
@@ -162,8 +174,7 @@ public final class Ownership {
           }
           int successor = shard.site().cluster().topology().successor(region);
           if (shard.reaches(successor) && retry.fire(nowMs)) {
-            // Through the gate, so that a deposed host cannot renew part of what was bequeathed.
-            shard.afterCommit(() -> shard.send(successor, bequest));
+            shard.send(successor, bequest);
           }
           return true;
         };
@@ -173,17 +184,18 @@ public final class Ownership {
   }
 
   private void inherit(int from, Bequest bequest) {
-    // A region is gone only once all its bequests were taken, so what comes later is a repeat.
-    if (shard.site().cluster().topology().gone(from)
-        || (shard.sealed() && from != shard.site().cluster().region())) {
+    if (shard.sealed() && from != shard.site().cluster().region()) {
       return;
     }
+    // Saved with the answer, so that no crash sets the clock far back from what the sender is told.
+    shard.meta().saveClockIfAheadS(ShardClock.SLACK_S);
+    Bequeathed taken = new Bequeathed(bequest.ticket(), shard.clockS());
     shard.memories().inherit(bequest.memories());
     int[] unsaved = {bequest.pointers().size() + 2};
     Runnable saved =
         () -> {
           if (--unsaved[0] == 0) {
-            shard.afterCommit(() -> shard.send(from, new Bequeathed(bequest.ticket())));
+            shard.afterCommit(() -> shard.send(from, taken));
           }
         };
     Estate.adoptKeys(shard, from, bequest.memories(), saved);

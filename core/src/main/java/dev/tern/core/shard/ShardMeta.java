@@ -3,11 +3,20 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.state.Outcomes;
+import java.util.ArrayList;
+import java.util.List;
 
 /** What a shard stores about itself, as of its open batch. Every change saves the clock too. */
 public final class ShardMeta {
   /** A batch that leaves anyway saves the clock this often, which bounds what a crash loses. */
   private static final int CLOCK_SAVE_S = 30;
+
+  /** A shorter lull leaves a receipt recent for the 15 minutes that are promised. */
+  private static final int LONG_LULL_S = 180;
+
+  /** A time in which the shard wrote nothing: from one saved clock to the next. */
+  record Lull(long fromS, long toS) {}
 
   /**
    * The value under {@link Keys#META}.
@@ -15,14 +24,25 @@ public final class ShardMeta {
    * @param heir once the shard is sealed, the region that gets all it holds; otherwise 0
    * @param topologyVersion the least that a host must know of to open the shard
    * @param estateFetched whether it has the outcomes of its region's previous incarnation
+   * @param lulls the long ones that ended within the time that outcomes are kept, oldest first
    */
   record Stored(
-      long clockS, boolean hasMemories, int heir, long topologyVersion, boolean estateFetched) {
-    static final Stored FRESH = new Stored(1, false, 0, 0, false);
+      long clockS,
+      boolean hasMemories,
+      int heir,
+      long topologyVersion,
+      boolean estateFetched,
+      List<Lull> lulls) {
+    static final Stored FRESH = new Stored(1, false, 0, 0, false, List.of());
 
     static Stored read(Input in) {
       return new Stored(
-          in.readVarLong(), in.readBoolean(), in.readVarInt(), in.readVarLong(), in.readBoolean());
+          in.readVarLong(),
+          in.readBoolean(),
+          in.readVarInt(),
+          in.readVarLong(),
+          in.readBoolean(),
+          in.readList(it -> new Lull(it.readVarLong(), it.readVarLong())));
     }
 
     byte[] toBytes() {
@@ -32,6 +52,7 @@ public final class ShardMeta {
           .writeVarLong(heir)
           .writeVarLong(topologyVersion)
           .writeBoolean(estateFetched)
+          .writeList(lulls, (it, to) -> to.writeVarLong(it.fromS()).writeVarLong(it.toS()))
           .toBytes();
     }
   }
@@ -73,7 +94,20 @@ public final class ShardMeta {
   }
 
   public void markEstateFetched() {
-    save(new Stored(clock.nowS(), stored.hasMemories(), heir(), stored.topologyVersion(), true));
+    save(stored.hasMemories(), heir(), stored.topologyVersion(), true);
+  }
+
+  /**
+   * The time itself, or if it lies in a long lull, the last at which anything can have been
+   * written.
+   */
+  public long beforeAnyLull(long timeS) {
+    for (Lull lull : lullsUntil(clock.nowS())) {
+      if (timeS < lull.toS()) {
+        return Math.min(timeS, lull.fromS() + CLOCK_SAVE_S);
+      }
+    }
+    return timeS;
   }
 
   void restore(Stored found) {
@@ -97,10 +131,22 @@ public final class ShardMeta {
   }
 
   private void save(boolean hasMemories, int heir, long topologyVersion) {
-    save(new Stored(clock.nowS(), hasMemories, heir, topologyVersion, stored.estateFetched()));
+    save(hasMemories, heir, topologyVersion, stored.estateFetched());
   }
 
-  private void save(Stored next) {
+  private List<Lull> lullsUntil(long nowS) {
+    List<Lull> lulls = new ArrayList<>(stored.lulls());
+    lulls.removeIf(it -> nowS - it.toS() > Outcomes.KEPT_S);
+    if (nowS - stored.clockS() > LONG_LULL_S) {
+      lulls.add(new Lull(stored.clockS(), nowS));
+    }
+    return List.copyOf(lulls);
+  }
+
+  private void save(boolean hasMemories, int heir, long topologyVersion, boolean estateFetched) {
+    long nowS = clock.nowS();
+    Stored next =
+        new Stored(nowS, hasMemories, heir, topologyVersion, estateFetched, lullsUntil(nowS));
     stored = next;
     shard.put(Keys.META, next.toBytes());
     shard.afterCommit(() -> clock.confirmed(next.clockS()));

@@ -113,6 +113,23 @@ final class ReceiptRecordTest {
     assertThat(scenario.inquire(scenario.inWest, old)).isInstanceOf(Answer.Invalid.class);
   }
 
+  @Test
+  void anUpdateLostJustAfterALullIsRejectedThoughTheClockWasSavedWithoutIt() {
+    world.runForMs(25 * 60_000);
+    scenario.west.store().slowDown(400);
+    List<Answer> lost = new ArrayList<>();
+    scenario.inWest.caller().call(append(2), lost::add);
+    world.runForMs(100);
+    cutOffStore();
+    world.runForMs(600);
+    scenario.west.store().slowDown(-400);
+    restartWest();
+    world.runForMs(5000);
+
+    assertThat(lost).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Rejected.class);
+    assertThat(scenario.inquire(scenario.inWest, lost)).isInstanceOf(Answer.Rejected.class);
+  }
+
   private void assertAlternating(SimClient asker, List<List<Answer>> calls) {
     for (int i = 0; i < calls.size(); i += 7) {
       assertThat(scenario.inquire(asker, calls.get(i)))
