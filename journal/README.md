@@ -61,6 +61,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 
 - [Bugs](bugs.md)
 - [The simulator](simulator.md)
+- [The store in the simulator](store-simulator.md)
 - [What the seeds did not see, and checks in the code](blind-spots.md)
 - [The local cluster: faults that are real enough to trust](local-cluster.md)
 - [Checking every answer at two million calls a second](checker.md)

@@ -1,0 +1,66 @@
+# The store in the simulator
+
+## The problem
+
+Four of the known ways to lose data (A1 to A4 in [the list of bugs](bugs.md)) lay in the store's founding and its guard, and no
+seed ran a line of `store-raft`. Its tests used real threads and real disks, so each took seconds and tried one order of events.
+
+## Where to cut
+
+| option | why not, or why |
+| --- | --- |
+| Run JRaft itself in virtual time | Its log, its machine and its queues each own a thread, and it reads the system's clock. We did not try. |
+| Simulate a whole `Replica` | The guard, the elections and the barriers would all have been below the cut, and those are what we distrust. |
+| Simulate `Engine` and `Disk` | This was the plan. It leaves out the log's recovery, the snapshots' checks and the code that sets damage aside, and every later change to them would need a twin. |
+| **Replace only what is not ours** | Chosen. Three things are stand-ins: JRaft's node, RocksDB and the file system. |
+
+The cut turned out small, because the store already reached its files through `Path` and JRaft through a dozen methods.
+`StorePlatform` holds the ports. The scrubber and the identity files were written at the same time as the simulator, and ran in it
+with no port of their own.
+
+- **`SimRaftNode`** speaks JRaft's own messages, and drives the shipped log, ballot and machine through JRaft's own interfaces. It was
+  written from JRaft 1.4.1's source, and copies its weaknesses on purpose: a leader remembers only a follower's next index, a lone member
+  elects itself, and a newcomer counts as caught up while it is a thousand entries behind.
+- **`SimDisk`** is a `java.nio.file.FileSystem`. A power cut keeps each unsynced sector or not, and undoes any tail of the unsynced changes of
+  names. A process can also die at its n-th write or fsync, which is in the middle of a job that otherwise runs as one step.
+- **`FileTables`** keeps the rows in memory, and in one checksummed file.
+- The store logs each rare branch, so **the log is where the seeds count them**. A replica answers any exception by reopening, so the log is also
+  where a seed notices one that no disk caused.
+
+## What a seed may expect
+
+A confirmed write on two disks of three cannot survive the silent loss of both, so faults at random would only produce false alarms. A seed is a
+series of *episodes* instead. Each begins with a whole store, so it is known how many copies it can destroy, while crashes, pauses and cuts
+overlap freely. Where data really is destroyed, the store must give no answer that shows it until the operator has accepted the loss, and
+only the writes that were on the destroyed disks alone are then excused.
+
+We first assumed that every replica has a write 1.5 s after it was confirmed, and that three replicas under one leader are three members.
+Both gave false alarms. The seeds now wait until the logs have the write, and until the store has looked whole for a second.
+
+## What it found
+
+On the code from before identities, 153 of the first 300 seeds failed, most of them in the episodes of A1 to A4 and B7. On the mended code they found
+these, which are in [the list of bugs](bugs.md) too.
+
+| | how it showed |
+| --- | --- |
+| The word to accept a loss also covered the next loss | forks, in 10 seeds of 1,500 |
+| A replica that ran through an accepted loss won a later term with the log that had been given up | a fork, in 1 seed of 2,500 |
+| One foreign disk made a sound node refuse its own, and advise emptying it | stuck, after the operator obeyed |
+| A newcomer counted as an emptied member | stuck, until a loss that never happened was accepted |
+| The best log was on a node that had left the group | stuck for good |
+| A node that had just left group 0 could not find it | stuck for good |
+| A replica was not told that a member was gone | stuck for good |
+| A lone replica was moved only to even out load | stuck, if its new home crashed |
+
+Most of these are in changes of members. A change is over in a few milliseconds, so the seeds now aim faults just after one. We had
+first let the operator accept a loss when a newcomer looked emptied, taking that for something that the guard could not know. Then a seed
+showed that one emptied disk and one crash were enough, and it turned out that the newcomer can know: when it is admitted, no log names it.
+
+## What it does not cover
+
+- JRaft's own bugs, and any way in which `SimRaftNode` differs from it. No test runs both on one script. `JRaftInternalsTest` pins what the store relies on.
+- RocksDB, and races between threads: a job is one step, except where the process dies in it.
+- The hosts. A seed's clients use the store's port as a host does, but no actor runs on it. Of a leave, only the directory's part is played.
+- Two disks that go bad silently while the third lags, and the disk of a group that has one replica. Those are losses that nothing can notice.
+- A group that has lost a majority for good, and PostgreSQL.
