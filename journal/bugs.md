@@ -109,6 +109,14 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | receipts seed 37 | A keyed update was **applied twice**. A cut link held an attempt for 48 minutes, and delivered it once its outcome had expired. | A connection on which nothing has arrived for four minutes is closed. | `TransportTest` |
 | receipts seed 39 | The receipt of a forgotten update was refused as timed out, for as long as anyone asked. | It is `invalid`. | `ReceiptRecordTest` |
 | receipts seed 18 | An update lost seconds ago was left in doubt for good, because its client still awaited an older verdict that had expired. | A track says from which number its receipts are younger. | `ReceiptRecordTest` |
+| [the store's seeds](store-simulator.md) | An operator's word to accept a loss stayed in force for 30 s, so **a second loss in that time was accepted silently**. | The word is spent once the replica has caught up under a leader. | `StoreRegressionTest` |
+| the same | A replica that was running, but cut off, when a loss was accepted could win a later term with the log that had been given up. **Writes confirmed since the loss were lost.** | A replica that meets a term from after a loss passes the guard again. | `StoreRegressionTest` |
+| the same | One disk from a region's former life made a sound node refuse its own disk, and advise emptying it. The node went by an old list of members. | Another store must serve, or be on more nodes than this one. | `AdoptionRulesTest` |
+| the same | A replica that crashed as it joined a group counted as an emptied member. With one more disk or node lost, the group waited for an operator to accept a loss that had not happened. | A replica that no log names when it is admitted notes that it is a newcomer. | `StoreRegressionTest` |
+| the same | A group never restarted if its best log was on a node that had just left it, since no member could reach that log. | The mark is the members' best log. If they never heard of the change, an operator must accept the loss. | `GuardTest`, `StoreRegressionTest` |
+| the same | A lone founder that crashed just as group 0 left it never found the group again. | A replica that does not serve still names the members in its log. | `StoreRegressionTest` |
+| the same | A replica waited for ever for a member that was declared gone, if only the others' logs named it. | Every replica on the node is told. | the store's seeds |
+| the same | A group's only replica was moved to even out load. If its new home crashed meanwhile, the group needed an operator. | It is not moved for that. | `RegionPlannerTest` |
 
 ## Known, and not fixed
 

@@ -22,6 +22,10 @@ A replica cannot tell that its disk is old, so **every** start assumes that it i
 5. A member that never answers is waited for until an operator declares it gone. That word lapses
    after a minute, so that it cannot weaken the guard for good.
 
+The best log may be on a node that is no member, such as a leader that has just removed itself. Nobody could catch up from it, so with no leader
+the mark is the best log among the members. That is safe if their log names the same members, because every entry since that change is committed on a
+majority of them. If it does not, they have lost entries, and the replica waits for an operator. [The store's seeds](store-simulator.md) found this.
+
 ### Why the leader's word is not enough
 
 That was our first idea, and it would have let a replica rejoin while a third member is down. But the

@@ -39,7 +39,7 @@ Both gave false alarms. The seeds now wait until the logs have the write, and un
 
 ## What it found
 
-On the code from before identities, 153 of the first 300 seeds failed, most of them in the episodes of A1 to A4 and B7. On the mended code they found
+On the code from before identities, 153 of the first 300 seeds failed, most of them in the episodes of A1 to A4 and B7, and a few for a mistake in the seeds themselves. On the mended code they found
 these, which are in [the list of bugs](bugs.md) too.
 
 | | how it showed |
