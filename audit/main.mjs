@@ -10,6 +10,7 @@ import { SCENARIOS } from './faults/scenarios.mjs';
 import { sleep, useSecrets } from './record/client.mjs';
 import { readBack, readRestored } from './record/read-back.mjs';
 import { readJson, startLoad, writeJson } from './record/run.mjs';
+import { readFromDeposedHost, writeThroughPowerCut } from './record/witness.mjs';
 
 const USAGE = `Usage: tern audit [SCENARIO...] [--quick] [--base-port P] [--out FOLDER]
 Records what clients send and get back while a local cluster fails, and checks every promise.
@@ -38,7 +39,10 @@ const isFree = (port) => new Promise((resolve) => {
 });
 
 async function freeBasePort() {
-  for (let base = 21_000; base < 23_000; base += 100) {
+  // While a node is down, any outgoing connection could be given a port of its that is ephemeral.
+  const [low, high] = fs.readFileSync('/proc/sys/net/ipv4/ip_local_port_range', 'utf8').trim().split(/\s+/).map(Number);
+  const bases = Array.from({ length: 640 }, (_, i) => 1100 + ((19_900 + 100 * i) % 64_000));
+  for (const base of bases.filter((first) => first + 100 < low || first > high)) {
     if ((await Promise.all(Array.from({ length: 101 }, (_, i) => isFree(base + i)))).every(Boolean)) return base;
   }
   throw new Error('found no 101 free ports; name some with --base-port');
@@ -68,6 +72,31 @@ async function rehearseDisasters(folder, cluster, lost, shape) {
   }
 }
 
+/**
+ * Isolates one node and then pauses another, and reads from each after it has been replaced. This
+ * waits for the load to end: a host whose own commits have stalled refuses reads for that reason alone.
+ */
+async function deposeHosts(folder, cluster) {
+  const region = cluster.regions()[0].name;
+  const called = readJson(`${folder}/run.json`).regions.find(({ name }) => name === region).nodes;
+  const [isolated, fresh, paused] = cluster.names(region).filter((name) => called.some((node) => node.name === name));
+  if (!paused) return;
+  await readFromDeposedHost(folder, region, {
+    stale: isolated,
+    fresh,
+    depose: () => cluster.fault('isolate', isolated),
+    restore: () => cluster.fault('isolate', '--end', isolated),
+  });
+  await cluster.awaitReady(isolated);
+  await readFromDeposedHost(folder, region, {
+    stale: paused,
+    fresh,
+    depose: () => cluster.signal('SIGSTOP', paused),
+    restore: () => cluster.signal('SIGCONT', paused),
+  });
+  await cluster.awaitReady(paused);
+}
+
 async function runScenario(name, folder) {
   const { regions: count, nodes = 3, joins, secure, postgres, loses, play, ...settings } = SCENARIOS[name];
   const basePort = Number(options['base-port'] ?? (await freeBasePort()));
@@ -90,7 +119,9 @@ async function runScenario(name, folder) {
   await survive(play(cluster));
   await sleep(name === 'quick' ? 12_000 : 20_000);
   await load.stop();
-  await survive(cluster.cutAllPower());
+  await survive(deposeHosts(folder, cluster));
+  const names = cluster.regions().map((region) => region.name);
+  await survive(cluster.cutAllPower((cut) => writeThroughPowerCut(folder, names, cut)));
   await readBack(folder);
   if (loses) await survive(rehearseDisasters(folder, cluster, loses, shape));
   process.off('exit', destroy);

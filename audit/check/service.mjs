@@ -160,7 +160,7 @@ function crowdSize(run, calls) {
 /** Returns one finding for each check. Those marked `progress` hold on however slow a machine. */
 export function checkService(records, timeline) {
   const { run, faults } = timeline;
-  const calls = records.filter((record) => isCall(record) && !record.readBack);
+  const calls = records.filter((record) => isCall(record) && !record.readBack && !record.witness);
   const toDeletedNode = (c) => c.status === 'unsent' && faults.some((f) => f.deletes && f.deletes === c.node && c.endMs > f.endMs);
   const fresh = calls.filter((c) => c.op !== 'receipt' && !c.retry && !run.heirs?.[c.region] && !toDeletedNode(c));
   const { checksum_mismatch: mismatches, shard_crashed: crashes } = run.countersAfter;

@@ -43,6 +43,8 @@ function describeCoverage(records) {
     reminders: made('craftLantern'),
     deletions: made('closeAccount'),
     'values pushed': (r) => r.op === 'push' && r,
+    'writes after the load': (r) => r.witness && r.op === 'write' && r.status === 'confirmed' && !r.readBack && r,
+    'reads through a deposed node': (r) => r.deposed && r,
     'intruders denied': (r) => r.op === 'intrude' && r.status === 'invalid' && r,
     'actors restored': (r) => r.restored && r.version > 0 && r.type + r.key,
   };

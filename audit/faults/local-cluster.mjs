@@ -110,10 +110,11 @@ export class LocalCluster {
     for (let tries = 0; tries < 20 && (await exchange(url, 'POST')).code !== 200; tries++) await sleep(500);
   }
 
-  async cutAllPower() {
+  /** `underLoad` is given the cut to make, and keeps calling meanwhile. */
+  async cutAllPower(underLoad) {
     const names = this.names();
     this.signal(0, ...names);
-    await this.fault('power-loss', ...names);
+    await underLoad(() => this.fault('power-loss', ...names));
     await this.start(...names);
   }
 

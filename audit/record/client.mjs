@@ -111,10 +111,11 @@ export class Client {
     return usable[Math.floor(Math.random() * usable.length)];
   }
 
-  /** Makes one attempt through some node of the region, and returns what was recorded. */
-  async attempt(region, call) {
-    let node = this.pickNode(region);
-    for (; node && !hasRoom(node); node = this.pickNode(region)) await sleep(10);
+  /** Makes one attempt through the named node or some node of the region, and returns what was recorded. */
+  async attempt(region, call, nodeName) {
+    const pick = () => (nodeName ? this.#nodes.get(region).find(({ name }) => name === nodeName) : this.pickNode(region));
+    let node = pick();
+    for (; node && !hasRoom(node); node = pick()) await sleep(10);
     const startMs = this.nowMs();
     let answer = { status: 'unsent', reason: 'no node' };
     if (node) {

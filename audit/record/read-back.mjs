@@ -84,7 +84,7 @@ export async function readBack(folder) {
   const calls = (await readRecords(folder)).filter(isCall);
   const reader = new Reader(run, `${folder}/read-back.ndjson`, calls, { readBack: true }, Object.keys(run.heirs ?? {}));
   await reader.read(reader.actors);
-  await reader.repeat(calls, calls.filter((call) => call.id && isFinal(call)), run.heirs);
+  await reader.repeat(calls, calls.filter((call) => call.id && isFinal(call) && !call.witness), run.heirs);
   await readBooks(reader, run, calls);
   reader.client.flush();
 }

@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +73,7 @@ public final class TernClient implements Tern, AutoCloseable {
   private TernClient(
       Transport transport,
       Endpoint endpoint,
-      List<Address> seeds,
+      Routes routes,
       CallerSettings settings,
       Scope scope,
       Supplier<@Nullable String> traceparent) {
@@ -80,7 +81,7 @@ public final class TernClient implements Tern, AutoCloseable {
     this.traceparent = traceparent;
     this.transport = transport;
     this.endpoint = endpoint;
-    this.routes = new RemoteRoutes(endpoint, endpoint, seeds);
+    this.routes = routes;
     this.caller = new Caller(endpoint, endpoint, routes, settings);
     endpoint.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
     routes.onChange(this::routesChanged);
@@ -224,6 +225,7 @@ public final class TernClient implements Tern, AutoCloseable {
     private Duration linger = Duration.ZERO;
     private @Nullable Tls tls;
     private String token = "";
+    private UnaryOperator<Routes> routing = UnaryOperator.identity();
     private Supplier<@Nullable String> traceparent = () -> null;
     private Duration connectTimeout = Duration.ofSeconds(30);
 
@@ -247,6 +249,12 @@ public final class TernClient implements Tern, AutoCloseable {
     /** Adds hosts of one region. */
     public Builder seeds(List<Address> hosts) {
       seeds.addAll(hosts);
+      return this;
+    }
+
+    /** For tests of the cluster: changes what the client believes of who hosts each shard. */
+    public Builder routing(UnaryOperator<Routes> change) {
+      routing = change;
       return this;
     }
 
@@ -320,7 +328,12 @@ public final class TernClient implements Tern, AutoCloseable {
                 .submit(
                     () ->
                         new TernClient(
-                            transport, endpoint, List.copyOf(seeds), settings, scope, traceparent))
+                            transport,
+                            endpoint,
+                            routing.apply(new RemoteRoutes(endpoint, endpoint, seeds)),
+                            settings,
+                            scope,
+                            traceparent))
                 .join();
         client.routed.completeOnTimeout(false, connectTimeout.toMillis(), TimeUnit.MILLISECONDS);
         CompletableFuture.anyOf(client.routed, refused).join();

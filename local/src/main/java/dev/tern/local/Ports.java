@@ -5,9 +5,15 @@ import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -20,8 +26,16 @@ record Ports(int base) {
 
   private static final int BLOCK = 100;
   private static final int NODES_IN_BLOCK = 48;
-  private static final int FIRST_FREE_BLOCK = 200;
-  private static final int FIRST_EPHEMERAL_BLOCK = 327;
+  private static final int LOWEST_PORT = 1100;
+  private static final int HIGHEST_PORT = 65_535;
+
+  /** Below this lie the default ports of 'tern up', and of many other servers. */
+  private static final int LOWEST_QUIET_PORT = 10_000;
+
+  private static final Path EPHEMERAL_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+
+  /** Covers the defaults of Linux and of other systems, which have no such file. */
+  private static final String USUAL_EPHEMERAL_RANGE = "32768 65535";
 
   int httpOf(int ordinal) {
     return base + ordinal / NODES_IN_BLOCK * BLOCK + ordinal % NODES_IN_BLOCK;
@@ -52,16 +66,43 @@ record Ports(int base) {
   }
 
   static int freeBlock() {
-    return ThreadLocalRandom.current()
-        .ints(100, FIRST_FREE_BLOCK, FIRST_EPHEMERAL_BLOCK)
-        .map(block -> block * BLOCK)
+    return candidateBlocks(ephemeralRange()).stream()
         .filter(first -> IntStream.range(first, first + BLOCK).allMatch(Ports::isFree))
         .filter(Ports::reserve)
         .findFirst()
         .orElseThrow(
             () ->
                 new LocalClusterException(
-                    "Found no 100 free ports in a row. Stop some servers first."));
+                    "Found no 100 free ports in a row outside net.ipv4.ip_local_port_range. Stop some servers, or give --base-port."));
+  }
+
+  /**
+   * The first port of each block that may be used, in random order but the quiet ones first. While
+   * a node is down, any outgoing connection could be given a port of its that is ephemeral.
+   */
+  static List<Integer> candidateBlocks(String ephemeralRange) {
+    int[] range =
+        Pattern.compile("\\s+")
+            .splitAsStream(ephemeralRange.strip())
+            .mapToInt(Integer::parseInt)
+            .toArray();
+    List<Integer> blocks = new ArrayList<>();
+    for (int first = LOWEST_PORT; first + BLOCK <= HIGHEST_PORT; first += BLOCK) {
+      if (first + BLOCK <= range[0] || first > range[1]) {
+        blocks.add(first);
+      }
+    }
+    Collections.shuffle(blocks);
+    blocks.sort(Comparator.comparing(first -> first < LOWEST_QUIET_PORT));
+    return blocks;
+  }
+
+  private static String ephemeralRange() {
+    try {
+      return Files.readAllLines(EPHEMERAL_RANGE).getFirst();
+    } catch (IOException notLinux) {
+      return USUAL_EPHEMERAL_RANGE;
+    }
   }
 
   /**

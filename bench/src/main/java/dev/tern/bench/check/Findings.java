@@ -38,7 +38,11 @@ public final class Findings {
     /** Versions accounted for only by there being enough writes in doubt. */
     VERSIONS_ONLY_COUNTED,
     /** Actors read after the power cut. */
-    READ_BACK
+    READ_BACK,
+    /** Writes to actors outside the workload, confirmed in the moments before the power cut. */
+    WRITES_BEFORE_THE_CUT,
+    /** Reads sent to a host after its successor had confirmed a write to their actor. */
+    READS_AT_A_DEPOSED_HOST
   }
 
   public long violations() {
@@ -63,11 +67,11 @@ public final class Findings {
     other.examples.forEach(this::keep);
   }
 
-  void add(Count count, long more) {
+  public void add(Count count, long more) {
     counts[count.ordinal()] += more;
   }
 
-  void violate(int rule, String actor, String problem, long times) {
+  public void violate(int rule, String actor, String problem, long times) {
     violations[rule] += times;
     keep(new Violation(rule, actor, problem));
   }

@@ -2,6 +2,7 @@ package dev.tern.bench.load;
 
 import dev.tern.client.TernClient;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,11 @@ public record Site(
   /** For a client whose caller keeps the pace itself, and whose calls should not wait twice. */
   Site withoutLinger() {
     return new Site(seeds, eviction, Duration.ZERO, credentials);
+  }
+
+  /** For a client that does not follow its region's routes as they are. */
+  Site routedBy(UnaryOperator<Routes> routing) {
+    return new Site(seeds, eviction, linger, client -> credentials.apply(client).routing(routing));
   }
 
   /** Has a region's nodes drop their idle actors from memory. */

@@ -41,6 +41,8 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,6 +51,8 @@ public final class LocalRun {
   private static final Duration TIME_TO_CONNECT = Duration.ofSeconds(3);
   private static final List<String> EXHAUSTION =
       List.of("OutOfMemoryError", "No space left on device");
+  private static final Pattern PORT_TAKEN =
+      Pattern.compile("cannot listen on |Port \\d+, .* is in use");
 
   private final World world;
   private final LocalOptions options;
@@ -116,12 +120,20 @@ public final class LocalRun {
       List<Tally> tallies = underFaults(drive, meter);
       Map<String, Long> wan = wanBytes();
       wan.replaceAll((link, bytes) -> bytes - wanBefore.getOrDefault(link, 0L));
-      Optional<String> notReadBack = cutPowerAndReadBack(census);
+      FinalFaults finalFaults =
+          new FinalFaults(cluster, world.workload().regions(), site, notes, say);
+      Optional<String> notReadBack = cutPowerAndReadBack(finalFaults, census);
       watchNodes();
       searchLogs();
       Checker.Conclusion conclusion = checker.conclude();
       if (notReadBack.isEmpty() && conclusion.findings().violations() == 0) {
         conclusion.findings().add(conclusion.digest().judge());
+      }
+      conclusion.findings().add(finalFaults.findings());
+      if (notReadBack.isPresent() && lostAPort(notReadBack.get())) {
+        // That says nothing of what the cluster had saved.
+        incidents.botched().add("a port was taken by another process, so " + notReadBack.get());
+        notReadBack = Optional.empty();
       }
       Totals totals = new Totals(new Rulebook(world.workload()), tallies);
       return Judge.report(
@@ -191,18 +203,34 @@ public final class LocalRun {
   }
 
   /** Returns why it could not be done. */
-  private Optional<String> cutPowerAndReadBack(Census census) throws InterruptedException {
-    say.accept("cutting the power of every server");
-    List<String> names = List.copyOf(watchNodes().keySet());
-    cluster.faults().powerLoss(names);
+  private Optional<String> cutPowerAndReadBack(FinalFaults finalFaults, Census census)
+      throws InterruptedException {
     try {
+      finalFaults.deposeHosts();
+    } catch (LocalClusterException | UncheckedIOException e) {
+      incidents.mishaps().add("the cluster did not get over a deposed host: " + e.getMessage());
+    }
+    List<String> names = List.copyOf(watchNodes().keySet());
+    try {
+      finalFaults.cutPower(names);
       names.forEach(cluster::start);
       cluster.awaitServing();
       census.readBackWritten();
+      finalFaults.readBack();
       return Optional.empty();
     } catch (LocalClusterException | UncheckedIOException e) {
       return Optional.of("the cluster did not come back after the power cut: " + e.getMessage());
     }
+  }
+
+  /**
+   * Whether a failure to start, or the log of a node that has exited, says that it could not
+   * listen.
+   */
+  private boolean lostAPort(String failure) {
+    return PORT_TAKEN.matcher(failure).find()
+        || cluster.crashed().stream()
+            .anyMatch(node -> findInLog(node, PORT_TAKEN.asPredicate()).isPresent());
   }
 
   private <T> List<T> nodesOf(int region, Function<LocalNode, T> what) {
@@ -226,14 +254,17 @@ public final class LocalRun {
 
   private void searchLogs() {
     for (LocalNode node : everyNode.values()) {
-      try (Stream<String> lines = Files.lines(node.log(), StandardCharsets.ISO_8859_1)) {
-        lines
-            .filter(line -> EXHAUSTION.stream().anyMatch(line::contains))
-            .findFirst()
-            .ifPresent(line -> incidents.mishaps().add(node.name() + " logged " + line));
-      } catch (IOException e) {
-        notes.add("the log of " + node.name() + " could not be searched: " + e);
-      }
+      findInLog(node, line -> EXHAUSTION.stream().anyMatch(line::contains))
+          .ifPresent(line -> incidents.mishaps().add(node.name() + " logged " + line));
+    }
+  }
+
+  private Optional<String> findInLog(LocalNode node, Predicate<String> wanted) {
+    try (Stream<String> lines = Files.lines(node.log(), StandardCharsets.ISO_8859_1)) {
+      return lines.filter(wanted).findFirst();
+    } catch (IOException e) {
+      notes.add("the log of " + node.name() + " could not be searched: " + e);
+      return Optional.empty();
     }
   }
 
