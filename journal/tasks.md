@@ -46,6 +46,6 @@ old handover could overwrite it with a shorter one.
 ## What is left
 
 - An update of a multi-instance actor has an id in one region. If the task's actor moves while such an update is unanswered, the retry
-  cannot repeat it, and says so.
+  cannot repeat it, and says so. At first a mere login could cause that, so a move now waits up to a second for such a task to end.
 - A result of blocking work that is not a number, text or bytes has no encoding. The work is done again, and the fingerprint judges what follows.
 - The records stay for 20 minutes, even when a Java client has taken the answer.

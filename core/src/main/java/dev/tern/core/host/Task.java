@@ -221,6 +221,9 @@ final class Task {
 
   private void asked(TaskCall call) {
     open.put(call.number, call);
+    if (call.kind == Kind.REGIONAL_UPDATE && !ended) {
+      log.delayMove();
+    }
     if (call.kind != Kind.READ) {
       unlogged.add(call);
       advanceSoon();

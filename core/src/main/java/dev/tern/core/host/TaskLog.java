@@ -105,6 +105,11 @@ final class TaskLog {
     return keep(outcomeId(), outcome);
   }
 
+  /** Says that a step holds an update which could not be repeated from another region. */
+  void delayMove() {
+    storage.delayMove();
+  }
+
   void release() {
     storage.release();
   }

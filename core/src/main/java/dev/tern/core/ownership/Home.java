@@ -39,6 +39,7 @@ public final class Home extends Activation {
   private @Nullable Resident resident;
 
   private @Nullable Handover handover;
+  private @Nullable MoveDelay moveDelay;
 
   /** Whether the store has a record of the actor. If not, the location is only a hint. */
   private boolean recorded;
@@ -141,6 +142,7 @@ public final class Home extends Activation {
     Topology topology = site.cluster().topology();
     if (topology.recovering()
         || standing != Standing.RESIDENT
+        || (moveDelay != null && moveDelay.putsOff(site.loop().millis()))
         || (resident().sequencer() instanceof Sequencer it && !it.fitToHandOver())) {
       return;
     }
@@ -190,6 +192,13 @@ public final class Home extends Activation {
     if (!(affairs() instanceof Affairs affairs && affairs.ring(alarmMs))) {
       post().alarms().clear(id, alarmMs);
     }
+  }
+
+  MoveDelay moveDelay() {
+    if (moveDelay == null) {
+      moveDelay = new MoveDelay();
+    }
+    return moveDelay;
   }
 
   Post post() {

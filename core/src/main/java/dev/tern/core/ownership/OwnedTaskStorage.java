@@ -16,6 +16,7 @@ final class OwnedTaskStorage implements TaskStorage {
   private final Home home;
   private final Resident resident;
   private final Runnable unpin;
+  private boolean delaysMove;
 
   OwnedTaskStorage(Shard shard, Home home, Resident resident) {
     this.shard = shard;
@@ -40,7 +41,18 @@ final class OwnedTaskStorage implements TaskStorage {
   }
 
   @Override
+  public void delayMove() {
+    if (!delaysMove) {
+      delaysMove = true;
+      home.moveDelay().add();
+    }
+  }
+
+  @Override
   public void release() {
+    if (delaysMove) {
+      home.moveDelay().remove();
+    }
     unpin.run();
   }
 }

@@ -13,6 +13,9 @@ public interface TaskStorage {
   /** Adds a record to the open batch, or returns false if the actor has moved away. */
   boolean keep(CallId id, Memory record);
 
+  /** Asks that the actor stay in this region until the run ends, if that is soon. */
+  void delayMove();
+
   /** Says that the run has ended. */
   void release();
 
@@ -30,6 +33,9 @@ public interface TaskStorage {
         shard.memories().keep(Keys.memory(actor, region, id), record);
         return true;
       }
+
+      @Override
+      public void delayMove() {}
 
       @Override
       public void release() {}

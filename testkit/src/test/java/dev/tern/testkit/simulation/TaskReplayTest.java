@@ -8,11 +8,14 @@ import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
 import dev.tern.testkit.world.Links;
@@ -41,7 +44,7 @@ final class TaskReplayTest {
     Supplier<Long> service = outside::remove;
     scenario.deploy(
         new Catalog(
-            List.of(TreasuryType.INSTANCE),
+            List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE),
             List.of(),
             Services.NONE.with(Supplier.class, service)));
     confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 0));
@@ -87,20 +90,20 @@ final class TaskReplayTest {
         fault.equals("crash") ? SimNode::crash : node -> node.process().pause(4000);
     List<List<String>> parties = new ArrayList<>();
     List<Answer> answers = new ArrayList<>();
-    for (int i = 0; i < 300; i++) {
+    for (int i = 0; i < 3000; i++) {
       List<String> keys = IntStream.range(0, 4).mapToObj(_ -> client.caller().mintKey()).toList();
       parties.add(keys);
       client
           .caller()
           .call(TreasuryRef.Requests.levy(keys.getFirst(), keys.subList(1, 4)), answers::add);
-      if (i == 200) {
+      if (i == 2000) {
         strike.accept(north.nodes().getLast());
       }
-      scenario.world.runForMs(i % 4 == 0 ? 1 : 0);
+      scenario.world.runForMs(i % 50 == 0 ? 1 : 0);
     }
     scenario.world.runForMs(20_000);
 
-    assertThat(answers).hasSize(300).allMatch(Answer.Confirmed.class::isInstance);
+    assertThat(answers).hasSize(3000).allMatch(Answer.Confirmed.class::isInstance);
     for (List<String> keys : parties) {
       assertThat(keys.stream().map(key -> confirmed(client, TreasuryRef.Requests.balance(key))))
           .containsExactly(60L, -10L, -20L, -30L);
@@ -133,6 +136,26 @@ final class TaskReplayTest {
 
     assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
     assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
+  }
+
+  @Test
+  void aMoveWaitsForATaskThatCouldNotGoOnElsewhere() {
+    String register = scenario.inEast.caller().mintKey();
+    scenario.call(scenario.inWest, MultiProbeRef.Requests.append(register, 0, 0));
+    assertThat(confirmed(scenario.inEast, TreasuryRef.Requests.balance("crown"))).isEqualTo(0L);
+    scenario.world.runForMs(3000);
+    List<Answer> ofMove = new ArrayList<>();
+    scenario
+        .inEast
+        .caller()
+        .call(TreasuryRef.Requests.balance("crown").withMoveHere(), ofMove::add);
+
+    confirmed(scenario.inWest, TreasuryRef.Requests.noteAndPay("crown", register));
+
+    scenario.world.runForMs(2000);
+    assertThat(ofMove).singleElement().isInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.cluster.count(Stats.Event.HANDOVER_TAKEN)).isEqualTo(1);
+    assertThat(balance("crown")).isEqualTo(-1);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
+import dev.tern.testkit.probe.MultiProbeRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -106,6 +107,14 @@ public class Treasury {
         .thenCompose(
             gold ->
                 TreasuryRef.of(context, to).change(gold).exceptionallyCompose(_ -> own.change(5)));
+  }
+
+  /** Notes a fee in a multi-instance actor, and then pays it. */
+  @Task
+  public static CompletableFuture<Long> noteAndPay(TaskContext context, String register) {
+    return MultiProbeRef.of(context, register)
+        .append(1, 0)
+        .thenCompose(_ -> TreasuryRef.of(context, context.key()).change(-1));
   }
 
   private static CompletableFuture<Long> move(

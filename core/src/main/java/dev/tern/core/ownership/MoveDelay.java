@@ -1,0 +1,31 @@
+package dev.tern.core.ownership;
+
+/**
+ * Puts off an actor's handover for a moment while its tasks could not go on in another region. It
+ * only spares them: a task that is cut off all the same tells its caller.
+ */
+final class MoveDelay {
+  /** Short enough for a call that asked for the move to be answered in time. */
+  private static final long LONGEST_MS = 1000;
+
+  private int tasks;
+  private long untilMs = Long.MAX_VALUE;
+
+  void add() {
+    tasks++;
+  }
+
+  void remove() {
+    if (--tasks == 0) {
+      untilMs = Long.MAX_VALUE;
+    }
+  }
+
+  /** Whether a move that is asked for now should be left for when it is asked for again. */
+  boolean putsOff(long nowMs) {
+    if (tasks > 0) {
+      untilMs = Math.min(untilMs, nowMs + LONGEST_MS);
+    }
+    return tasks > 0 && nowMs < untilMs;
+  }
+}
