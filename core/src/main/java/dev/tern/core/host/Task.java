@@ -1,5 +1,10 @@
 package dev.tern.core.host;
 
+import static dev.tern.core.host.TaskDoubts.CUT_SHORT;
+import static dev.tern.core.host.TaskDoubts.DIVERGED;
+import static dev.tern.core.host.TaskDoubts.INTERRUPTED;
+import static dev.tern.core.host.TaskDoubts.STRANDED;
+
 import dev.tern.api.Services;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -43,20 +48,6 @@ final class Task {
   /** With the longest run on top, this is still less than the time that an outcome is kept. */
   private static final long REPEATABLE_FOR_S = 16 * 60;
 
-  private static final Answer INTERRUPTED =
-      new Answer.InDoubt(
-          "an actor or service that the task called did not answer; retry with the same id");
-  private static final Answer CUT_SHORT =
-      new Answer.InDoubt("the task could not go on at this host; retry with the same id");
-  private static final Answer.InDoubt DIVERGED =
-      new Answer.InDoubt(
-          "the task is part done, and this retry would not make the same calls; give it the same"
-              + " arguments, and have it take time and chance only from its context");
-  private static final Answer.InDoubt STRANDED =
-      new Answer.InDoubt(
-          "the task is part done, and cannot safely repeat an update that it sent from another"
-              + " region or over 16 minutes ago; look at the actors that it calls");
-
   private final Shard shard;
   private final Attempt first;
   private final TaskLog log;
@@ -69,7 +60,7 @@ final class Task {
   private final Map<Integer, TaskCall> open = new LinkedHashMap<>();
 
   /** The calls that wait for the next step to be logged, and the answers that it will hold. */
-  private List<TaskCall> unlogged = new ArrayList<>();
+  private final List<TaskCall> unlogged = new ArrayList<>();
 
   private List<Told> heard = new ArrayList<>();
   private boolean replaying = true;
@@ -318,12 +309,45 @@ final class Task {
     if (!log.append(new TaskStep(heard, code.fingerprint(), shard.site().cluster().region()))) {
       return false;
     }
-    List<TaskCall> logged = unlogged;
-    unlogged = new ArrayList<>();
+    List<TaskCall> logged = new ArrayList<>(unlogged);
+    unlogged.clear();
+    logged.removeIf(this::runsInSameBatch);
     heard = new ArrayList<>();
     unloggedFailures = 0;
     shard.afterCommit(() -> logged.forEach(this::send));
     return true;
+  }
+
+  /**
+   * An update of the task's own actor is written after its step, by the same shard. So it need not
+   * wait for that step, nor the code for its commit: all that the code does next waits at the gate.
+   */
+  private boolean runsInSameBatch(TaskCall call) {
+    if (call.ownUpdate == null || ageMs() > LONGEST_RUN_MS) {
+      return false;
+    }
+    Attempt attempt =
+        attempts
+            .getLast()
+            .nested(
+                call.ownUpdate.call(),
+                call.ownUpdate.method(),
+                answer -> shard.site().loop().execute(() -> shard.run(() -> ranOwn(call, answer))));
+    if (attempt != null) {
+      count(Stats.Event.CALL);
+      call.state = State.SENT;
+      log.callActor(attempt);
+    }
+    return attempt != null;
+  }
+
+  private void ranOwn(TaskCall call, Answer answer) {
+    if (call.undecidedBy(answer)) {
+      call.repeated = true;
+      shard.afterCommit(() -> send(call));
+    } else {
+      answered(call, answer);
+    }
   }
 
   /**

@@ -1,7 +1,9 @@
 package dev.tern.core.host;
 
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.call.Answers;
+import dev.tern.core.call.CallMessage;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ final class TaskCall {
     FAILED
   }
 
+  /** An update of the single-instance actor that the task was called on. */
+  record OwnUpdate(CallMessage.Call call, ActorMethod method) {}
+
   final int number;
   final Kind kind;
 
@@ -36,6 +41,7 @@ final class TaskCall {
 
   final Consumer<Answer> listener;
   State state = State.UNSENT;
+  @Nullable OwnUpdate ownUpdate;
 
   /** Whether the code has been told a tentative answer, which a verdict follows. */
   boolean tentative;

@@ -9,6 +9,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.host.TaskCall.Kind;
@@ -123,11 +124,16 @@ final class TaskCalls implements TaskContext {
         request.idempotencyKey() != null
             ? CallId.named(request.idempotencyKey())
             : childId(callee, toCopy);
-    add(
-        toCopy || (multi && !id.named()) ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
-        content,
-        then -> caller.call(request, id, call.floor(), then),
-        watched);
+    TaskCall update =
+        number(
+            toCopy || (multi && !id.named()) ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
+            content,
+            then -> caller.call(request, id, call.floor(), then),
+            watched);
+    if (!multi && callee.equals(call.actor())) {
+      update.ownUpdate = ownUpdate(request, id);
+    }
+    onCall.accept(update);
   }
 
   @Override
@@ -155,10 +161,36 @@ final class TaskCalls implements TaskContext {
     return new CallId(id.named() || mayBeTentative, id.client(), id.sequence());
   }
 
+  /** Null for a call that needs the host's door, to be traced or found too large. */
+  private TaskCall.@Nullable OwnUpdate ownUpdate(Request it, CallId id) {
+    if (it.method().kind() != ActorMethod.Kind.UPDATE
+        || it.trace() != null
+        || it.arguments().length > Limits.ARGUMENT_BYTES) {
+      return null;
+    }
+    return new TaskCall.OwnUpdate(
+        new CallMessage.Call(
+            0,
+            call.actor(),
+            it.method().id(),
+            id,
+            call.floor(),
+            it.view(),
+            it.ifVersion(),
+            false,
+            it.arguments()),
+        it.method());
+  }
+
   private void add(
+      Kind kind, Output content, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
+    onCall.accept(number(kind, content, sender, listener));
+  }
+
+  private TaskCall number(
       Kind kind, Output content, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
     content.writeByte(kind.ordinal()).writeLong(fingerprint);
     fingerprint = CallId.digestOf(content.toBytes()).client() | 1;
-    onCall.accept(new TaskCall(count++, kind, sender, listener));
+    return new TaskCall(count++, kind, sender, listener);
   }
 }

@@ -9,6 +9,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
+import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Site;
@@ -103,6 +104,11 @@ final class TaskLog {
   /** As {@link #append}, for the outcome. */
   boolean finish(Answer outcome) {
     return keep(outcomeId(), outcome);
+  }
+
+  /** Runs an update of the task's own actor, whose writes then follow those of the last step. */
+  void callActor(Attempt attempt) {
+    storage.callActor(attempt);
   }
 
   /** Says that a step holds an update which could not be repeated from another region. */

@@ -1,6 +1,7 @@
 package dev.tern.core.ownership;
 
 import dev.tern.core.CallId;
+import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.TaskStorage;
@@ -38,6 +39,11 @@ final class OwnedTaskStorage implements TaskStorage {
     shard.memories().keep(resident.outcomeKey(id), record);
     resident.noteMemory();
     return true;
+  }
+
+  @Override
+  public void callActor(Attempt attempt) {
+    home.submit(() -> home.call(attempt));
   }
 
   @Override

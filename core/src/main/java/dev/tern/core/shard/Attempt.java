@@ -11,6 +11,7 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
 import dev.tern.core.sight.Meters;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class Attempt implements Runnable {
   private @Nullable Shard shard;
   private @Nullable Answer staged;
   private Meters.@Nullable Probe probe;
+  private boolean behindGate;
   private boolean exposed;
   private boolean exposedForGood;
 
@@ -45,6 +47,27 @@ public final class Attempt implements Runnable {
     this.method = method;
     this.from = from;
     this.forwardedIn = forwardedIn;
+  }
+
+  /**
+   * An attempt at another call in the same epoch, or null if this one has been answered. Its answer
+   * does not wait at the gate, so whoever takes it must hold there all that comes of it.
+   */
+  public @Nullable Attempt nested(
+      CallMessage.Call other, ActorMethod ofOther, Consumer<Answer> listener) {
+    if (list == null || shard == null) {
+      return null;
+    }
+    Peer taker =
+        reply -> {
+          listener.accept(((CallMessage.Reply) reply).answer());
+          return true;
+        };
+    Attempt nested = new Attempt(other, ofOther, taker, null);
+    nested.behindGate = true;
+    nested.enter(shard);
+    list.open(nested, shard.site().loop().millis());
+    return nested;
   }
 
   public CallMessage.Call call() {
@@ -128,6 +151,10 @@ public final class Attempt implements Runnable {
 
   /** Answers through the shard's output gate. */
   public void answerAfterCommit(Answer answer) {
+    if (behindGate) {
+      answer(answer);
+      return;
+    }
     if (list != null) {
       int bytes = Answers.payloadBytes(answer);
       // Calls are let in before their results are known. A query can still be taken back.

@@ -13,6 +13,9 @@ public interface TaskStorage {
   /** Adds a record to the open batch, or returns false if the actor has moved away. */
   boolean keep(CallId id, Memory record);
 
+  /** Runs an update of the task's own single-instance actor, in this epoch or not at all. */
+  void callActor(Attempt attempt);
+
   /** Asks that the actor stay in this region until the run ends, if that is soon. */
   void delayMove();
 
@@ -32,6 +35,11 @@ public interface TaskStorage {
       public boolean keep(CallId id, Memory record) {
         shard.memories().keep(Keys.memory(actor, region, id), record);
         return true;
+      }
+
+      @Override
+      public void callActor(Attempt attempt) {
+        throw new IllegalStateException("a multi-instance actor is updated through its copy");
       }
 
       @Override
