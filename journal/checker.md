@@ -42,6 +42,26 @@ past them for the longest fault plus the longest call plus 20 s. A written actor
 Its tests feed it each kind of violation. To try the whole path as well, two bugs were planted in the actors for one run
 of the small test workload: a claim that wins a tie, and a wrong chain in about one read in a hundred. It reported 102 violations.
 
+## Two faults that it never met
+
+Two planted bugs passed. An update that is answered before its commit passed `players.toml`, because the power was cut only after the last call had ended.
+Reads that skip the fence check passed every workload tried, because a region's clients all follow a new owner at once. The checker was not blind: no run made the wrong answer happen.
+
+So two faults now follow every workload, and every scenario of the audit, with calls of their own. They come after the timed part, where they cannot change a score.
+That also suits the stale read. A host that has updates to commit refuses all calls once the store has been silent for 2.5 s, whatever its fence check does,
+so the reads go to an idle host, and the writes wait for the failover.
+
+| build | run | result |
+| --- | --- | --- |
+| `update-answered-before-commit.diff` | `players.toml` at 0.02 | `UNSAFE`: all 96 single-instance actors that were being written had lost confirmed writes |
+| the same | `audit --quick` | failed: 70 `never-lost` and 70 `linearizable` |
+| `read-skips-fence-check.diff` | `failover.toml` at 0.005 | `UNSAFE`: 194 violations of rule 1, the first a stale read at a deposed host |
+| the same | `audit --quick` | failed: 18 `linearizable` |
+| no bug | `players.toml` at 0.02 | `PASSED`, with 2,627 writes before the cut and 216 reads at a deposed host |
+| no bug | `audit --quick` | passed, with 12,537 writes after the load and 96 reads through a deposed node |
+
+Each was run once. The patches are in [`tests/mutation/planted`](../tests/mutation/planted).
+
 ## What escapes
 
 The report counts the first three.

@@ -18,8 +18,8 @@ These were reasoned through. Only the last was built.
 | Take an update's id from its callee, method and arguments | 0 | It mends the order of branches, but a retry that computes another amount then applies both. That is worse than before. |
 | Tell the code its answers in the order that it made the calls | 0 | It mends the order too, but one slow call holds up every branch, and queries, blocking work and refusals still differ. |
 | Have each callee keep a hash of the arguments with the outcome | 0 | It cannot see a retry that calls another actor, or makes fewer calls. |
-| Log only once a task has been told something that could differ | 0 to 3 | A task that reads a clock of its own looks like any other. The promise would keep its "provided that". |
-| **Log before every round of updates, and log the outcome** | 3 | Chosen. |
+| Log only once a task has been told something that could differ | 0 or 1 | A task that reads a clock of its own looks like any other. The promise would keep its "provided that". |
+| **Log before every round of updates, and log the outcome** | 3 at first, then 1 | Chosen. |
 
 ## The design
 
@@ -42,6 +42,24 @@ held both, so the task was rejected half-way. Tern cannot see whether a failure 
 
 Steps are separate records, each written once. One record that grows would be read back before each write, and a late page of an
 old handover could overwrite it with a shorter one.
+
+## What it costs
+
+The bench's `match_end` updates a match and then pays ten players, with a deadline of 80 ms. It was run alone, 1,500 times a second, in `failover.toml`'s
+cluster with no faults. Each pair is one run of the old code and the new at the same time, on a machine with a load average near 70 on 32 cores, so only the comparison means much.
+
+| | commits in a row | p50, ms | p99, ms | on time | server cores |
+| --- | --- | --- | --- | --- | --- |
+| no log | 2 | 28 | 77 | 99.19% | 1.57 |
+| every step waits for its commit | 5 | 63 | 149 | 75.04% | 1.71 |
+| no log | 2 | 24 | 55 | 99.99% | 1.57 |
+| **an update of the task's own actor shares its step's commit** | 3 | 35 | 82 | 98.89% | 1.92 |
+
+The guess that three more commits would fit the deadline was wrong. But the log and the task's own actor are in one shard, whose writes are ordered. So such an update
+runs at once, and the code is told its result before it is confirmed, since whatever the code does next waits at the same gate. The first step, that update and the second step then share a commit.
+
+The commit of the outcome stays. Without it, a deposed host could confirm one ending while its successor, told the last answers in another order, went on to other updates.
+So a task is still about half as slow again as it was, and in the run above it missed the bench's 99% where the old code met it. The second pair's builds also differ by other changes to `core`.
 
 ## What is left
 
