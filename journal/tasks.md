@@ -66,4 +66,6 @@ So a task is still about half as slow again as it was, and in the run above it m
 - An update of a multi-instance actor has an id in one region. If the task's actor moves while such an update is unanswered, the retry
   cannot repeat it, and says so. At first a mere login could cause that, so a move now waits up to a second for such a task to end.
 - A result of blocking work that is not a number, text or bytes has no encoding. The work is done again, and the fingerprint judges what follows.
+- The ids of a keyed task's updates hang on its seed, so that a key which is used again after it was forgotten starts a whole new task. The price is paid if the
+  task's own region is lost and restored: the log is gone, and a repeat applies its updates again at the actors that survived.
 - The records stay for 20 minutes, even when a Java client has taken the answer.

@@ -72,9 +72,12 @@ public final class DeposedHostReader implements AutoCloseable {
         findings.add(Findings.Count.READS_AT_A_DEPOSED_HOST, 1);
         if (Witnesses.stampOf(reads.get(i)) instanceof Stamp read
             && read.version() < written.version()) {
-          String problem = "stale read: a deposed host gave version %d after %d was confirmed";
           findings.violate(
-              1, onNode.get(i).key(), problem.formatted(read.version(), written.version()), 1);
+              1,
+              onNode.get(i).key(),
+              "stale read: a deposed host gave version %d after %d was confirmed"
+                  .formatted(read.version(), written.version()),
+              1);
         }
       }
     }

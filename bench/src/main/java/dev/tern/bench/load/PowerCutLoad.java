@@ -64,10 +64,12 @@ public final class PowerCutLoad implements AutoCloseable {
       if (found == null) {
         findings.violate(5, witness.key(), "it could not be read back: " + answers.get(i), 1);
       } else if (found.version() < least || found.chain() != Witnesses.chainAt(found.version())) {
-        String problem =
-            "write %d was confirmed as the power was cut, but version %d with chain %x was read back";
         findings.violate(
-            5, witness.key(), problem.formatted(least, found.version(), found.chain()), 1);
+            5,
+            witness.key(),
+            "write %d was confirmed as the power was cut, but version %d with chain %x was read back"
+                .formatted(least, found.version(), found.chain()),
+            1);
       }
     }
   }

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A task stops half-way, and its retry meets a world in which it would go another way. */
@@ -80,14 +81,14 @@ final class TaskReplayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"crash", "pause"})
-  void tasksUnderWayAtAHostThatIsReplacedArePaidOnce(String fault) {
+  @CsvSource({"a crash, 0", "a short pause, 4000", "a pause that outlasts every outcome, 2400000"})
+  void tasksUnderWayAtAHostThatIsReplacedArePaidOnce(String fault, long pauseMs) {
     SimRegion north = scenario.cluster.start(new RegionShape("north", 3, 1, 1, 1 << 20));
     SimClient client = north.connect(CallerSettings.defaults().withRetries(1500, 8, 100, false));
     assertThat(scenario.cluster.awaitReady(20_000)).isTrue();
     scenario.world.runForMs(15_000);
     Consumer<SimNode> strike =
-        fault.equals("crash") ? SimNode::crash : node -> node.process().pause(4000);
+        pauseMs == 0 ? SimNode::crash : node -> node.process().pause(pauseMs);
     List<List<String>> parties = new ArrayList<>();
     List<Answer> answers = new ArrayList<>();
     for (int i = 0; i < 3000; i++) {
@@ -101,9 +102,9 @@ final class TaskReplayTest {
       }
       scenario.world.runForMs(i % 50 == 0 ? 1 : 0);
     }
-    scenario.world.runForMs(20_000);
+    scenario.world.runForMs(pauseMs + 20_000);
 
-    assertThat(answers).hasSize(3000).allMatch(Answer.Confirmed.class::isInstance);
+    assertThat(answers).as(fault).hasSize(3000).allMatch(Answer.Confirmed.class::isInstance);
     for (List<String> keys : parties) {
       assertThat(keys.stream().map(key -> confirmed(client, TreasuryRef.Requests.balance(key))))
           .containsExactly(60L, -10L, -20L, -30L);
