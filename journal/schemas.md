@@ -49,6 +49,9 @@ update that could set one. So a build without any never fired those of its prede
 The first seeds did not notice a node that served before its schema was recorded: 40 of 40 passed with that bug planted, since they
 ended on the first build, which could read all that the others wrote. They now check that each node that serves is in the record.
 
+Seeds 1215 and 2777 then failed through a mistake of their checker, which counted every refused call as not applied. In each the network had
+repeated a call: one attempt was refused, and its twin confirmed. The checker now allows for that, as the one of the other seeds always has.
+
 ## Reading a save back
 
 Whether a state can be read is known only by reading it, if reading runs the application's code. Most actors have no such code, and

@@ -84,7 +84,7 @@ public final class UpgradeSimulation {
     }
     cluster.nodes().forEach(node -> startedOn.put(node.name(), BUILDS.getFirst()));
     for (int i = 0; i < 8; i++) {
-      vaults.add(new VaultAccount(Instances.values()[i % 2], "vault-" + i));
+      vaults.add(new VaultAccount(cluster, Instances.values()[i % 2], "vault-" + i));
     }
     await("the cluster to start", () -> cluster.nodes().stream().allMatch(SimNode::ready));
   }

@@ -4,6 +4,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.invariant.Violation;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,19 +13,22 @@ import java.util.function.LongConsumer;
 
 /** Calls one vault, and keeps what the callers were told. */
 final class VaultAccount {
+  private final SimCluster cluster;
   private final VaultType<?> type;
   private final String key;
   private final List<Long> balances = new ArrayList<>();
   private long perhapsEarned;
   private boolean spoiled;
 
-  VaultAccount(Instances kind, String key) {
+  VaultAccount(SimCluster cluster, Instances kind, String key) {
+    this.cluster = cluster;
     this.type = new VaultType<>(FirstVaultType.INSTANCE, kind);
     this.key = key;
   }
 
   void earn(SimClient client, boolean moving, LongConsumer confirmed) {
     perhapsEarned++;
+    long startNanos = cluster.world().nanos();
     var request = type.request(key, "earn");
     client
         .caller()
@@ -34,10 +38,16 @@ final class VaultAccount {
               if (answer instanceof Answer.Confirmed it && it.result() instanceof byte[] result) {
                 balances.add(new Input(result).readLong());
                 confirmed.accept(balances.getLast());
-              } else if (answer instanceof Answer.Rejected || answer instanceof Answer.Refused) {
+              } else if (answer instanceof Answer.Rejected
+                  || (answer instanceof Answer.Refused && !mayHaveTwin(startNanos))) {
                 perhapsEarned--;
               }
             });
+  }
+
+  /** A refusal speaks for one attempt, and a message that the network repeated is another. */
+  private boolean mayHaveTwin(long startNanos) {
+    return cluster.internet().twinsSentNanos().ceiling(startNanos) != null;
   }
 
   void spoil(SimClient client, Runnable rejected) {
