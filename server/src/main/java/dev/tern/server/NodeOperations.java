@@ -92,6 +92,12 @@ final class NodeOperations implements Operations {
     }
     if (parts.store() != null && !parts.store().ready()) {
       waits.add("this node's replicas have not caught up");
+      List<Address> blank = parts.identity().blankMembers();
+      if (blank.size() > 1) {
+        waits.add(
+            blank
+                + " run, but came back empty: put their disks back, or run 'tern accept-loss' to go on without what only they held");
+      }
       parts.replicas().forEach((group, it) -> waits.add(describe(group, it)));
     }
     return waits.stream().distinct().toList();

@@ -76,6 +76,7 @@ class EmptyDisksIT {
 
     assertServesNothing("virginia-3");
     assertThat(get("virginia-1", "/readyz").body()).contains("tern accept-loss");
+    assertThat(get("virginia-3", "/readyz").body()).contains("tern accept-loss");
     assertThat(cluster.attempt("status").output()).contains("tern accept-loss");
 
     cluster.run("accept-loss virginia-1");

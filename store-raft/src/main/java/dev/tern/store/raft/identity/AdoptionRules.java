@@ -81,6 +81,13 @@ record AdoptionRules(Address self, NodeIdentity own, Map<Address, NodeIdentity> 
     return holders(store).anyMatch(node -> node.replicas().serving());
   }
 
+  /** The members of group 0 that answer with a blank disk. */
+  List<Address> blankMembers() {
+    return own.replicas().members().stream()
+        .filter(member -> neighbours.get(member) instanceof NodeIdentity it && it.store() == null)
+        .toList();
+  }
+
   /** The neighbours that answer as members of the store. */
   List<Address> holdersOf(StoreIdentity store) {
     return neighbours.keySet().stream()

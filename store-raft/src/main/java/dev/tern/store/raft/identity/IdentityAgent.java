@@ -61,6 +61,7 @@ public final class IdentityAgent {
   private long lossAcceptedUntilMs = Long.MIN_VALUE;
   private volatile DiskIdentity disk;
   private volatile @Nullable String waitingFor;
+  private volatile List<Address> blankMembers = List.of();
 
   /**
    * Call it on the loop, whose IDENTITY protocol it takes over. It blocks while it reads the
@@ -118,6 +119,11 @@ public final class IdentityAgent {
   /** What keeps this node from knowing its place, in words, or null if nothing does. */
   public @Nullable String waitingFor() {
     return waitingFor;
+  }
+
+  /** The members of group 0 that run on blank disks, and so do not answer its replica here. */
+  public List<Address> blankMembers() {
+    return blankMembers;
   }
 
   /**
@@ -208,6 +214,7 @@ public final class IdentityAgent {
     AdoptionRules rules = new AdoptionRules(settings.self().address(), own(), poll.neighbours());
     if (store() instanceof StoreIdentity store) {
       confirmed = confirmed || rules.serves(store);
+      blankMembers = rules.blankMembers();
       if (rules.successor().or(rules::claimant).orElse(null) instanceof StoreIdentity other) {
         refuse(
             "%s belongs to %s, but %s belong to %s. This disk is from another cluster, or from before the region left and joined again. Give the node its own disk, or move this data folder away to start empty and catch up"
