@@ -5,7 +5,7 @@ export class TernError extends Error {}
 export class Rejected extends TernError {
   override name = "Rejected";
 
-  /** @param lost its host died before journaling it. No actor objected, so it may be made anew. */
+  /** @param lost its host died, or a later update overtook it. No actor objected, so it may be made anew. */
   constructor(
     reason: string,
     readonly lost = false,

@@ -44,7 +44,8 @@ public sealed interface Answer {
   /**
    * Not applied, and never will be.
    *
-   * @param lost the update's host died before journaling it; no actor objected to it
+   * @param lost the update's host died before journaling it, or a later update of its client
+   *     overtook it; no actor objected to it
    */
   record Rejected(String reason, boolean lost) implements Answer {}
 

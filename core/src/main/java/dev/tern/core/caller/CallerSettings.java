@@ -8,6 +8,7 @@ package dev.tern.core.caller;
  * @param maxTentative tentative updates that await their verdict; more are refused
  * @param resubmitsLost whether an update that was rejected as lost is submitted again under a new
  *     id. Its listener then gets another tentative answer, with a new receipt, before the verdict.
+ *     It keeps its place in the order, so it stays lost if a later update has been accepted.
  */
 public record CallerSettings(
     long deadlineMs,
