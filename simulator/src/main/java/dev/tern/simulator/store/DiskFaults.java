@@ -73,6 +73,21 @@ final class DiskFaults {
     }
   }
 
+  /** Flips one bit in some snapshot, if there is any. */
+  void rotSnapshot(StoreMachine machine) {
+    List<Map.Entry<String, byte[]>> files =
+        machine.disk.files().entrySet().stream()
+            .filter(it -> it.getKey().contains("/snapshots/snapshot_") && it.getValue().length > 0)
+            .toList();
+    if (!files.isEmpty()) {
+      note(machine, "came back with a bit of a snapshot flipped");
+      Map.Entry<String, byte[]> file = cluster.any(files);
+      int bit = world.random().nextInt(8 * file.getValue().length);
+      world.trace(() -> "  bit " + bit + " of " + file.getKey());
+      machine.disk.flip(file.getKey(), bit);
+    }
+  }
+
   void refuseWrites(StoreMachine machine) {
     SimDisk.Condition condition =
         cluster.any(

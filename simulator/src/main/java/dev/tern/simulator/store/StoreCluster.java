@@ -4,6 +4,7 @@ import dev.tern.core.port.Address;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.testkit.world.Internet;
 import dev.tern.testkit.world.Links;
@@ -116,7 +117,8 @@ final class StoreCluster {
             1 << 30)
         .withSeeds(own && machine.knowsSeeds && !foundersSuffice ? seeds : List.of())
         .withReplaceAfterMs(shape.replaceAfterMs())
-        .withSnapshotLogBytes(shape.snapshotLogBytes());
+        .withSnapshotLogBytes(shape.snapshotLogBytes())
+        .withScrub(new ScrubSettings(shape.scrubIntervalMs(), 8 << 20));
   }
 
   List<StoreMachine> everyone() {
@@ -151,11 +153,16 @@ final class StoreCluster {
    * just as many replicas as it should, all caught up under one leader.
    */
   boolean isWhole(long sinceNanos) {
-    return Stream.concat(shape.shards().stream().map(this::subject), Stream.of(DIRECTORY))
-            .allMatch(subject -> confirmedAskedNanos.getOrDefault(subject, -1L) >= sinceNanos)
+    return hasConfirmed(sinceNanos)
         && everyone().stream().allMatch(StoreMachine::isReady)
         && IntStream.range(0, shape.groups()).allMatch(group -> isWhole(group, machines))
         && isWhole(GroupView.DIRECTORY, everyone());
+  }
+
+  /** Whether each shard and the directory have confirmed a write since a time. */
+  boolean hasConfirmed(long sinceNanos) {
+    return Stream.concat(shape.shards().stream().map(this::subject), Stream.of(DIRECTORY))
+        .allMatch(subject -> confirmedAskedNanos.getOrDefault(subject, -1L) >= sinceNanos);
   }
 
   private static boolean isWhole(int group, List<StoreMachine> candidates) {

@@ -23,6 +23,8 @@ final class StoreEpisodes {
     EMPTY_DISK,
     DAMAGED_DISK,
     FULL_DISK,
+    DISK_FAILS_FOR_GOOD,
+    ROT_BESIDE_AN_EMPTY_DISK,
     TWO_BAD_DISKS,
     TWO_EMPTY_DISKS_AND_A_LAGGARD,
     EMPTY_DISK_AND_A_MEMBER_GIVEN_UP,
@@ -37,6 +39,8 @@ final class StoreEpisodes {
 
   /** With no faults, a request has reached the log by this time. */
   private static final int LONGEST_REQUEST_MS = 3_000;
+
+  private static final int SCRUB_WAIT_MS = 12_000;
 
   private final StoreCluster cluster;
   private final World world;
@@ -93,6 +97,8 @@ final class StoreEpisodes {
         operator.heal(operator::replaceRefusedDisks);
       }
       case FULL_DISK -> refuseWrites();
+      case DISK_FAILS_FOR_GOOD -> failForGood();
+      case ROT_BESIDE_AN_EMPTY_DISK -> rotAllButOne();
       case TWO_BAD_DISKS -> spoilTwo();
       case TWO_EMPTY_DISKS_AND_A_LAGGARD -> loseTheNewestWrites();
       case EMPTY_DISK_AND_A_MEMBER_GIVEN_UP -> giveUpALivingMember();
@@ -167,6 +173,44 @@ final class StoreEpisodes {
     victims.forEach(disks::refuseWrites);
     cluster.runMs(1_000, 8_000);
     victims.forEach(victim -> victim.disk.setCondition(SimDisk.Condition.SOUND));
+  }
+
+  /** The node lives on. Another restarts meanwhile, and a spare comes only after that. */
+  private void failForGood() {
+    List<StoreMachine> order = cluster.shuffled();
+    StoreMachine failing = order.getFirst();
+    disks.refuseWrites(failing);
+    world.runForMs(5_000);
+    // A full disk takes some writes, and the group rightly waits if it then has the best log.
+    if (failing.disk.condition() != SimDisk.Condition.FULL) {
+      order.get(1).crash(false, 0);
+      world.runForMs(100);
+      long sinceNanos = world.nanos();
+      operator.require(
+          "a failing disk kept a group waiting", () -> {}, () -> cluster.hasConfirmed(sinceNanos));
+    }
+    if (cluster.machines.size() == StoreCluster.REPLICAS) {
+      cluster.addMachine().start();
+    }
+    operator.require(failing + " kept its replicas", () -> {}, () -> failing.health().isEmpty());
+    world.count("store: a failing node was relieved of its replicas");
+    failing.halt(false);
+    cluster.machines.remove(failing);
+  }
+
+  /** No replica's snapshot is whole, and the store must recover with no word from the operator. */
+  private void rotAllButOne() {
+    if (cluster.shape.scrubIntervalMs() > SCRUB_WAIT_MS) {
+      return; // Earlier episodes may have left damage that only a scrub would have mended.
+    }
+    cluster.quiet = true;
+    world.runForMs(SCRUB_WAIT_MS);
+    List<StoreMachine> order = cluster.shuffled();
+    order.forEach(machine -> machine.halt(false));
+    order.subList(1, order.size()).forEach(disks::rotSnapshot);
+    disks.empty(order.getFirst());
+    cluster.quiet = false;
+    startInAnyOrder();
   }
 
   /** Two disks go bad while the others have every write, so the operator's word loses nothing. */

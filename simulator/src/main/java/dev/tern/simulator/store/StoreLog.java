@@ -24,17 +24,21 @@ final class StoreLog implements AutoCloseable {
   /** Words of a message, and the counter that it raises. */
   static final Map<String, String> BRANCHES =
       new TreeMap<>(
-          Map.of(
-              "Taking a replica", "store: a node took a replica",
-              "Retiring the replica", "store: a replica was retired",
-              "Reopening the replica", "store: a replica that knew no member was reopened",
-              "The members of", "store: the members changed",
-              "Handing group", "store: a leader handed over",
-              "will tell the term", "store: a ballot was damaged",
-              "Setting damaged data aside", "store: damaged data was set aside",
-              "accepted while this replica ran", "store: a running replica learned of a loss",
-              "failed on this node", "store: a replica failed and reopened",
-              "does not wait for", "store: a member was declared gone"));
+          Map.ofEntries(
+              Map.entry("Taking a replica", "store: a node took a replica"),
+              Map.entry("Retiring the replica", "store: a replica was retired"),
+              Map.entry(
+                  "Reopening the replica", "store: a replica that knew no member was reopened"),
+              Map.entry("The members of", "store: the members changed"),
+              Map.entry("Handing group", "store: a leader handed over"),
+              Map.entry("will tell the term", "store: a ballot was damaged"),
+              Map.entry("Setting damaged data aside", "store: damaged data was set aside"),
+              Map.entry("has been mended", "store: a snapshot was mended in place"),
+              Map.entry("accepted while this replica ran", "store: a running replica learned of a loss"),
+              Map.entry("failed on this node", "store: a replica failed and reopened"),
+              Map.entry("does not wait for", "store: a member was declared gone"),
+              Map.entry("Scrubbing group", "store: a scrub found damage that it could not mend"),
+              Map.entry("may be the last copy", "store: a possible last copy was kept")));
 
   private static final ThreadLocal<StoreLog> CURRENT = new ThreadLocal<>();
 

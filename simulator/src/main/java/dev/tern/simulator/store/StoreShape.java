@@ -1,6 +1,7 @@
 package dev.tern.simulator.store;
 
 import dev.tern.core.Limits;
+import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.testkit.world.Mishaps;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -19,6 +20,7 @@ record StoreShape(
     List<Integer> shards,
     long replaceAfterMs,
     long snapshotLogBytes,
+    long scrubIntervalMs,
     Mishaps mishaps) {
   static StoreShape draw(RandomGenerator random) {
     double rate = random.nextBoolean() ? 0 : random.nextDouble(0.01);
@@ -29,6 +31,7 @@ record StoreShape(
         List.of(random.nextInt(Limits.SHARDS / 4), Limits.SHARDS - 1),
         random.nextBoolean() ? 4_000 : 12_000,
         1L << random.nextInt(11, 17),
+        random.nextBoolean() ? 3_000 : ScrubSettings.DEFAULT.intervalMs(),
         new Mishaps(rate, rate, rate / 4, rate / 8, 0, 0, 0));
   }
 }

@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
 import dev.tern.store.raft.group.Proposals.Proposal;
+import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -63,9 +64,14 @@ final class Applier extends StateMachineAdapter {
   public void onApply(Iterator entries) {
     List<Proposal> answered = new ArrayList<>();
     long index = 0;
+    long term = 0;
     try {
       for (; entries.hasNext(); entries.next()) {
         index = entries.getIndex();
+        term = entries.getTerm();
+        Check.that(
+            index > machineIndex || !(entries.done() instanceof Proposal),
+            "a new entry has the index of one that the machine already holds");
         if (index > machineIndex) {
           ByteBuffer data = entries.getData();
           Input entry =
@@ -82,6 +88,7 @@ final class Applier extends StateMachineAdapter {
       throw new IllegalStateException("the machine failed", e); // JRaft then applies no more.
     }
     appliedIndex = index;
+    disk.log.noteApplied(new Position(term, index));
     if (!answered.isEmpty()) {
       wire.loop()
           .execute(
@@ -109,7 +116,9 @@ final class Applier extends StateMachineAdapter {
                         disk.repair,
                         wire.background());
               } catch (IOException | RuntimeException e) {
-                if (e instanceof Corrupt || e instanceof Check.Failed) {
+                if (e instanceof Corrupt
+                    || e instanceof Check.Failed
+                    || e.getCause() instanceof Check.Failed) {
                   onFailure.accept(e);
                 }
                 // Not EIO, which would stop the node: the log still holds everything.

@@ -2,6 +2,7 @@ package dev.tern.store.raft.group;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.error.RaftError;
+import dev.tern.core.Check;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.guard.Guard;
@@ -86,6 +87,7 @@ final class Member {
 
   void propose(byte[] entry, long term, Consumer<Outcome> callback) {
     proposals.add(entry, term, callback);
+    checkFitToLead();
     if (entry.length < LARGE_ENTRY_BYTES) {
       beat.request();
     } else {
@@ -93,6 +95,11 @@ final class Member {
       reassure(leadership.roster().everyone(), entry.length);
       wire.loop().schedule(0, beat::request); // Once the warning has left.
     }
+  }
+
+  /** After the request is taken on, so that closing answers it, and before anything is sent. */
+  private void checkFitToLead() {
+    Check.that(admission.isVoter(), "a replica leads without all that it may have acknowledged");
   }
 
   private void reassure(Collection<Address> members, int comingBytes) {
@@ -111,6 +118,7 @@ final class Member {
 
   void barrier(long term, Consumer<Outcome> callback) {
     barriers.add(term, callback);
+    checkFitToLead();
     beat.request();
   }
 

@@ -4,6 +4,10 @@
  *
  * <p>Invariant: an entry that passed validation applies the same way on every replica, and never
  * throws for a reason of its own.
+ *
+ * <p>{@code TableMachine} checks that no entry is applied twice or is found malformed, and answers
+ * nothing once one has failed half way. That replicas agree cannot be checked on one of them; the
+ * simulator compares what they answer.
  */
 @NullMarked
 package dev.tern.store.raft.machine;

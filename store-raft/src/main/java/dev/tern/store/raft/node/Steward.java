@@ -2,6 +2,7 @@ package dev.tern.store.raft.node;
 
 import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
 
+import dev.tern.core.Check;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
@@ -137,7 +138,7 @@ public final class Steward {
 
   private void round() {
     round = loop.scheduleMs(ROUND_MS, this::round);
-    planRegion();
+    asLeaderOf(0, this::planRegion);
     planDirectory();
     StoreSettings.Node self = settings.self();
     firstGroup.tell(
@@ -183,23 +184,33 @@ public final class Steward {
     if (directoryPlanner == null) {
       directoryPlanner = new DirectoryPlanner(loop.millis());
     }
-    directory.topology(
-        result -> {
-          HeldGroup group = holdings.get(DIRECTORY);
-          if (result instanceof Result.Ok<Topology>(Topology topology)
-              && group != null
-              && directoryPlanner != null) {
-            GroupView view = group.view();
-            Plan plan =
-                new Plan(
-                    view,
-                    true,
-                    directoryPlanner.plan(view.leaderLast(), topology, loop.millis()),
-                    null);
-            directoryPlan = plan;
-            group.carryOut(plan, loop.millis());
-          }
-        });
+    directory.topology(result -> asLeaderOf(DIRECTORY, () -> planDirectory(result)));
+  }
+
+  private void planDirectory(Result<Topology> result) {
+    HeldGroup group = holdings.get(DIRECTORY);
+    if (result instanceof Result.Ok<Topology>(Topology topology)
+        && group != null
+        && directoryPlanner != null) {
+      GroupView view = group.view();
+      Plan plan =
+          new Plan(
+              view, true, directoryPlanner.plan(view.leaderLast(), topology, loop.millis()), null);
+      directoryPlan = plan;
+      group.carryOut(plan, loop.millis());
+    }
+  }
+
+  /** A planner that fails a check stops the replica that it plans for, and another takes over. */
+  private void asLeaderOf(int number, Runnable planning) {
+    try {
+      planning.run();
+    } catch (Check.Failed e) {
+      if (!(holdings.get(number) instanceof HeldGroup group)) {
+        throw e;
+      }
+      group.replica().halt(e);
+    }
   }
 
   private boolean leads(int number) {

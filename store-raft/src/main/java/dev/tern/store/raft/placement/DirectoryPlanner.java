@@ -1,8 +1,10 @@
 package dev.tern.store.raft.placement;
 
+import dev.tern.core.Check;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.wire.Plan;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,6 +51,9 @@ public final class DirectoryPlanner {
       plannedFrom = members;
       boolean settled = nowMs - startedAtMs >= Roster.FRESH_MS;
       wanted = settled ? replace(members).or(() -> resize(members)).orElse(members) : members;
+      Check.that(
+          wanted.equals(members) || Plan.isOneStep(members, wanted),
+          "a plan moves several members");
     }
     return wanted;
   }

@@ -1,5 +1,6 @@
 package dev.tern.store.raft.placement;
 
+import dev.tern.core.Check;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.Plan;
@@ -179,6 +180,8 @@ public final class RegionPlanner {
   }
 
   private void want(Plan plan, List<Address> wanted) {
+    Check.that(Plan.isOneStep(plan.view().members(), wanted), "a plan moves several members");
+    Check.that(wanted.size() >= plan.view().members().size(), "a plan shrinks a group");
     count(plan, -1);
     plans[plan.group()] = new Plan(plan.view(), true, wanted, null);
     count(plans[plan.group()], 1);

@@ -272,6 +272,7 @@ public final class FoldedTables implements Tables {
 
   private void freeze() {
     Check.that(layers.frozen().equals(empty), "an overlay would be dropped before it is folded");
+    Check.that(halfApplied == null, "half an entry would be folded");
     layers = new Layers(new Overlay(slabs), layers.open(), layers.base(), layers.census());
     frozenProgress = progress.rows();
     long filledInNanos = System.nanoTime() - openedNanos;
@@ -299,6 +300,7 @@ public final class FoldedTables implements Tables {
         database.ingest(
             rows -> writeRun(from.frozen(), progressRows, census.noting(rows), trickle));
       }
+      Check.that(Progress.isStored(progressRows, database), "a fold did not store its index");
       census.widen(demand, database);
     } catch (IOException e) {
       return e;

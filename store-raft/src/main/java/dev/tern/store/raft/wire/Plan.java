@@ -28,6 +28,13 @@ public record Plan(
     return !Set.copyOf(wanted).equals(Set.copyOf(view.members()));
   }
 
+  /** Whether at most one member comes, and at most one goes. */
+  public static boolean isOneStep(List<Address> members, List<Address> wanted) {
+    return !wanted.isEmpty()
+        && wanted.stream().filter(node -> !members.contains(node)).count() <= 1
+        && members.stream().filter(node -> !wanted.contains(node)).count() <= 1;
+  }
+
   public boolean includes(Address node) {
     return wanted.contains(node) || view.members().contains(node);
   }

@@ -126,6 +126,7 @@ final class Segment implements Closeable {
     drain(staging);
     file.force(false);
     frames.forEach(this::add);
+    Check.that(writeAt == usedBytes(), "what was synced is not what is taken to be in the log");
   }
 
   private void stage(ByteBuffer source, ByteBuffer staging) throws IOException {

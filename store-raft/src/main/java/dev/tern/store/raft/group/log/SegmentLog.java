@@ -68,6 +68,7 @@ public final class SegmentLog implements LogStorage, Closeable {
   private long keepFromIndex;
   private volatile long nextIndex;
   private volatile Position last = Position.NONE;
+  private volatile Position applied = Position.NONE;
   private volatile long writtenBytes;
   private volatile long lastSyncNanos;
   private volatile long syncStartNanos;
@@ -130,6 +131,11 @@ public final class SegmentLog implements LogStorage, Closeable {
   /** Notes on the disk how far the log is fsynced; see {@link SyncMark}. Any thread may call it. */
   public void markSynced() throws IOException {
     SyncMark.write(folder, last);
+  }
+
+  /** Notes an entry that is committed, and that no leader may therefore overwrite. */
+  public void noteApplied(Position entry) {
+    applied = entry;
   }
 
   /** The first index of each segment. */
@@ -295,7 +301,15 @@ public final class SegmentLog implements LogStorage, Closeable {
 
   @Override
   public boolean truncateSuffix(long lastIndexKept) {
-    return lastIndexKept >= getLastLogIndex() || attempt(() -> cut(lastIndexKept + 1));
+    return lastIndexKept >= getLastLogIndex()
+        || attempt(
+            () -> {
+              Position kept = applied;
+              Check.that(
+                  kept.index() <= lastIndexKept || !holds(kept),
+                  "a leader lacks an entry that was applied");
+              cut(lastIndexKept + 1);
+            });
   }
 
   @Override
