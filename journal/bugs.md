@@ -62,6 +62,10 @@ Unless it says otherwise, each has a test that failed before its fix. A seed rep
 | the same (A4) | Two empty disks and a lagging third served old state as confirmed, with no warning. | An empty majority waits for `tern accept-loss`. | `EmptyDisksIT`, `GuardTest` |
 | the same (B7) | A member that was no founder came back empty while its group had no leader, and the group waited for ever. | A replica with no leader reminds its members, and one that holds nothing opens a replica. | `EmptyDisksIT` |
 | the same (B9) | With one region cut off, restarts in others left the directory waiting. The upgrade procedure allowed that, and neither `/readyz` nor `tern status` showed it. | Both say so, and `tern upgrade` waits for `/readyz?strict=true` on every node. | `EmptyDisksIT`, `DiagnosisTest` |
+| the same (A5) | One flipped bit on each of two replicas and an empty third disk had both survivors set aside whole. Following the advice gave an empty group, and deleted them. | [Parity mends a snapshot in place](disks.md), disks are scrubbed, and what may be a last copy is kept. | `DiskFaultsIT`, `DamagedDiskTest`, `KeptDataTest` |
+| the same (B8) | A live node with a full disk was never replaced, and answered nobody, so one more restart stopped its group. A block that could not be read started no rebuild. | The replica says how far it had come, the node reports its disk and is replaced, and an unreadable block is damage. | `DiskFaultsIT`, `FailingReplicaTest`, `RegionPlannerTest` |
+| the same (B10) | One failed fold made every later snapshot fail. | The next to need the fold tries it again. | `TablesTest` |
+| looking for the siblings of A5 | Damage to a log's last batch was taken for a torn write, and dropped in silence. Tables that were ahead of a damaged log were deleted. A table that rotted before its first snapshot was saved as sound, and the log that could rebuild it was dropped. | The log notes how far it is synced, such tables are set aside, and a snapshot verifies its new files. | `DamagedDiskTest`, `SegmentLogTest` |
 
 Two ways in which a slow HTTP client could exhaust a node's heap are in [security.md](security.md#one-clients-share).
 | reading the backup against a join | A backup of all regions **silently lacked** an actor that moved, while it ran, to a region that had joined since it began. A restore then started that actor afresh. | The search for a moved actor reads the topology again. | `BackupTest` |

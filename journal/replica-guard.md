@@ -62,13 +62,13 @@ one that has forgotten. See [identity.md](identity.md).
 | the ballot | the term is learned anyway |
 | the machine | it is rebuilt from the snapshot and the log |
 | the log | it is cut at the damage, which makes it an old disk |
-| the snapshot | everything is copied afresh |
+| the snapshot | it is [mended from parity](disks.md), or else everything is copied afresh |
 | nothing, but a write failed | the replica closes, and reopens each second |
 
 What is cut out is kept under `damaged/` until the replica has caught up, with how far the log had
 gone. If the damaged and the empty are a majority, and no log reaches that far, nobody is elected.
-The replicas then mend their logs from each other's remains, which works unless the same or adjacent
-entries are damaged everywhere. Only an operator can accept the loss.
+The replicas then mend their logs from each other's remains, which works unless the same
+entry is damaged everywhere. Only an operator can accept the loss.
 
 Mending first ran before the listening above. A founder that had discarded its one-member past
 salvaged it again, over and over.

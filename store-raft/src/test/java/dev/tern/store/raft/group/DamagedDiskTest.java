@@ -164,6 +164,47 @@ class DamagedDiskTest {
   }
 
   @Test
+  void theScrubberHasDamagedTablesRebuilt() throws IOException {
+    fillSnapshots(true);
+    Ledger damaged = node(0).ledger;
+
+    damaged.tables.add(Files.write(root.resolve("table"), new byte[] {0, 0, 0, 1, 0, 0, 0, 0, 7}));
+
+    group.await(() -> node(0).ledger != damaged);
+    group.assertNothingLost(group.nodes);
+    assertThat(disk(node(0)).rebuilds()).isEqualTo(1);
+  }
+
+  @Test
+  void aSnapshotThatIsDamagedFromTheStartDoesNotReplaceASoundOne() throws IOException {
+    fillSnapshots(false);
+    Ledger rotting = node(0).ledger;
+    rotting.nextSaveRots = true;
+    group.await(
+        () -> {
+          group.write(20);
+          return !rotting.nextSaveRots;
+        });
+    Await.ms(1000);
+    group.assertNothingLost(group.nodes);
+    group.cutPower();
+
+    rotting.verify(node(0).folder.snapshot().resolve(LEDGER));
+  }
+
+  @Test
+  void aMachineWhoseSnapshotsKeepFailingIsOpenedAgain() {
+    fillSnapshots(false);
+    Ledger stuck = node(0).ledger;
+    stuck.savesFail = true;
+    group.write(1000);
+
+    group.await(() -> node(0).ledger != stuck);
+
+    group.assertNothingLost(group.nodes);
+  }
+
+  @Test
   void theScrubberFindsNothingWrongWithFilesThatComeAndGo() {
     group.tuning =
         settings ->

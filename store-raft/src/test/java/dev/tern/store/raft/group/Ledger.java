@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 
 /** A machine that lists the number at the start of each entry. It reaches its disk when closed. */
@@ -20,6 +21,15 @@ final class Ledger implements Machine {
   private List<Long> numbers = new ArrayList<>();
   private long appliedIndex;
   private int loads;
+
+  /** Whether snapshots fail, as RocksDB's do after some errors until it is opened again. */
+  volatile boolean savesFail;
+
+  /** Whether a bit of the next snapshot flips as soon as it is written. */
+  volatile boolean nextSaveRots;
+
+  /** Files that stand for tables which are in no snapshot yet. */
+  final List<Path> tables = new CopyOnWriteArrayList<>();
 
   Ledger(Path folder, BooleanSupplier diskFull) throws IOException {
     this.folder = folder;
@@ -62,6 +72,31 @@ final class Ledger implements Machine {
 
   @Override
   public synchronized void save(Path target) throws IOException {
+    if (savesFail) {
+      throw new IOException("a background error");
+    }
+    write(target);
+    if (nextSaveRots) {
+      nextSaveRots = false;
+      Folder.flipBit(target.resolve(FILE), 20);
+    }
+  }
+
+  @Override
+  public List<Path> files() {
+    return List.copyOf(tables);
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    try {
+      Sealed.open(new Input(Files.readAllBytes(file)));
+    } catch (Malformed e) {
+      throw new Corrupt("a file of the ledger is damaged", e);
+    }
+  }
+
+  private synchronized void write(Path target) throws IOException {
     Output out =
         Sealed.write(
             new Output(),
@@ -88,7 +123,7 @@ final class Ledger implements Machine {
   @Override
   public void close() {
     try {
-      save(folder);
+      write(folder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

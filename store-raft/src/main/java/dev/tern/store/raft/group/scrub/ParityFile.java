@@ -6,7 +6,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +41,8 @@ public record ParityFile(Path path) {
   private record Comparison(int checksum, boolean parityMatches) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ParityFile.class);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final int STRIPE_BLOCKS = 64;
   private static final int SPAN_BYTES = 1024 * BLOCK_BYTES;
   private static final int SPAN_RECORD_BYTES = recordBytes(SPAN_BYTES);
@@ -169,8 +174,8 @@ public record ParityFile(Path path) {
   }
 
   private static void xor(byte[] block, byte[] into, int at) {
-    for (int i = 0; i < BLOCK_BYTES; i++) {
-      into[at + i] ^= block[i];
+    for (int i = 0; i < BLOCK_BYTES; i += Long.BYTES) {
+      LONGS.set(into, at + i, (long) LONGS.get(into, at + i) ^ (long) LONGS.get(block, i));
     }
   }
 

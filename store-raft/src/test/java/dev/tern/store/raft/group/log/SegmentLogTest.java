@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import dev.tern.core.Check;
 import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.scrub.ReadPacer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -144,6 +146,53 @@ class SegmentLogTest {
       flip(0, FRAME_BYTES + 50);
       assertThat(log.getEntry(2)).isNull();
       assertThat(failures).hasSize(1);
+    }
+  }
+
+  @Test
+  void onceItIsMarkedAsSyncedALastBatchThatIsDamagedIsKeptAndReported() throws IOException {
+    try (SegmentLog log = open(Position.NONE)) {
+      append(log, 1, 1, 2);
+      append(log, 1, 3, 6);
+      log.markSynced();
+    }
+    flip(0, 2 * FRAME_BYTES + 40);
+    for (int start = 0; start < 2; start++) {
+      try (SegmentLog log = open(Position.NONE)) {
+        assertThat(log.last()).isEqualTo(new Position(1, 2));
+      }
+    }
+    assertThat(losses).containsExactly(new Position(1, 6));
+    Path remains = Folders.list(root).getFirst();
+    Position damaged = new Position(1, 3);
+    assertThat(Salvage.entries(damaged, Salvage.after(damaged, remains)))
+        .as("what follows the damaged entry, for a log that has it from elsewhere")
+        .containsExactly(entry(1, 4), entry(1, 5), entry(1, 6));
+    assertThat(Salvage.after(new Position(2, 3), remains)).isEmpty();
+  }
+
+  @Test
+  void aScrubFindsAnEntryThatNothingReads() throws IOException {
+    fill(25);
+    try (SegmentLog log = open(Position.NONE)) {
+      flip(1, 3 * FRAME_BYTES + 50);
+      List<Long> damaged = new ArrayList<>();
+      for (long segment : log.segments()) {
+        damaged.add(log.scrub(segment, ReadPacer.FULL_SPEED));
+      }
+      assertThat(damaged).containsExactly(0L, 14L, 0L);
+    }
+  }
+
+  @Test
+  void anEntryThatWasAppliedIsNeverCutOff() throws IOException {
+    fill(5);
+    try (SegmentLog log = open(Position.NONE)) {
+      log.noteApplied(new Position(1, 4));
+      assertThat(log.truncateSuffix(4)).isTrue();
+      assertThat(log.truncateSuffix(3)).isFalse();
+      assertThat(log.last()).isEqualTo(new Position(1, 4));
+      assertThat(failures).singleElement().matches(it -> it.getCause() instanceof Check.Failed);
     }
   }
 
