@@ -34,7 +34,8 @@ final class StoreLog implements AutoCloseable {
               Map.entry("will tell the term", "store: a ballot was damaged"),
               Map.entry("Setting damaged data aside", "store: damaged data was set aside"),
               Map.entry("has been mended", "store: a snapshot was mended in place"),
-              Map.entry("accepted while this replica ran", "store: a running replica learned of a loss"),
+              Map.entry(
+                  "accepted while this replica ran", "store: a running replica learned of a loss"),
               Map.entry("failed on this node", "store: a replica failed and reopened"),
               Map.entry("does not wait for", "store: a member was declared gone"),
               Map.entry("Scrubbing group", "store: a scrub found damage that it could not mend"),
