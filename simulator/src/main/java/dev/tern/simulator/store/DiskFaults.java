@@ -73,16 +73,16 @@ final class DiskFaults {
     }
   }
 
-  /** Flips one bit in some snapshot, if there is any. */
-  void rotSnapshot(StoreMachine machine) {
+  /** Flips one bit in some file whose path has this in it, if there is any. */
+  void rot(StoreMachine machine, String part) {
     List<Map.Entry<String, byte[]>> files =
         machine.disk.files().entrySet().stream()
-            .filter(it -> it.getKey().contains("/snapshots/snapshot_") && it.getValue().length > 0)
+            .filter(it -> it.getKey().contains(part) && usedBytes(it.getValue()) > 0)
             .toList();
     if (!files.isEmpty()) {
-      note(machine, "came back with a bit of a snapshot flipped");
+      note(machine, "had a bit flip in " + part);
       Map.Entry<String, byte[]> file = cluster.any(files);
-      int bit = world.random().nextInt(8 * file.getValue().length);
+      int bit = world.random().nextInt(8 * usedBytes(file.getValue()));
       world.trace(() -> "  bit " + bit + " of " + file.getKey());
       machine.disk.flip(file.getKey(), bit);
     }

@@ -198,16 +198,19 @@ final class StoreEpisodes {
     cluster.machines.remove(failing);
   }
 
-  /** No replica's snapshot is whole, and the store must recover with no word from the operator. */
+  /** A log rots under a running node. Later no snapshot is whole, and no operator may be needed. */
   private void rotAllButOne() {
     if (cluster.shape.scrubIntervalMs() > SCRUB_WAIT_MS) {
       return; // Earlier episodes may have left damage that only a scrub would have mended.
     }
+    disks.rot(cluster.any(cluster.machines), ".log");
+    world.runForMs(SCRUB_WAIT_MS);
+    operator.heal();
     cluster.quiet = true;
     world.runForMs(SCRUB_WAIT_MS);
     List<StoreMachine> order = cluster.shuffled();
     order.forEach(machine -> machine.halt(false));
-    order.subList(1, order.size()).forEach(disks::rotSnapshot);
+    order.subList(1, order.size()).forEach(machine -> disks.rot(machine, "/snapshots/snapshot_"));
     disks.empty(order.getFirst());
     cluster.quiet = false;
     startInAnyOrder();

@@ -6,6 +6,7 @@ import dev.tern.simulator.disk.SimDisk;
 import dev.tern.simulator.store.StoreEpisodes.Episode;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.testkit.simulation.Report;
 import dev.tern.testkit.world.Links;
@@ -165,7 +166,15 @@ final class StoreRegressionTest {
   /** With other regions, so that the directory's changes of members are led from elsewhere. */
   private static void run(int founders, Consumer<StoreCluster> script) {
     StoreShape shape =
-        new StoreShape(founders, 1, true, List.of(0, 1), 12_000, 1 << 20, Mishaps.NONE);
+        new StoreShape(
+            founders,
+            1,
+            true,
+            List.of(0, 1),
+            12_000,
+            1 << 20,
+            ScrubSettings.DEFAULT.intervalMs(),
+            Mishaps.NONE);
     for (long seed = 1; seed <= TIMINGS; seed++) {
       Report report = StoreSimulation.run(seed, new World(seed), shape, script);
       assertThat(report.failure()).as("seed %d", seed).isNull();

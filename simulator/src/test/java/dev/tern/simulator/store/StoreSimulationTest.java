@@ -36,6 +36,7 @@ final class StoreSimulationTest {
           "raft: a snapshot was installed",
           "raft: fetching a snapshot was cut short",
           "store episode: ALL_DISKS_BAD",
+          "store: a failing node was relieved of its replicas",
           "store: a fault just after a delicate step",
           "store: a founder lost its disk during the founding",
           "store: a node refused its disk or its settings",
