@@ -108,7 +108,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same (A12) | One idempotency key was **applied three times**, and a rejected one was applied. A key that the heir had called lost could be applied too. | The heir and the new region store the keys as their own, and the heir stores a loss that it declares. | `RejoinTest` |
 | a busy client that closed (A13) | A lost update's receipt said **confirmed**, because the client's floor had passed it and it had no record. | Confirmations are kept as ranges. A closing client sends no floor. | `ReceiptRecordTest` |
 | a crash inside a partition (B5) | A confirmed view fell from 200 to 0 after 200 verdicts. The copy showed a push before it had saved it. | It saves first, and a client remembers the version that it was told. | `MonotonicReadTest` |
-| receipts seeds 765, 991 and 1340 | An heir called a confirmed update **lost**. A shard of the leaver had begun its bequest again, and renewed the clock that vouches for the rest, which then expired first. | The clock is sent last, and is dated from before the first piece. | those seeds only |
+| receipts seeds 765, 991 and 1340 | An heir called a confirmed update **lost**. A shard of the leaver had begun its bequest again, and renewed the clock that vouches for the rest, which then expired first. | The clock is sent last, and is dated from before the first piece. | `EstateExpiryTest` |
 | receipts seeds 458 and 831 | An update that was lost just after a long lull was left in doubt. Its receipt bore the time before the lull, and the clock had been saved without it. | A shard remembers its long lulls, and does not count them against a receipt. | `ReceiptRecordTest` |
 | receipts seed 37 | A keyed update was **applied twice**. A cut link held an attempt for 48 minutes, and delivered it once its outcome had expired. | A connection on which nothing has arrived for four minutes is closed. | `TransportTest` |
 | receipts seed 39 | The receipt of a forgotten update was refused as timed out, for as long as anyone asked. | It is `invalid`. | `ReceiptRecordTest` |
