@@ -132,13 +132,18 @@ public final class ReceiptSimulation {
       cutFor(200, (from, to) -> doomed.contains(from) && to.role() == SimProcess.Role.STORE);
       within(100, () -> nodes.forEach(it -> nemesis.takeDown(it, 100, SimNode::crash)));
     } else if (kind == 1) {
-      // Its verdicts come, and then its region is cut off and restarts.
-      within(
-          800,
+      // Its region is cut off and restarts, just as a verdict has come or at any time.
+      Runnable strike =
           () -> {
             cutFor(4000, (from, to) -> from.region().equals(name) != to.region().equals(name));
             nodes.forEach(it -> nemesis.takeDown(it, 100, SimNode::crash));
-          });
+            within(4000, () -> workload.readAll(client));
+          };
+      if (world.random().nextBoolean()) {
+        workload.floodThen(client, strike);
+      } else {
+        within(800, strike);
+      }
     } else if (kind == 2) {
       // It misses its verdicts.
       Cut away = (from, to) -> from == process || to == process;

@@ -114,6 +114,20 @@ final class ReceiptWorkload {
     }
   }
 
+  /** Makes very many updates, and acts once the last has its verdict, if that is within 2 s. */
+  void floodThen(SimClient client, Runnable action) {
+    for (int i = 0; i < FLOOD_CALLS; i++) {
+      update(client, subjects.getFirst(), false);
+    }
+    awaitVerdict(updates.getLast(), world.millis() + 2000, action);
+  }
+
+  void readAll(SimClient client) {
+    if (isOpen(client)) {
+      subjects.forEach(it -> reads.read(client, it, look(it, View.CONFIRMED)));
+    }
+  }
+
   /** Makes the update's call again, if its key is promised to hold in the client's region. */
   void repeat(SimClient client, TrackedUpdate update) {
     if (mayRepeat(client, update)) {
@@ -143,6 +157,17 @@ final class ReceiptWorkload {
     return subject.multi()
         ? MultiProbeRef.Requests.look(subject.key()).withView(view)
         : SingleProbeRef.Requests.look(subject.key());
+  }
+
+  private void awaitVerdict(TrackedUpdate update, long untilMs, Runnable action) {
+    if (world.millis() >= untilMs) {
+      return;
+    }
+    if (update.decidedIn != null) {
+      action.run();
+    } else {
+      world.after(5 * World.MS, () -> awaitVerdict(update, untilMs, action));
+    }
   }
 
   private void connectSome(SimRegion region) {
