@@ -94,6 +94,31 @@ final class RestoredOutcomesTest {
     assertThat(log()).containsExactly(1L, 21L);
   }
 
+  @Test
+  void norIsOneThatWaitedThroughTheRestoreForItsLastUpdate() {
+    Request task =
+        SingleProbeRef.Requests.relay("ana", 10, "bo", "lobby").withIdempotencyKey("slow");
+    drill.confirm("west", append(1));
+    drill.confirm("south", MultiProbeRef.Requests.append("lobby", 1, 0));
+    drill.region("south").destroy();
+    assertThat(drill.call("east", task)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+    assertThat(log()).containsExactly(1L, 11L);
+    drill.region("west").destroy();
+    drill.declareLost("south");
+    drill.declareLost("west");
+
+    var restore = drill.beginRestore("east");
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      drill.client("east").caller().call(task, answers::add);
+      drill.world.runForMs(500);
+    }
+
+    assertThat(restore).isCompleted();
+    assertThat(log()).isEmpty();
+    assertThat(answers).isNotEmpty().hasOnlyElementsOfType(Answer.InDoubt.class);
+  }
+
   private void loseBoInTheWest() {
     drill.confirm("west", append(99).withMoveHere());
     drill.world.runForMs(2000);

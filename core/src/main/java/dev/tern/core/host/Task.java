@@ -379,7 +379,7 @@ final class Task {
     if (unloggedFailures > 0 && outcome instanceof Answer.Rejected) {
       end(Attempt::answer, INTERRUPTED);
     } else if (log.finish(outcome)) {
-      end(Attempt::answerAfterCommit, outcome);
+      end(Attempt::answerAfterCommit, log.unlessOutdated(outcome));
     } else {
       abandon();
     }

@@ -116,6 +116,11 @@ final class TaskLog {
     storage.delayMove();
   }
 
+  /** What callers are told of this run's outcome, which is what a repeat would be told. */
+  Answer unlessOutdated(Answer outcome) {
+    return answerFrom(new Memory(shard.clockS(), call.method(), outcome, beganInEra));
+  }
+
   void release() {
     storage.release();
   }
