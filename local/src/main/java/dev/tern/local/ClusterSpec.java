@@ -54,7 +54,8 @@ public record ClusterSpec(
     require(jitterMs >= 0 && mbitS > 0, "a jitter of 0 or more and a bandwidth above 0");
     require(lossPct >= 0 && lossPct <= 100, "a loss of 0 to 100 percent");
     require(zones >= 1, "at least one zone");
-    require(basePort >= 1024 && basePort <= 65_000, "a base port from 1024 to 65000");
+    require(
+        basePort >= 1024 && basePort <= Ports.HIGHEST_BASE_PORT, "a base port from 1024 to 65000");
     require(
         faultShim || syncDelay.equals(SyncDelay.NONE), "the fault shim in order to delay syncs");
   }

@@ -27,7 +27,7 @@ record Ports(int base) {
   private static final int BLOCK = 100;
   private static final int NODES_IN_BLOCK = 48;
   private static final int LOWEST_PORT = 1100;
-  private static final int HIGHEST_PORT = 65_535;
+  static final int HIGHEST_BASE_PORT = 65_000;
 
   /** Below this lie the default ports of 'tern up', and of many other servers. */
   private static final int LOWEST_QUIET_PORT = 10_000;
@@ -87,7 +87,7 @@ record Ports(int base) {
             .mapToInt(Integer::parseInt)
             .toArray();
     List<Integer> blocks = new ArrayList<>();
-    for (int first = LOWEST_PORT; first + BLOCK <= HIGHEST_PORT; first += BLOCK) {
+    for (int first = LOWEST_PORT; first <= HIGHEST_BASE_PORT; first += BLOCK) {
       if (first + BLOCK <= range[0] || first > range[1]) {
         blocks.add(first);
       }
