@@ -168,7 +168,10 @@ public record Guard(Address self, Roster founders) {
     if (nothingLeft || answers.values().stream().noneMatch(Standing::lossAccepted)) {
       return loss;
     }
-    long nextTerm = (lossesBefore(admit.mark().term()) + 1) * TERMS_BETWEEN_LOSSES;
+    // Damage may have cut the logs back to before an earlier loss.
+    Position reached =
+        answers.values().stream().map(Standing::lost).reduce(admit.mark(), Position::max);
+    long nextTerm = (lossesBefore(reached.term()) + 1) * TERMS_BETWEEN_LOSSES;
     return new Verdict.Admit(
         Math.max(admit.term(), nextTerm), admit.mark(), admit.roster(), admit.leaderless());
   }

@@ -135,6 +135,27 @@ class GuardTest {
   }
 
   @Test
+  void anAcceptedLossAlsoLeavesBehindDamagedLogsFromAfterAnEarlierLoss() {
+    Position lost = new Position(1_000_000_001, 200);
+    Standing cut =
+        new Standing(
+            RETURNING,
+            lost.term(),
+            new Position(2, 23),
+            lost,
+            false,
+            THREE,
+            List.of(),
+            true,
+            0,
+            false);
+
+    Verdict.Admit admit = (Verdict.Admit) guard.weigh(cut, Map.of(B, cut, C, EMPTY), false);
+
+    assertThat(Guard.predatesLoss(lost, new Position(admit.term() + 1, 24))).isTrue();
+  }
+
+  @Test
   void noWordOfAnOperatorsPutsAnEmptyGroupInPlaceOfDamagedData() {
     Standing setAside =
         new Standing(
