@@ -121,7 +121,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same | A replica that crashed as it joined a group counted as an emptied member. With one more disk or node lost, the group waited for an operator to accept a loss that had not happened. | A replica that no log names when it is admitted notes that it is a newcomer. | `StoreRegressionTest` |
 | the same | A group never restarted if its best log was on a node that had just left it, since no member could reach that log. | The mark is the members' best log. If they never heard of the change, an operator must accept the loss. | `GuardTest`, `StoreRegressionTest` |
 | the same | A lone founder that crashed just as group 0 left it never found the group again. | A replica that does not serve still names the members in its log. | `StoreRegressionTest` |
-| the same | A replica waited for ever for a member that was declared gone, if only the others' logs named it. | Every replica on the node is told. | the store's seeds |
+| the same | A replica waited for ever for a member that was declared gone, if its own log had that member only as a former one, or not at all. | Every replica on the node is told. | `StoreRegressionTest` |
 | the same | A group's only replica was moved to even out load. If its new home crashed meanwhile, the group needed an operator. | It is not moved for that. | `RegionPlannerTest` |
 | the bench, on a machine with other ephemeral ports | It took the ephemeral range to begin at 32,768. An outgoing connection could get a node's port while the node was down, and the failure to start was called `UNSAFE`. | The range is read from the kernel, by the audit too. A run that loses a port is `VOID`. | `PortsTest`, for the range |
 | seed 122 | A leave was not done after a minute. The store gave pages of one entry, tasks had left some hundreds of records, and each page cost a trip to the heir. | A leaving shard joins short pages. A handover still sends each page as it comes. | none but the seed |

@@ -71,15 +71,11 @@ final class StoreRegressionTest {
         (cluster, episodes) -> {
           StoreMachine leader = leaderOfFirstGroup(cluster);
           cluster.addMachine().start();
-          afterLastStepOfAChange(
-              cluster,
-              leader,
-              () -> {
-                cluster.machines.forEach(episodes.nemesis::isolate);
-                cluster.world.after(
-                    20 * World.MS, () -> cluster.machines.forEach(it -> it.crash(true, 100)));
-              });
-          cluster.world.runForMs(100);
+          leader.ask(StoreNode::drain);
+          runToStep(cluster, leader, 2);
+          cluster.machines.forEach(episodes.nemesis::isolate);
+          cluster.world.runForMs(20);
+          cluster.machines.forEach(it -> it.crash(true, 100));
 
           episodes.operator.heal();
         });
@@ -95,7 +91,8 @@ final class StoreRegressionTest {
           StoreMachine founder = cluster.machines.getFirst();
           founder.knowsSeeds = false;
           cluster.addMachine().start();
-          afterLastStepOfAChange(cluster, founder, () -> {});
+          founder.ask(StoreNode::drain);
+          runToStep(cluster, founder, 2);
           cluster.world.runForMs(100);
           founder.crash(false, 100);
           cluster.addMachine().start();
@@ -105,42 +102,54 @@ final class StoreRegressionTest {
   }
 
   @Test
-  void aGroupThatCrashesAsItReplacesALostNodeHasNoLossToAccept() {
+  void aReplicaStopsWaitingForAGoneMemberThatItsLogHasOnlyAsAFormerOne() {
     play(
         3,
         (cluster, episodes) -> {
-          StoreMachine lost = cluster.machines.removeLast();
+          StoreMachine leader = leaderOfFirstGroup(cluster);
+          StoreMachine lost = followers(cluster, leader).getLast();
           lost.halt(true);
+          cluster.machines.remove(lost);
           cluster.addMachine().start();
-          cluster.world.runForMs(2_000);
-          boolean[] joint = {false};
-          cluster.onDelicateStep =
-              stepping -> {
-                if (!joint[0] && stepping == leaderOfFirstGroup(cluster)) {
-                  joint[0] = true;
-                  cluster.machines.forEach(episodes.nemesis::isolate);
-                }
-              };
-          assertThat(cluster.world.runUntil(() -> joint[0], 30_000)).isTrue();
-          cluster.world.runForMs(100);
+          runToStep(cluster, leader, 2);
           cluster.machines.forEach(it -> it.crash(false, 100));
 
           episodes.operator.heal(() -> episodes.operator.declareGone(lost));
         });
   }
 
-  /** Drains a leader, and runs on until it appends the list of members that no longer has it. */
-  private static void afterLastStepOfAChange(
-      StoreCluster cluster, StoreMachine leader, Runnable then) {
+  @Test
+  void aNewcomerThatCrashedAndOneEmptiedDiskAreNoLossToAccept() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine leader = leaderOfFirstGroup(cluster);
+          List<StoreMachine> followers = followers(cluster, leader);
+          StoreMachine newcomer = cluster.addMachine();
+          newcomer.start();
+          followers.getLast().ask(StoreNode::drain);
+          runToStep(cluster, leader, 1);
+          newcomer.halt(false);
+          followers.getFirst().halt(false);
+          followers.getFirst().disk = new SimDisk();
+          cluster.world.runForMs(20);
+          leader.halt(false);
+          followers.getLast().halt(false);
+          cluster.machines.forEach(StoreMachine::start);
+
+          episodes.operator.heal();
+        });
+  }
+
+  /** Runs until a leader appends the joint list of members (1), or the new one alone (2). */
+  private static void runToStep(StoreCluster cluster, StoreMachine leader, int step) {
     int[] steps = {0};
-    cluster.onDelicateStep =
-        stepping -> {
-          if (stepping == leader && ++steps[0] == 2) {
-            then.run();
-          }
-        };
-    leader.ask(StoreNode::drain);
-    assertThat(cluster.world.runUntil(() -> steps[0] >= 2, 30_000)).isTrue();
+    cluster.onDelicateStep = stepping -> steps[0] += stepping == leader ? 1 : 0;
+    assertThat(cluster.world.runUntil(() -> steps[0] >= step, 30_000)).isTrue();
+  }
+
+  private static List<StoreMachine> followers(StoreCluster cluster, StoreMachine leader) {
+    return cluster.machines.stream().filter(machine -> machine != leader).toList();
   }
 
   private static StoreMachine leaderOfFirstGroup(StoreCluster cluster) {
