@@ -117,6 +117,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | receipts seed 18 | An update lost seconds ago was left in doubt for good, because its client still awaited an older verdict that had expired. | A track says from which number its receipts are younger. | `ReceiptRecordTest` |
 | [the store's seeds](store-simulator.md) | An operator's word to accept a loss stayed in force for 30 s, so **a second loss in that time was accepted silently**. | The word is spent once the replica has caught up under a leader. | `StoreRegressionTest` |
 | the same | A replica that was running, but cut off, when a loss was accepted could win a later term with the log that had been given up. **Writes confirmed since the loss were lost.** | A replica that meets a term from after a loss passes the guard again. | `StoreRegressionTest` |
+| the same | Two disks came back from before their group had moved, and called back the node that it had left. With its empty replica they **served the old state**. | A node that knows the group to be elsewhere holds out for 30 s, in which the true member speaks. If that one stays away for longer, the loss goes unnoticed. | `StoreRegressionTest` |
 | the same | One disk from a region's former life made a sound node refuse its own disk, and advise emptying it. The node went by an old list of members. | Another store must serve, or be on more nodes than this one. | `AdoptionRulesTest` |
 | the same | A replica that crashed as it joined a group counted as an emptied member. With one more disk or node lost, the group waited for an operator to accept a loss that had not happened. | A replica that no log names when it is admitted notes that it is a newcomer. | `StoreRegressionTest` |
 | the same | A group never restarted if its best log was on a node that had just left it, since no member could reach that log. | The mark is the members' best log. If they never heard of the change, an operator must accept the loss. | `GuardTest`, `StoreRegressionTest` |

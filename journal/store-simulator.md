@@ -46,6 +46,7 @@ these, which are in [the list of bugs](bugs.md) too.
 | --- | --- |
 | The word to accept a loss also covered the next loss | forks, in 10 seeds of 1,500 |
 | A replica that ran through an accepted loss won a later term with the log that had been given up | a fork, in 1 seed of 2,500 |
+| Two old disks called back a node that their group had left, and served the old state with it | a loss, in 1 seed of 4,000 |
 | One foreign disk made a sound node refuse its own, and advise emptying it | stuck, after the operator obeyed |
 | A newcomer counted as an emptied member | stuck, until a loss that never happened was accepted |
 | The best log was on a node that had left the group | stuck for good |
@@ -63,4 +64,5 @@ showed that one emptied disk and one crash were enough, and it turned out that t
 - RocksDB, and races between threads: a job is one step, except where the process dies in it.
 - The hosts. A seed's clients use the store's port as a host does, but no actor runs on it. Of a leave, only the directory's part is played.
 - Two disks that go bad silently while the third lags, and the disk of a group that has one replica. Those are losses that nothing can notice.
+- Two old disks from before a change of members, while the member that knows better stays away for over 30 s. That loss is not noticed either.
 - A group that has lost a majority for good, and PostgreSQL.

@@ -15,6 +15,7 @@ import dev.tern.testkit.world.World;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the store's seeds have found, each played on purpose, under a few different timings. */
@@ -136,6 +137,29 @@ final class StoreRegressionTest {
           leader.halt(false);
           followers.getLast().halt(false);
           cluster.machines.forEach(StoreMachine::start);
+
+          episodes.operator.heal();
+        });
+  }
+
+  @Test
+  void twoOldDisksDoNotReviveTheGroupAsItWasBeforeItMoved() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          List<StoreMachine> stayers = List.copyOf(cluster.machines.subList(0, 2));
+          List<SimDisk> old = stayers.stream().map(it -> it.disk.copy()).toList();
+          StoreMachine leaver = cluster.machines.getLast();
+          StoreMachine newcomer = cluster.addMachine();
+          newcomer.start();
+          leaver.ask(StoreNode::drain);
+          cluster.world.runForMs(20_000);
+          assertThat(leaver.health()).isEmpty();
+          cluster.machines.forEach(machine -> machine.halt(false));
+          stayers.forEach(machine -> machine.disk = old.get(stayers.indexOf(machine)));
+          Stream.concat(stayers.stream(), Stream.of(leaver)).forEach(StoreMachine::start);
+          cluster.world.runForMs(10_000);
+          newcomer.start();
 
           episodes.operator.heal();
         });

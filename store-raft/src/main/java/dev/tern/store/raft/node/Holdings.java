@@ -49,6 +49,9 @@ public final class Holdings implements ReplicaOwner {
   /** A replica is given up only after this many fresh plans in a row, a second apart, say so. */
   private static final int PLANS_TO_GIVE_UP = 4;
 
+  /** Not for ever, since this node's own disk may be the old one. */
+  private static final long TRUST_IN_LAYOUT_MS = 30_000;
+
   private final Loop loop;
   private final StoreSettings settings;
   private final Address self;
@@ -66,6 +69,7 @@ public final class Holdings implements ReplicaOwner {
 
   private final Map<Integer, GroupView> known = new TreeMap<>();
   private final Map<Integer, Integer> plansAgainst = new HashMap<>();
+  private final Map<Integer, Long> elsewhereUntilMs = new HashMap<>();
   private final Set<Integer> closing = new HashSet<>();
   private boolean stopped;
 
@@ -102,7 +106,10 @@ public final class Holdings implements ReplicaOwner {
         .forEach(members -> founders.put(founders.size(), members));
     founders.put(DIRECTORY, store.cluster().founders().stream().map(FoundingDisk::node).toList());
     founders.forEach((group, members) -> known.put(group, GroupView.leaderless(group, members)));
-    folder.readLayout().forEach(plan -> known.replace(plan.group(), plan.view()));
+    for (Plan plan : folder.readLayout()) {
+      known.replace(plan.group(), plan.view());
+      noteWhere(plan);
+    }
     for (int group : founders.keySet()) {
       if (folder.isForeign(group, identityOf(group))) {
         throw new IdentityMismatch(
@@ -197,6 +204,7 @@ public final class Holdings implements ReplicaOwner {
   public void needed(String group, List<Address> members) {
     if (numberOf(group).orElse(null) instanceof Integer number
         && members.contains(self)
+        && loop.millis() >= elsewhereUntilMs.getOrDefault(number, Long.MIN_VALUE)
         && !stopped
         && !held.containsKey(number)
         && !closing.contains(number)) {
@@ -205,6 +213,18 @@ public final class Holdings implements ReplicaOwner {
       if (number != DIRECTORY) {
         needed.add(number);
       }
+    }
+  }
+
+  /**
+   * Old disks from before a group moved off this node would call it back, and with its empty
+   * replica they would be all the members that they know. So it gives the true ones time to speak.
+   */
+  private void noteWhere(Plan plan) {
+    if (plan.includes(self)) {
+      elsewhereUntilMs.remove(plan.group());
+    } else {
+      elsewhereUntilMs.put(plan.group(), loop.millis() + TRUST_IN_LAYOUT_MS);
     }
   }
 
@@ -248,6 +268,7 @@ public final class Holdings implements ReplicaOwner {
       }
       moved |= !sameNodes(hint(plan.group()).members(), plan.view().members());
       known.put(plan.group(), plan.view());
+      noteWhere(plan);
       follow(plan);
     }
     placed =
