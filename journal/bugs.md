@@ -66,6 +66,7 @@ Unless it says otherwise, each has a test that failed before its fix. A seed rep
 | the same (B8) | A live node with a full disk was never replaced, and answered nobody, so one more restart stopped its group. A block that could not be read started no rebuild. | The replica says how far it had come, the node reports its disk and is replaced, and an unreadable block is damage. | `DiskFaultsIT`, `FailingReplicaTest`, `RegionPlannerTest` |
 | the same (B10) | One failed fold made every later snapshot fail. | The next to need the fold tries it again. | `TablesTest` |
 | store seed 1673 | Damage had cut every log back to before an earlier accepted loss, so accepting the next did not move the term on. An epoch was granted twice, and what was set aside did not count as a last copy. | The term moves past the damaged logs too. | `GuardTest` |
+| store seed 2106 | A follower whose damaged log was cut back to its snapshot never caught up. The leader had stepped back past that snapshot, and the follower refused every entry that it no longer had. | The follower takes what its snapshot covers as matching. | that seed only |
 | looking for the siblings of A5 | Damage to a log's last batch was taken for a torn write, and dropped in silence. Tables that were ahead of a damaged log were deleted. A table that rotted before its first snapshot was saved as sound, and the log that could rebuild it was dropped. | The log notes how far it is synced, such tables are set aside, and a snapshot verifies its new files. | `DamagedDiskTest`, `SegmentLogTest` |
 
 Two ways in which a slow HTTP client could exhaust a node's heap are in [security.md](security.md#one-clients-share).

@@ -17,6 +17,7 @@ import dev.tern.core.port.Peer;
 import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.jraft.RaftNode;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class Callee {
   private static final int COMMIT_GAP_MS = 20;
 
   private final Wire wire;
+  private final Disk disk;
   private final Ballot ballot;
   private final RaftNode node;
   private final Admission admission;
@@ -39,9 +41,10 @@ final class Callee {
   private volatile long nextChunkNanos;
   private long nextCommitMs = Long.MIN_VALUE;
 
-  Callee(Wire wire, Ballot ballot, RaftNode node, Admission admission, Elections elections) {
+  Callee(Wire wire, Disk disk, RaftNode node, Admission admission, Elections elections) {
     this.wire = wire;
-    this.ballot = ballot;
+    this.disk = disk;
+    ballot = disk.ballot;
     this.node = node;
     this.admission = admission;
     this.elections = elections;
@@ -62,6 +65,11 @@ final class Callee {
       }
       unclaimedBytes -= entry.getDataLen();
     }
+    if (disk.snapshot() instanceof Snapshot snapshot
+        && request.getPrevLogIndex() < snapshot.position().index()
+        && request.getPrevLogIndex() < disk.log.getFirstLogIndex()) {
+      request = after(snapshot.position(), request);
+    }
     if (request.getEntriesCount() > 0 && wire.nowMs() < nextCommitMs) {
       request = request.toBuilder().setCommittedIndex(0).build();
     } else {
@@ -73,6 +81,24 @@ final class Callee {
       reply.send(response);
     }
     elections.heardLeader(envelope.sender(), request.getTerm());
+  }
+
+  /**
+   * The part of a request that follows a snapshot. What the snapshot holds is committed, so it
+   * matches the leader's log. JRaft would refuse an entry that it no longer has, and the leader
+   * would then search backwards for ever.
+   */
+  private static AppendEntriesRequest after(Position snapshot, AppendEntriesRequest request) {
+    List<EntryMeta> entries = request.getEntriesList();
+    int covered = (int) Math.min(entries.size(), snapshot.index() - request.getPrevLogIndex());
+    long coveredBytes = entries.stream().limit(covered).mapToLong(EntryMeta::getDataLen).sum();
+    return request.toBuilder()
+        .setPrevLogIndex(snapshot.index())
+        .setPrevLogTerm(snapshot.term())
+        .clearEntries()
+        .addAllEntries(entries.subList(covered, entries.size()))
+        .setData(request.getData().substring((int) coveredBytes))
+        .build();
   }
 
   void vote(Envelope envelope) {

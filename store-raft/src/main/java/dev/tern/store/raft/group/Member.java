@@ -68,7 +68,7 @@ final class Member {
     elections =
         new Elections(
             wire, disk, engine, admission, patience, !verdict.leaderless(), this::mayEnter);
-    callee = new Callee(wire, disk.ballot, engine.node, admission, elections);
+    callee = new Callee(wire, disk, engine.node, admission, elections);
     leadership = new Leadership(wire, disk, engine);
     proposals = new Proposals(wire.loop(), engine.node, elections::leader);
     barriers = new Barriers(wire, engine, applier, leadership::roster, this::announcedCommit);
