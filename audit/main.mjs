@@ -4,6 +4,7 @@ import net from 'node:net';
 import os from 'node:os';
 import { parseArgs } from 'node:util';
 import { judge } from './check/verdict.mjs';
+import { buildApp } from './faults/app.mjs';
 import { LocalCluster } from './faults/local-cluster.mjs';
 import { Postgres } from './faults/postgres.mjs';
 import { SCENARIOS } from './faults/scenarios.mjs';
@@ -98,7 +99,7 @@ async function deposeHosts(folder, cluster) {
 }
 
 async function runScenario(name, folder) {
-  const { regions: count, nodes = 3, joins, secure, postgres, loses, play, ...settings } = SCENARIOS[name];
+  const { regions: count, nodes = 3, joins, secure, postgres, loses, prepare, play, ...settings } = SCENARIOS[name];
   const basePort = Number(options['base-port'] ?? (await freeBasePort()));
   const cluster = new LocalCluster(`${folder}/cluster`);
   if (postgres) cluster.postgres = new Postgres(basePort + 100);
@@ -108,9 +109,11 @@ async function runScenario(name, folder) {
   console.log(`${name}:`);
   const size = ['--loops', 1, '--heap-mib', name === 'quick' ? 384 : 1024];
   const shape = ['--regions', count, '--nodes', nodes, '--base-port', basePort, ...size];
+  if (settings.tradesPerS) shape.push('--app', await buildApp(cluster, 'first'));
   await cluster.tern('up', ...shape, '--fault-shim', ...(secure ? ['--secure'] : []), ...(postgres ? ['--postgres', cluster.postgres.url] : []));
   const secrets = secure && (await cluster.secrets());
   useSecrets(secrets);
+  await prepare?.(cluster);
 
   const regions = joins ? withJoiner(cluster.regions(), joins, basePort) : cluster.regions();
   const load = await startLoad(folder, { ...LOAD, ...settings, regions, secrets });
@@ -119,6 +122,7 @@ async function runScenario(name, folder) {
   await survive(play(cluster));
   await sleep(name === 'quick' ? 12_000 : 20_000);
   await load.stop();
+  fs.writeFileSync(`${folder}/operator.ndjson`, cluster.observations.map((seen) => `${JSON.stringify(seen)}\n`).join(''));
   await survive(deposeHosts(folder, cluster));
   const names = cluster.regions().map((region) => region.name);
   await survive(cluster.cutAllPower((cut) => writeThroughPowerCut(folder, names, cut)));

@@ -56,7 +56,7 @@ const SOUND = {
     xDone: receipt('x', { status: 'rejected', lost: true }),
     wDone: west(receipt('w', confirmed(1))),
     late: read(view('wa', 'b')),
-    old: read({ ...list('w'), view: 'confirmed' }),
+    old: west(read({ ...list('w'), view: 'confirmed' })),
     last: read({ ...list('wab'), view: 'latest', readBack: true }),
     copy: read({ ...list('wab'), view: 'tentative', readBack: true }),
   },

@@ -30,8 +30,22 @@ function checkState(history, back, { backupStartMs, backupEndMs, lost }, report)
   if (!lost && back.version > couldBeSaved.size) report('restore-invents-nothing', back);
 }
 
+/** An update that the restore may have undone is repeated. If that is confirmed, the list must hold it, at that place and once. */
+function checkUndone(attempts, report) {
+  const list = attempts.findLast((call) => call.op === 'read' && isConfirmed(call));
+  for (const tries of groupBy(attempts.filter(({ id }) => id), ({ id }) => id).values()) {
+    const repeat = tries.at(-1);
+    if (!list) return report('read-back', attempts.at(-1));
+    const places = list.result.flatMap((id, index) => (id === repeat.id ? [index + 1] : []));
+    if (places.length > 1) report('applied-once', repeat, list);
+    else if (isConfirmed(repeat) && places[0] !== repeat.version) report('confirmed-repeat-applied', repeat, list);
+    else if (!isConfirmed(repeat) && repeat.type === 'SingleLog') report('call-resolved', repeat);
+  }
+}
+
 export function checkRestore(restore, calls, restored, report) {
-  const after = byActor(restored);
+  byActor(restored.filter(({ undone }) => undone)).forEach((attempts) => checkUndone(attempts, report));
+  const after = byActor(restored.filter(({ undone }) => !undone));
   for (const [actor, history] of byActor(calls.filter(({ type }) => type !== 'Treasury'))) {
     const attempts = after.get(actor) ?? [];
     const back = attempts.find((call) => call.op === 'read' && call.view !== 'tentative' && isFinal(call));

@@ -2,6 +2,7 @@
 // back at the end is the one order, and each answer names its place in it: nothing is searched for.
 import { isFinal, isUnapplied } from '../record/client.mjs';
 import { answered, checkRealTime, earliest, groupBy } from './history.mjs';
+import { checkSocketOrder, checkViewsNeverGoBack } from './sessions.mjs';
 import { checkWatches } from './watches.mjs';
 
 export const CODES = { confirmed: [200], tentative: [200, 202], rejected: [409], refused: [429, 503], in_doubt: [504] };
@@ -12,7 +13,8 @@ function describeUpdate(id, attempts, timeline) {
   const verdict = earliest(attempts.filter(isFinal), 'endMs');
   const open = sent.filter((attempt) => !isUnapplied(attempt) && !(attempt.startMs > verdict?.endMs));
   // If the host that took it was replaced, a second sending is accepted anew, at a later place.
-  const resent = open.length > 1 && timeline.inFailover({ ...open[0], endMs: open.at(-1).endMs });
+  // On one socket it keeps its place.
+  const resent = open.length > 1 && open.some(({ socket }) => socket === undefined) && timeline.inFailover({ ...open[0], endMs: open.at(-1).endMs });
   const accepted = earliest(sent.filter(answered), 'endMs');
   // Once every sending has been answered, none is left that could move it again.
   const lastAnswer = open.every(answered) && open.toSorted((a, b) => a.endMs - b.endMs).at(-1);
@@ -33,9 +35,12 @@ function describeUpdate(id, attempts, timeline) {
 }
 
 function checkOutcomes({ attempts, verdict, ifVersion }, report) {
+  // Named apart, because the documents allow just this of a Java client.
+  const lacksOnlyResult = (other) => attempts[0].unkeyed && verdict.pushed && other.op === 'receipt' && other.result === null
+    && other.status === 'confirmed' && verdict.status === 'confirmed' && other.version >= verdict.version;
   for (const other of attempts.filter(isFinal)) {
     const same = other.status === verdict.status && other.result === verdict.result;
-    if (!same || other.version !== verdict.version) report('first-outcome', verdict, other);
+    if (!same || other.version !== verdict.version) report(lacksOnlyResult(other) ? 'receipt-keeps-result' : 'first-outcome', verdict, other);
   }
   if (verdict?.status === 'confirmed') {
     if (verdict.result !== verdict.version) report('one-order', verdict);
@@ -154,6 +159,9 @@ export function checkActor(attempts, watching, timeline, report) {
   checkRealTime(steps, (first, second) => report('linearizable', first, second));
   checkWatches(watching, updates, report);
   if (!multi) return;
+
+  checkSocketOrder(updates, report);
+  checkViewsNeverGoBack(attempts, updates, timeline, report);
 
   const byRegion = groupBy(applied, ({ region }) => region);
   for (const own of byRegion.values()) {

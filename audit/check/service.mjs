@@ -4,6 +4,7 @@
 // `deletes` names a node that never comes back. With `frozenUntilMs`, the nodes' processes stand
 // still until then with their connections open; then they resume, or with `dies` never answer.
 // `clock` is {region, offsetMs}, for a node there whose wall clock is wrong.
+// `stalls` names a region whose disks all stall while its node `dead` is killed. `leaves` names a region that will join again.
 import { isCall, isFinal } from '../record/client.mjs';
 import { groupBy } from './history.mjs';
 
@@ -22,7 +23,8 @@ const succeeded = (call) => call.status === 'tentative' || (isFinal(call) && !ca
 const percentile = (sorted, share) => Math.round(sorted[Math.floor((sorted.length - 1) * share)] ?? 0);
 const sortNumbers = (numbers) => Float64Array.from(numbers).sort();
 const percent = (part, whole) => `${((100 * part) / Math.max(1, whole)).toFixed(2)}% of ${whole}`;
-const needsOnlyItsRegion = ({ type, key, view }) => (type === 'MultiLog' ? view !== 'latest' : key[0] === '~');
+// A purse under a minted key is called from every region, and moves.
+const needsOnlyItsRegion = ({ type, key, view }) => (type === 'MultiLog' ? view !== 'latest' : type !== 'Purse' && key[0] === '~');
 
 export class Timeline {
   constructor(run, faults) {
@@ -66,6 +68,15 @@ export class Timeline {
     return answer.endMs - answer.startMs >= JOURNAL_LATE_MS || lacksMajority || this.mayBeFromReplacedHost(answer);
   }
 
+  /** A state whose save is over a second late is shown unsaved. That takes most of a region's disks. */
+  mayBeUnsaved(view) {
+    return this.#exceedsAZone(view.region, this.hurtNodes(view.region, view, FAILOVER_MS));
+  }
+
+  leftBetween(first, second) {
+    return this.faults.some((f) => f.leaves === first.region && overlaps({ startMs: first.startMs, endMs: second.endMs }, f));
+  }
+
   #exceedsAZone(region, hurt) {
     return 3 * hurt.size > this.run.regions.find(({ name }) => name === region).nodes.length;
   }
@@ -83,7 +94,8 @@ export class Timeline {
 }
 
 function answeredInTime(calls, stalls, timeline) {
-  const due = calls.filter((call) => timeline.heldMs(call) !== null);
+  // A verdict that a socket pushes answers no request.
+  const due = calls.filter((call) => !call.pushed && timeline.heldMs(call) !== null);
   const late = due.filter((call) => timeline.heldMs(call) > REFUSE_MS);
   const whileStalled = late.filter((c) => stalls.some((s) => s.region === c.region && overlaps(c, s)));
   const worstMs = percentile(sortNumbers(due.map((call) => timeline.heldMs(call))), 1);
@@ -143,6 +155,25 @@ function served(name, calls, least, progress = false) {
   };
 }
 
+/**
+ * While a region's disks stall, the copies that its living hosts have in memory serve on. From outside
+ * it shows only that about two in three should, and that one which serves should not stop.
+ */
+function warmCopiesServe(fault, fresh) {
+  const regulars = fresh.filter((c) => c.region === fault.stalls && c.key.includes('-regular') && c.node !== fault.dead);
+  const warm = new Set(regulars.filter((c) => c.endMs < fault.startMs && succeeded(c)).map(({ key }) => key));
+  const due = regulars.filter((c) => warm.has(c.key) && c.startMs > fault.deadMs + GRACE_MS && c.endMs < fault.stalledUntilMs);
+  const copies = [...groupBy(due, ({ key }) => key).values()];
+  const serving = copies.filter((own) => own.some(succeeded));
+  const failed = serving.flat().filter((call) => !succeeded(call));
+  return {
+    name: 'warm-copies-serve',
+    met: serving.length > 0.55 * copies.length && failed.length <= 0.005 * serving.flat().length,
+    figures: `${percent(serving.length, copies.length)} copies served, and failed ${failed.length} of their ${serving.flat().length} calls`,
+    examples: failed.slice(0, 10),
+  };
+}
+
 /** Only a request may move an actor. Restarts reset the counters, which can only hide moves. */
 function noPingPong(run, calls) {
   const moves = run.countersAfter.handover_started - run.countersBefore.handover_started;
@@ -172,9 +203,10 @@ export function checkService(records, timeline) {
     remindersInTime(calls, timeline),
     served('serves-when-healthy', fresh.filter((call) => timeline.isHealthy(call)), 0.995),
     ...faults.filter(({ absent }) => !absent).map((fault) => served(`serves-during ${fault.what}`, during(fault), 0.995)),
+    ...faults.filter(({ stalls }) => stalls).map((fault) => warmCopiesServe(fault, fresh)),
     served('serves-at-the-end', fresh.filter((call) => call.startMs > run.stopMs - 5000), 0.5, true),
     { name: 'no-alarm', progress: true, met: mismatches + crashes === 0, figures: `${mismatches} checksum mismatches, ${crashes} shard crashes` },
-    ...(Object.keys(run.heirs ?? {}).length ? [] : [noPingPong(run, calls)]),
+    ...(Object.keys({ ...run.heirs, ...run.standIns }).length ? [] : [noPingPong(run, calls)]),
     ...(run.leastCrowd ? [crowdSize(run, calls)] : []),
   ];
 }

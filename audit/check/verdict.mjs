@@ -4,9 +4,11 @@ import { isCall } from '../record/client.mjs';
 import { readJson, readRecords, writeJson } from '../record/run.mjs';
 import { checkGold } from './gold.mjs';
 import { byActor, groupBy } from './history.mjs';
+import { checkOperator } from './operator.mjs';
 import { checkRestore } from './restore.mjs';
 import { checkActor, CODES } from './safety.mjs';
 import { checkService, Timeline } from './service.mjs';
+import { checkTrades } from './trades.mjs';
 
 const EXAMPLES = 5;
 
@@ -18,7 +20,7 @@ export function checkSafety(records, timeline) {
     if (entry.count++ < EXAMPLES) entry.examples.push(attempts);
   };
   const calls = records.filter(isCall).sort((a, b) => a.startMs - b.startMs);
-  const isOfGame = ({ type }) => type === 'Player' || type === 'Treasury';
+  const isOfGame = ({ type }) => type === 'Player' || type === 'Treasury' || type === 'Purse';
   const watching = byActor(records.filter((record) => 'watch' in record));
   for (const [actor, attempts] of byActor(calls.filter((call) => !isOfGame(call)))) {
     checkActor(attempts, watching.get(actor) ?? [], timeline, report);
@@ -26,6 +28,10 @@ export function checkSafety(records, timeline) {
   const game = calls.filter(isOfGame);
   game.filter(({ code, status }) => code && !CODES[status]?.includes(code)).forEach((call) => report('well-formed', call));
   checkGold(game, timeline.run, report, (first, last) => timeline.wrongClocks(first, last));
+  checkTrades(game.filter(({ type }) => type === 'Purse'), report);
+  checkOperator(records.filter(({ op }) => op === 'observe'), calls, report);
+  const isKeptOut = ({ status }) => ['refused', 'unsent', 'broken', 'in_doubt'].includes(status);
+  records.filter((r) => r.op === 'haunt' && !isKeptOut(r)).forEach((call) => report('unknown-region-refused', call));
   for (const restore of records.filter(({ op }) => op === 'restore')) {
     const restored = records.filter((record) => record.restored === restore.what);
     checkRestore(restore, calls, restored, (rule, ...attempts) => report(`${rule}, ${restore.what}`, ...attempts));
@@ -42,6 +48,12 @@ function describeCoverage(records) {
     gifts: made('give'),
     reminders: made('craftLantern'),
     deletions: made('closeAccount'),
+    trades: (r) => r.type === 'Purse' && r.op === 'write' && r.status === 'confirmed' && r.id,
+    'trades retried after doubt': (r) => r.type === 'Purse' && ['in_doubt', 'broken'].includes(r.status) && r.id,
+    'updates over sockets': (r) => r.socket !== undefined && r.op === 'write' && r.id,
+    'calls to unknown regions refused': (r) => r.op === 'haunt' && r.status === 'refused' && r,
+    'things shown to an operator': (r) => r.op === 'observe' && r,
+    'undone updates repeated': (r) => r.undone && r.id && r.restored + r.id,
     'values pushed': (r) => r.op === 'push' && r,
     'writes after the load': (r) => r.witness && r.op === 'write' && r.status === 'confirmed' && !r.readBack && r,
     'reads through a deposed node': (r) => r.deposed && r,

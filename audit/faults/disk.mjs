@@ -30,16 +30,25 @@ export function flipBits(folder, { smallFilesToo = false } = {}) {
   }
 }
 
+/** One bit in each large file, so far into it. */
+export function flipOneBit(folder, share) {
+  for (const { file, bytes, usedBytes } of contents(folder)) {
+    if (usedBytes <= LARGE_BYTES) continue;
+    bytes[Math.floor(usedBytes * share)] ^= 0x10;
+    fs.writeFileSync(file, bytes);
+  }
+}
+
 export function empty(folder) {
   for (const name of fs.readdirSync(folder)) fs.rmSync(path.join(folder, name), { recursive: true });
 }
 
-export function backUp(folder) {
-  fs.rmSync(`${folder}.old`, { recursive: true, force: true });
-  fs.cpSync(folder, `${folder}.old`, { recursive: true });
+export function backUp(folder, copy = `${folder}.old`) {
+  fs.rmSync(copy, { recursive: true, force: true });
+  fs.cpSync(folder, copy, { recursive: true });
 }
 
-export function rollBack(folder) {
+export function rollBack(folder, copy = `${folder}.old`) {
   empty(folder);
-  fs.cpSync(`${folder}.old`, folder, { recursive: true });
+  fs.cpSync(copy, folder, { recursive: true });
 }

@@ -6,10 +6,10 @@ import { promisify } from 'node:util';
 import { exchange, sleep } from '../record/client.mjs';
 import { readJson } from '../record/run.mjs';
 
-const TERN = fileURLToPath(new URL('../../tern', import.meta.url));
+export const TERN = fileURLToPath(new URL('../../tern', import.meta.url));
 const READY_MS = 120_000;
 
-function isAlive(pid) {
+export function isAlive(pid) {
   try {
     return !/\) Z /.test(fs.readFileSync(`/proc/${pid}/stat`, 'utf8'));
   } catch {
@@ -21,6 +21,8 @@ export class LocalCluster {
   faults = [];
   /** What went wrong outside the record, such as a node that exited by itself. */
   mishaps = [];
+  /** What an operator was shown. It is kept with the record, and judged by check/operator.mjs. */
+  observations = [];
   nowMs = () => 0;
 
   constructor(folder) {
@@ -34,6 +36,16 @@ export class LocalCluster {
 
   fault(...rest) {
     return this.tern('fault', ...rest);
+  }
+
+  observe(kind, what, facts) {
+    this.observations.push({ op: 'observe', kind, what, atMs: this.nowMs(), ...facts });
+  }
+
+  /** The node's own `/v1/status`, or nothing if it does not answer. */
+  async statusOf(name) {
+    const { code, text } = await exchange(`${this.node(name).http}/v1/status`);
+    return code === 200 ? JSON.parse(text) : undefined;
   }
 
   /** What the callers of a secured cluster need, and the intruders. */

@@ -13,8 +13,9 @@ const METHODS = {
   Counter: { write: 'increment', read: 'value' },
   Player: { read: 'profile' },
   Treasury: { read: 'gold' },
+  Purse: { write: 'trade', read: 'statement' },
 };
-const OPTIONS = ['view', 'wait', 'move', 'ifVersion'];
+const OPTIONS = ['view', 'wait', 'move', 'ifVersion', 'minVersion'];
 const POOL = { keepAlive: true, maxFreeSockets: OPEN_CALLS_PER_NODE };
 const plain = new http.Agent(POOL);
 const secure = new PacedAgent(POOL);

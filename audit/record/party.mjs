@@ -9,7 +9,7 @@ const AFTER_CRAFTING_MS = 8000;
 let serial = 0;
 
 /** Makes a call through one region after another, until it has its verdict. */
-async function insist(call, mayAbandon = false) {
+export async function insist(call, mayAbandon = false) {
   let answer = await client.attempt(oneOf(regions), chance(0.15) ? { ...call, move: 'here' } : call);
   if (mayAbandon && isUnapplied(answer)) return answer;
   for (let tries = 0; !isFinal(answer) && patient(); tries++) {
@@ -19,7 +19,7 @@ async function insist(call, mayAbandon = false) {
   return answer;
 }
 
-function player(party, role) {
+export function player(party, role) {
   const actor = { type: 'Player', key: `${party}-${role}`, party, role };
   const write = (method, ...args) => ({ ...actor, op: 'write', method, args, id: `p${serial++}` });
   return { key: actor.key, write, look: () => insist({ ...actor, op: 'read' }) };

@@ -58,13 +58,13 @@ class Reader {
     // The 15 minutes surely began no earlier than the first attempt.
     const firstMs = new Map();
     for (const { id, startMs } of calls) firstMs.set(id, Math.min(startMs, firstMs.get(id) ?? Infinity));
-    const remembered = decided.filter(({ id }) => this.client.nowMs() - firstMs.get(id) < REMEMBERED_MS);
+    const remembered = decided.filter(({ id, op, unkeyed }) => !(unkeyed && op === 'write') && this.client.nowMs() - firstMs.get(id) < REMEMBERED_MS);
     const sample = remembered.filter((c) => c.lost || Math.random() < REPEATS / remembered.length);
     await inParallel(sample, async ({ op, type, key, id, receipt, ifVersion, region, party, role, method, args }) => {
       if (op === 'receipt') return this.insist(heirs[region] ?? region, { op, type, key, id, receipt });
       const call = { op, type, key, id, retry: true, ifVersion, party, role, method, args };
       if (type !== 'MultiLog') return this.insist(this.anyRegion(), call);
-      if (!heirs[region]) return this.insist(region, call);
+      return this.insist(heirs[region] ?? region, call);
     });
   }
 }
@@ -89,6 +89,20 @@ export async function readBack(folder) {
   reader.client.flush();
 }
 
+/** Repeats updates that the restore may have undone, once each, and then reads their lists again. */
+async function repeatUndone(reader, calls, { backupStartMs, lost }) {
+  // A new cluster forgets the keys of multi-instance updates, and a lost region's go with it.
+  const isKnown = ({ type, region }) => type === 'SingleLog' || (type === 'MultiLog' && lost && region !== lost);
+  const recent = calls.filter((c) => c.op === 'write' && c.status === 'confirmed' && !c.retry && c.ifVersion === undefined
+    && !c.unkeyed && c.startMs > backupStartMs && reader.client.nowMs() - c.startMs < REMEMBERED_MS && isKnown(c));
+  const sample = recent.filter(() => Math.random() < REPEATS / recent.length);
+  await inParallel(sample, ({ type, key, id, region }) =>
+    reader.insist(type === 'MultiLog' ? region : reader.anyRegion(), { op: 'write', type, key, id, retry: true, undone: true },
+      (answer) => isFinal(answer) || (type === 'MultiLog' && answer.status === 'in_doubt')));
+  await inParallel([...new Map(sample.map((call) => [call.type + call.key, call])).values()], ({ type, key }) =>
+    reader.insist(reader.anyRegion(), { op: 'read', type, key, view: 'latest', undone: true }));
+}
+
 /** `restore` is {what, backupStartMs, backupEndMs, lost?}, where `lost` names the only region that went back. */
 export async function readRestored(folder, restore) {
   const run = readJson(`${folder}/run.json`);
@@ -98,5 +112,6 @@ export async function readRestored(folder, restore) {
   await reader.read(reader.actors);
   const isSaved = (c) => c.id && c.type !== 'MultiLog' && c.status === 'confirmed' && c.endMs < restore.backupStartMs;
   await reader.repeat(calls, calls.filter(isSaved));
+  await repeatUndone(reader, calls, restore);
   reader.client.flush();
 }

@@ -1,5 +1,5 @@
 // One region's callers, in a process of their own.
-import { arrivals, backOff, below, chance, client, drive, launch, patient, regions as names, rollingKey, run } from './caller.mjs';
+import { arrivals, backOff, below, chance, client, drive, launch, loading, patient, regions as names, rollingKey, run } from './caller.mjs';
 import { exchange, hasRoom, isFinal, isUnapplied, sleep } from './client.mjs';
 
 const region = process.argv[3];
@@ -14,10 +14,13 @@ const regionAfter = ({ status, region: tried }) =>
   (status === 'unsent' && tried === region && run.heirs?.[region]) || region;
 
 const versionsSeen = new Map();
+// A list of either kind may have the same key, and `minVersion` must be one that this very actor has had.
+const copyVersionsSeen = new Map();
 
 async function read(call) {
   const answer = await client.attempt(region, { ...call, op: 'read' });
   if (answer.version !== undefined) versionsSeen.set(call.key, answer.version);
+  if (answer.version !== undefined && call.type === 'MultiLog') copyVersionsSeen.set(call.key, answer.version);
 }
 
 async function pursueReceipt(answer) {
@@ -25,7 +28,19 @@ async function pursueReceipt(answer) {
   for (let tries = 1; patient(); tries++) {
     await backOff(tries);
     answer = await client.attempt(regionAfter(answer), { op: 'receipt', type, key, id, receipt });
-    if (isFinal(answer)) return;
+    if (isFinal(answer)) return answer;
+  }
+}
+
+/** Asks about a decided update much later, in its own region or, while that has left, in its heir. */
+async function askAgainLater(repeat, { receipt }) {
+  const dueMs = client.nowMs() + below(run.asksAgainWithinMs);
+  while (loading() && client.nowMs() < dueMs) await sleep(500);
+  const { type, key, id } = repeat;
+  for (const call of [{ ...repeat, retry: true }, ...(receipt ? [{ op: 'receipt', type, key, id, receipt }] : [])]) {
+    let again = await client.attempt(region, call);
+    if (again.status === 'unsent' && run.standIns[region]) again = await client.attempt(run.standIns[region], call);
+    if (again.status === 'tentative' && again.op === 'write') await pursueReceipt(again);
   }
 }
 
@@ -45,7 +60,8 @@ async function write(options) {
     if (multi && through !== region) return;
     answer = await client.attempt(through, { ...repeat, retry: true });
   }
-  if (answer.status === 'tentative') launch(pursueReceipt(answer));
+  const verdict = answer.status === 'tentative' ? launch(pursueReceipt(answer)) : Promise.resolve(isFinal(answer) && answer);
+  if (run.asksAgainWithinMs && chance(0.5)) launch(verdict.then((decided) => decided && askAgainLater(repeat, answer)));
   if (chance(0.1)) {
     await sleep(below(5000));
     const again = await client.attempt(multi ? region : names[below(names.length)], { ...repeat, retry: true });
@@ -73,7 +89,15 @@ async function mintedSingle() {
 function multi(key = rollingKey('m'), writeShare = 0.35) {
   const call = { type: 'MultiLog', key };
   if (chance(writeShare)) return write({ ...call, wait: chance(0.7) ? 'tentative' : 'confirmed' });
-  return read({ ...call, view: chance(0.6) ? 'tentative' : chance(0.6) ? 'confirmed' : 'latest' });
+  const view = chance(0.6) ? 'tentative' : chance(0.6) ? 'confirmed' : 'latest';
+  const insists = run.minVersions && view === 'confirmed' && chance(0.5);
+  return read({ ...call, view, ...(insists && { minVersion: copyVersionsSeen.get(key) }) });
+}
+
+/** These copies are called so often that they stay in memory. */
+function regular() {
+  const call = { type: 'MultiLog', key: `${run.id}-regular${below(300)}` };
+  return chance(0.5) ? write({ ...call, wait: 'tentative' }) : read({ ...call, view: 'tentative' });
 }
 
 /** Two actors live through the whole run, and grow large enough to be saved as deltas. */
@@ -112,4 +136,4 @@ function anyCall() {
   return draw < 0.97 ? multi() : longLived();
 }
 
-await drive(arrivals(run.callsPerS, anyCall), advanceCrowd);
+await drive(arrivals(run.callsPerS, anyCall), arrivals(run.regularsPerS, regular), advanceCrowd);
