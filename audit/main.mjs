@@ -99,7 +99,7 @@ async function deposeHosts(folder, cluster) {
 }
 
 async function runScenario(name, folder) {
-  const { regions: count, nodes = 3, joins, secure, postgres, loses, prepare, play, ...settings } = SCENARIOS[name];
+  const { regions: count, nodes = 3, joins, secure, postgres, loses, prepare, play, afterwards, ...settings } = SCENARIOS[name];
   const basePort = Number(options['base-port'] ?? (await freeBasePort()));
   const cluster = new LocalCluster(`${folder}/cluster`);
   if (postgres) cluster.postgres = new Postgres(basePort + 100);
@@ -122,15 +122,16 @@ async function runScenario(name, folder) {
   await survive(play(cluster));
   await sleep(name === 'quick' ? 12_000 : 20_000);
   await load.stop();
-  fs.writeFileSync(`${folder}/operator.ndjson`, cluster.observations.map((seen) => `${JSON.stringify(seen)}\n`).join(''));
   await survive(deposeHosts(folder, cluster));
   const names = cluster.regions().map((region) => region.name);
   await survive(cluster.cutAllPower((cut) => writeThroughPowerCut(folder, names, cut)));
   await readBack(folder);
   if (loses) await survive(rehearseDisasters(folder, cluster, loses, shape));
+  if (afterwards) await survive(afterwards(cluster, folder));
   process.off('exit', destroy);
   destroy();
 
+  fs.writeFileSync(`${folder}/operator.ndjson`, cluster.observations.map((seen) => `${JSON.stringify(seen)}\n`).join(''));
   writeJson(`${folder}/faults.json`, withAbsences(cluster.faults, regions, joins, settings.heirs));
   return judge(folder, { timed: !options.quick, mishaps: cluster.mishaps });
 }

@@ -9,6 +9,8 @@ const RULES = {
   'region-waits': ({ ready, region, sinceMs, atMs }, calls) => !ready.length && !calls.some((call) =>
     call.region === region && call.op === 'write' && call.key[0] === '~' && !call.retry && call.status === 'confirmed'
       && call.startMs > sinceMs && call.endMs < atMs),
+  /** Damage that nothing reads is found and mended, while the node runs. */
+  'scrub-mends': ({ repairs, rebuilds }) => repairs + rebuilds > 0,
   /** An upgrade that would lose data fails, names the field, and stops no node. */
   'upgrade-refused': ({ exitCode, output, mustSay, restarted }) => exitCode !== 0 && output.includes(mustSay) && !restarted.length,
 };

@@ -127,6 +127,7 @@ describe('what an operator is shown', () => {
     status: seen('status-tells', { exitCode: 3, output: 'see tern accept-loss', mustSay: 'accept-loss' }),
     waits: seen('region-waits', { region: 'east', ready: [], sinceMs: 0, atMs: 35_000 }),
     upgrade: seen('upgrade-refused', { exitCode: 1, output: 'lacks Purse.gold', mustSay: 'Purse.gold', restarted: [] }),
+    scrub: seen('scrub-mends', { repairs: 0, rebuilds: 1 }),
     write: { ...append('a', 1), ...minted },
     last: { ...last('a'), ...minted },
   }, [
@@ -136,7 +137,8 @@ describe('what an operator is shown', () => {
     ['a status that says all is well', 'status-tells', { status: { exitCode: 0 } }],
     ['a status without the way out', 'status-tells', { status: { output: 'no leader' } }],
     ['a lone empty node that is ready', 'region-waits', { waits: { ready: ['east-1'] } }],
-    ['a lone empty node that confirms', 'region-waits', { waits: { atMs: 45_000 } }],
+    ['a lone empty node that confirms', 'region-waits', { waits: { atMs: 55_000 } }],
+    ['damage that is never found', 'scrub-mends', { scrub: { rebuilds: 0 } }],
     ['a harmful upgrade that succeeds', 'upgrade-refused', { upgrade: { exitCode: 0 } }],
     ['a harmful upgrade that stops a node first', 'upgrade-refused', { upgrade: { restarted: ['east-1'] } }],
   ]);

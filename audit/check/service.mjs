@@ -206,7 +206,7 @@ export function checkService(records, timeline) {
     ...faults.filter(({ stalls }) => stalls).map((fault) => warmCopiesServe(fault, fresh)),
     served('serves-at-the-end', fresh.filter((call) => call.startMs > run.stopMs - 5000), 0.5, true),
     { name: 'no-alarm', progress: true, met: mismatches + crashes === 0, figures: `${mismatches} checksum mismatches, ${crashes} shard crashes` },
-    ...(Object.keys({ ...run.heirs, ...run.standIns }).length ? [] : [noPingPong(run, calls)]),
+    ...(Object.keys(run.heirs ?? {}).length || run.rejoins ? [] : [noPingPong(run, calls)]),
     ...(run.leastCrowd ? [crowdSize(run, calls)] : []),
   ];
 }

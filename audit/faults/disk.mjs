@@ -1,4 +1,4 @@
-// Damage done to the data folder of a dead node, knowing nothing of its format.
+// Damage done to the data folder of a node, knowing nothing of its format.
 import fs from 'node:fs';
 import path from 'node:path';
 
@@ -30,12 +30,15 @@ export function flipBits(folder, { smallFilesToo = false } = {}) {
   }
 }
 
-/** One bit in each large file, so far into it. */
+/** One bit in each large file, so far into it. No other byte is written, so the node may be running. */
 export function flipOneBit(folder, share) {
   for (const { file, bytes, usedBytes } of contents(folder)) {
     if (usedBytes <= LARGE_BYTES) continue;
-    bytes[Math.floor(usedBytes * share)] ^= 0x10;
-    fs.writeFileSync(file, bytes);
+    const at = Math.floor(usedBytes * share);
+    const opened = fs.openSync(file, 'r+');
+    fs.writeSync(opened, Buffer.of(bytes[at] ^ 0x10), 0, 1, at);
+    fs.fsyncSync(opened);
+    fs.closeSync(opened);
   }
 }
 

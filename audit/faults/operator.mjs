@@ -33,6 +33,16 @@ export async function seeStatus(c, what, node, mustSay, limitS) {
   c.observe('status-tells', what, { ...shown, mustSay });
 }
 
+/** A pass begins a minute after the replica opens. */
+export async function seeScrub(c, node, group) {
+  let disk;
+  await until(90, async () => {
+    disk = (await c.statusOf(node))?.replicas[group]?.disk;
+    return disk?.repairs + disk?.rebuilds > 0;
+  });
+  c.observe('scrub-mends', `${group} on ${node}`, disk);
+}
+
 /** The node has been started on a disk that is not its own, when its log had `logBytes`. */
 export async function seeNodeStop(c, what, node, logBytes, mustSay) {
   const exited = await until(EXIT_WITHIN_S, () => !isAlive(c.node(node).pid));

@@ -1,9 +1,12 @@
 // Scenarios of what happens seldom and costs most: disks that come back, an operator's mistakes, retried tasks.
+import { randomBytes, randomUUID } from 'node:crypto';
 import fs from 'node:fs';
+import { exchange } from '../record/client.mjs';
+import { readRestored } from '../record/read-back.mjs';
 import { readJson, writeJson } from '../record/run.mjs';
 import { buildApp } from './app.mjs';
 import * as disk from './disk.mjs';
-import { readyAmong, seeNodeStop, seeRegionWait, seeStatus, startWithSetting, tryBadUpgrade, until } from './operator.mjs';
+import { readyAmong, seeNodeStop, seeRegionWait, seeScrub, seeStatus, startWithSetting, tryBadUpgrade, until } from './operator.mjs';
 import { between, changeRegions, crash, cut, inTurn, isolate, pause, powerLoss, seconds, silent } from './steps.mjs';
 
 const LIGHT = { regions: 2, callsPerS: 200, crowdPerS: 20, partiesPerS: 3, watchesPerS: 1, pipelinesPerS: 1, minVersions: true };
@@ -14,6 +17,7 @@ async function startEach(c, ...nodes) {
   for (const node of nodes) await c.fault('start', node);
 }
 
+const group = (c, node) => `${c.node(node).dataDir}/store/shards-0`;
 const shelf = (c, node) => `${c.folder}/${node}.shelved`;
 const shelve = (c, node) => disk.backUp(c.node(node).dataDir, shelf(c, node));
 const unshelve = (c, node) => disk.rollBack(c.node(node).dataDir, shelf(c, node));
@@ -25,6 +29,9 @@ const leaveAndRejoin = (c, region, heir) => {
   const ordinal = c.names().indexOf(`${region}-1`);
   return wholeRegion(c, region, `${region} leaves and joins again`, async () => {
     await changeRegions(c, 'leave', region, '--heir', heir);
+    // The callers read this, so it must appear whole.
+    writeJson(`${c.folder}/left.json`, { heir, atMs: c.nowMs() });
+    fs.renameSync(`${c.folder}/left.json`, `${c.folder}/../left-${region}.json`);
     await seconds(5);
     // The local cluster never gives out a port twice, unless its count of nodes is put back.
     writeJson(ledger, { ...readJson(ledger), nextOrdinal: ordinal });
@@ -115,6 +122,33 @@ const twoDamagedAndOneEmpty = (c, region) =>
     await putDiskBack(c, region, wiped);
   });
 
+/**
+ * After the read-back, both survivors are damaged at about the same place, late in their files, and the operator
+ * follows the advice. What is left is judged as a restore from a backup of the first ten seconds would be.
+ */
+async function acceptLoss(c, folder) {
+  const [first, second, wiped] = c.names();
+  await c.kill(first, second, wiped);
+  [first, second].forEach((node) => disk.flipOneBit(group(c, node), 0.7));
+  disk.empty(c.node(wiped).dataDir);
+  await startEach(c, first, second, wiped);
+  for (const node of c.names()) {
+    if ((await readyAmong(c, [node])).length) continue;
+    await seeStatus(c, 'the same damage on two disks', node, 'accept-loss', 10);
+    await c.tern('accept-loss', node);
+    await until(15, async () => (await readyAmong(c, c.names())).length === 3);
+  }
+  await c.awaitReady(...c.names());
+  await readRestored(folder, { what: 'after a loss was accepted', backupStartMs: 10_000, backupEndMs: 1e12 });
+}
+
+const rotUnderRunningNode = (c, node) =>
+  c.during(`a bit flips under ${node}, which runs`, { nodes: [node] }, async () => {
+    disk.flipOneBit(group(c, node), 0.5);
+    await seeScrub(c, node, 'shards-0');
+    await c.awaitReady(node);
+  });
+
 const stallWithoutCoordinator = (c, region) =>
   c.during(`stalled disks and a dead coordinator in ${region}`, { nodes: c.names(region), stalls: region }, async (fault) => {
     const { coordinator, hosts } = (await c.statusOf(c.names(region)[0])).region;
@@ -132,8 +166,20 @@ const stallWithoutCoordinator = (c, region) =>
     await c.awaitReady(...c.names(region));
   });
 
+/** A log has room set aside, so a full disk hurts only once that is used up. These calls are not recorded. */
+async function useUpLog(c, full, through) {
+  const { http } = c.node(through);
+  const ballast = JSON.stringify([randomBytes(100_000).toString('hex')]);
+  const hasFailed = await until(40, async () => {
+    for (let i = 0; i < 5; i++) await exchange(`${http}/v1/actors/SingleLog/ballast-${randomUUID()}/append`, 'POST', ballast);
+    return (await c.statusOf(full))?.replicas['shards-0'].disk.failures > 0;
+  });
+  if (!hasFailed) c.mishaps.push(`the full disk of ${full} never failed its replica, so nothing was tested`);
+}
+
 const restartBesideFullDisk = (c, full, restarted) =>
   between(c, `full-disk ${full}`, `full-disk --end ${full}`, { nodes: [full] }, async () => {
+    await useUpLog(c, full, restarted);
     await seeStatus(c, 'a full disk', restarted, 'TernDiskFailing', 40);
     await crash(c, restarted, 1);
     await seconds(5);
@@ -144,7 +190,7 @@ export const RARE_SCENARIOS = {
     ...LIGHT,
     regions: 3,
     ghostsPerS: 10,
-    standIns: { oregon: 'virginia' },
+    rejoins: true,
     asksAgainWithinMs: 70_000,
     play: inTurn(
       (c) => crash(c, 'oregon-1', 0, () => shelve(c, 'oregon-1'), 'a copy of the disk of oregon-1'),
@@ -169,6 +215,13 @@ export const RARE_SCENARIOS = {
   'lost-disks': {
     ...LIGHT,
     play: inTurn((c) => twoEmptyAndOneBehind(c, 'oregon'), (c) => twoDamagedAndOneEmpty(c, 'virginia')),
+  },
+  // The disk that was scrubbed must then stand in for one that is emptied.
+  rot: {
+    ...LIGHT,
+    regions: 1,
+    play: inTurn((c) => rotUnderRunningNode(c, 'virginia-3'), (c) => crash(c, 'virginia-1', 1, disk.empty)),
+    afterwards: acceptLoss,
   },
   'failing-disks': {
     ...LIGHT,

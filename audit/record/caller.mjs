@@ -23,6 +23,12 @@ export const patient = () => client.nowMs() < giveUpMs;
 export const backOff = (tries) => sleep(Math.min(4000, 250 * 2 ** tries) * (0.5 + Math.random()));
 export const launch = (work) => (open++, work.finally(() => open--));
 
+/** {heir, atMs}, once the scenario has seen the region's leave end. */
+export function leaveOf(region) {
+  const file = `${folder}/left-${region}.json`;
+  return fs.existsSync(file) ? JSON.parse(fs.readFileSync(file)) : undefined;
+}
+
 /** Keys are replaced in turn, so that claims never stop and whole lists stay cheap to record. */
 export function rollingKey(prefix) {
   const slot = below(SLOTS);

@@ -1,5 +1,5 @@
 // One region's callers, in a process of their own.
-import { arrivals, backOff, below, chance, client, drive, launch, loading, patient, regions as names, rollingKey, run } from './caller.mjs';
+import { arrivals, backOff, below, chance, client, drive, launch, leaveOf, loading, patient, regions as names, rollingKey, run } from './caller.mjs';
 import { exchange, hasRoom, isFinal, isUnapplied, sleep } from './client.mjs';
 
 const region = process.argv[3];
@@ -23,24 +23,25 @@ async function read(call) {
   if (answer.version !== undefined && call.type === 'MultiLog') copyVersionsSeen.set(call.key, answer.version);
 }
 
-async function pursueReceipt(answer) {
+async function pursueReceipt(answer, through) {
   const { type, key, id, receipt } = answer;
   for (let tries = 1; patient(); tries++) {
     await backOff(tries);
-    answer = await client.attempt(regionAfter(answer), { op: 'receipt', type, key, id, receipt });
+    answer = await client.attempt(through ?? regionAfter(answer), { op: 'receipt', type, key, id, receipt });
     if (isFinal(answer)) return answer;
   }
 }
 
-/** Asks about a decided update much later, in its own region or, while that has left, in its heir. */
-async function askAgainLater(repeat, { receipt }) {
+/** Asks about a decided update much later, in its own region or, if that has left since, perhaps in its heir. */
+async function askAgainLater(repeat, { receipt, endMs }) {
   const dueMs = client.nowMs() + below(run.asksAgainWithinMs);
   while (loading() && client.nowMs() < dueMs) await sleep(500);
   const { type, key, id } = repeat;
   for (const call of [{ ...repeat, retry: true }, ...(receipt ? [{ op: 'receipt', type, key, id, receipt }] : [])]) {
-    let again = await client.attempt(region, call);
-    if (again.status === 'unsent' && run.standIns[region]) again = await client.attempt(run.standIns[region], call);
-    if (again.status === 'tentative' && again.op === 'write') await pursueReceipt(again);
+    const leave = leaveOf(region);
+    const through = endMs < leave?.atMs && chance(0.5) ? leave.heir : region;
+    const again = await client.attempt(through, call);
+    if (again.status === 'tentative' && again.op === 'write') await pursueReceipt(again, through);
   }
 }
 
