@@ -131,7 +131,7 @@ public final class Holdings implements ReplicaOwner {
     if (foundingDisk && founders.contains(self) && !folder.founded(group)) {
       open(group, GroupSettings.founding(GroupView.nameOf(group), folder.of(group), founders));
     } else if (folder.holds(group)) {
-      join(group, members);
+      join(group, members.isEmpty() ? founders : members);
     }
     if (held.containsKey(group) && group != DIRECTORY) {
       needed.add(group);

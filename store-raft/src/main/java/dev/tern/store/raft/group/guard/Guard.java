@@ -56,6 +56,11 @@ public record Guard(Address self, Roster founders) {
     for (Standing answer : answers.values()) {
       mark = mark.max(answer.log());
     }
+    Position longest = mark;
+    // A replica that cannot open its disk may know how far its log went, but not its members.
+    boolean rosterIsNewest =
+        answers.values().stream()
+            .anyMatch(it -> it.roster().isKnown() && it.log().reaches(longest));
     answers.keySet().retainAll(everyone);
     for (Standing answer : answers.values()) {
       term = Math.max(term, answer.term());
@@ -73,6 +78,10 @@ public record Guard(Address self, Roster founders) {
       if (!led && !best.log().reaches(mark) && best.roster().isKnown()) {
         // The best log is on a node that is no member and cannot lead, so nobody could reach it.
         admit = new Verdict.Admit(admit.term(), best.log(), roster, true);
+        if (!rosterIsNewest) {
+          return new Verdict.Wait("waiting for the node that holds " + mark + " to open its disk");
+        }
+        loss = loss != null ? loss : damagedMajority(roster, answers, best.log());
         loss = loss != null ? loss : missedChange(roster, best.roster(), mark);
       }
       return loss == null ? admit : unlessAccepted(loss, admit, answers);

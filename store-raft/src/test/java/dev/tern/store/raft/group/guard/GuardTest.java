@@ -190,6 +190,14 @@ class GuardTest {
             Verdict.Admit.class, admit -> assertThat(admit.mark()).isEqualTo(unaware.log()));
   }
 
+  @Test
+  void aLongerLogOfUnknownMembersIsNotTakenForOneThatHasLeft() {
+    Standing lone = says(RETURNING, 1, 2, Roster.of(List.of(A)));
+
+    assertThat(guard.weigh(lone, Map.of(B, says(RETURNING, 6, 257, Roster.UNKNOWN)), false))
+        .isInstanceOf(Verdict.Wait.class);
+  }
+
   private static Standing accepting(Standing it) {
     return new Standing(
         it.role(),
