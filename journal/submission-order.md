@@ -46,7 +46,9 @@ whole pipeline behind it refused and sent again.
 The invariant `SubmissionOrder` also demands that nothing is lost or overtaken without a fault. Its first form allowed a loss only
 within 4 s of one, and failed on one seed in 600. There a host lost an update over six seconds after the last fault, when its first
 commit found that the epoch of an idle shard had ended without its knowing. One of the host's own fences, reported as failed, had
-landed four seconds late. The invariant now lets trouble in the update's own region count however long ago it was.
+landed four seconds late. Letting any earlier trouble in the region count excused nearly every loss in a seed with faults. So the
+simulated store now notes when it granted each epoch, and the fault must also have befallen that very update: the epoch that accepted
+it has ended, or one of its attempts failed, or the network could have held it up on its way.
 
 In 1,000 seeds, 46 had an update overtaken, and 369 had one wait for its turn. The cost to a hot lobby has not been measured. An update
 gains about 12 bytes on the wire, two small objects and a map entry in the caller, and one object and three map lookups at the host.

@@ -112,6 +112,11 @@ public final class SimCluster {
     return regions.stream().filter(region -> !region.destroyed()).toList();
   }
 
+  /** The same, with those that have been. */
+  public List<SimRegion> everyRegion() {
+    return List.copyOf(regions);
+  }
+
   public List<SimNode> nodes() {
     return regions().stream().flatMap(region -> region.nodes().stream()).toList();
   }

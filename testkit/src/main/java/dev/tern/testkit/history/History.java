@@ -12,13 +12,15 @@ import java.util.function.Predicate;
  * @param heirs for each region that was asked to leave, the region that inherited from it
  * @param twinsSentNanos when the network repeated a message that may carry a call. A repeated
  *     attempt may be applied although its twin was refused.
+ * @param grants of the shards that hold multi-instance actors
  */
 public record History(
     List<ActorHistory> actors,
     List<Disturbance> disturbances,
     List<Unanswered> unanswered,
     Map<String, String> heirs,
-    NavigableSet<Long> twinsSentNanos) {
+    NavigableSet<Long> twinsSentNanos,
+    List<EpochGrant> grants) {
 
   private boolean mayHaveTwin(Operation operation) {
     Long nextNanos = twinsSentNanos.ceiling(operation.startNanos());

@@ -17,6 +17,7 @@ public final class Operation {
   private boolean byTask;
   private boolean named;
   private boolean copyAnswered;
+  private boolean attemptFailed;
   private int stream;
 
   public Operation(Subject subject, Intent intent, String region, long startNanos) {
@@ -95,6 +96,15 @@ public final class Operation {
 
   public void markCopyAnswered() {
     copyAnswered = true;
+  }
+
+  /** Whether some attempt was refused, in doubt or unanswered, whatever its client then heard. */
+  public boolean attemptFailed() {
+    return attemptFailed;
+  }
+
+  public void markAttemptFailed() {
+    attemptFailed = true;
   }
 
   public void countAttempt() {

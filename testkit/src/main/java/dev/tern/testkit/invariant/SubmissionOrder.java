@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.ActorHistory.Update;
 import dev.tern.testkit.history.Disturbance;
+import dev.tern.testkit.history.EpochGrant;
 import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
@@ -15,8 +16,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Promise 3. Within one client or socket, no update of a multi-instance actor is applied after a
- * later one, in the confirmed order or in any view, however often either was sent. And without a
- * fault, none is rejected as lost or overtaken.
+ * later one, in the confirmed order or in any view, however often either was sent. And none is
+ * rejected as lost or overtaken unless a fault has befallen that very update.
  */
 final class SubmissionOrder implements Invariant {
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -68,9 +69,10 @@ final class SubmissionOrder implements Invariant {
       for (Heard heard : operation.heard()) {
         if (heard.answer() instanceof Answer.Rejected it && it.lost()) {
           require(
-              struck(update.first(), heard.nanos(), history)
+              (struck(update.first(), heard.nanos(), history)
+                      && befell(update, heard.nanos(), history))
                   || appends(update).stream().anyMatch(SubmissionOrder::overloaded),
-              "%s was lost or overtaken with no fault",
+              "%s was lost or overtaken, though no fault befell it",
               update);
         }
       }
@@ -87,6 +89,36 @@ final class SubmissionOrder implements Invariant {
             0,
             untilNanos,
             it -> it.kind() == Disturbance.Kind.MISHAPS || it.place().startsWith(first.region()));
+  }
+
+  /**
+   * An update is lost if the epoch that accepted it has ended. It is overtaken if the network held
+   * it up, or if an attempt failed, which needs a recent fault or a new epoch of its shard.
+   */
+  private static boolean befell(Update update, long untilNanos, History history) {
+    Operation first = update.first();
+    List<EpochGrant> grants =
+        history.grants().stream()
+            .filter(it -> it.subject().equals(first.subject()) && it.nanos() <= untilNanos)
+            .filter(it -> it.region().equals(first.region()))
+            .toList();
+    long latestEpoch = grants.stream().mapToLong(EpochGrant::epoch).max().orElse(0);
+    boolean unsettled =
+        grants.stream().anyMatch(it -> it.nanos() >= first.startNanos())
+            || !history.spared(first.startNanos() - RECOVERY_NANOS, untilNanos, _ -> true);
+    for (Operation append : appends(update)) {
+      boolean failed = append.attemptFailed() || append.heard(Answer.Refused.class).isPresent();
+      boolean epochEnded =
+          append.heard().stream()
+              .anyMatch(it -> it.answer() instanceof Answer.Tentative t && t.epoch() < latestEpoch);
+      if (epochEnded || (failed && unsettled)) {
+        return true;
+      }
+    }
+    // An update that a host accepted has not been overtaken.
+    return first.heard(Answer.Tentative.class).isEmpty()
+        && !history.spared(
+            first.startNanos(), untilNanos, it -> it.kind() == Disturbance.Kind.MISHAPS);
   }
 
   /** A key that was turned away for load, and is repeated after later updates, is overtaken. */

@@ -193,6 +193,9 @@ final class Recorder {
       if (answer instanceof Answer.Confirmed) {
         operation.markCopyAnswered();
       }
+      if (answer == null || answer instanceof Answer.Refused || answer instanceof Answer.InDoubt) {
+        operation.markAttemptFailed();
+      }
       if (answer == null) {
         unanswered.add(
             new Unanswered(operation, host.host(), world.nanos() - latencyNanos, latencyNanos));

@@ -5,14 +5,17 @@ import static java.util.function.UnaryOperator.identity;
 import dev.tern.api.Identity;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.access.Pass;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.history.ActorHistory;
+import dev.tern.testkit.history.EpochGrant;
 import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
@@ -233,7 +236,26 @@ public final class Simulation {
         nemesis.disturbances(),
         recorder.unanswered(),
         nemesis.heirs(),
-        cluster.internet().twinsSentNanos());
+        cluster.internet().twinsSentNanos(),
+        grants());
+  }
+
+  private List<EpochGrant> grants() {
+    List<EpochGrant> grants = new ArrayList<>();
+    for (Subject subject : recorder.operations().keySet()) {
+      if (subject.multi()) {
+        int shard = ActorId.of(MultiProbeType.INSTANCE.id(), subject.key()).shard();
+        for (SimRegion region : cluster.everyRegion()) {
+          region
+              .store()
+              .grantNanos(shard)
+              .forEach(
+                  (epoch, nanos) ->
+                      grants.add(new EpochGrant(subject, region.name(), epoch, nanos)));
+        }
+      }
+    }
+    return grants;
   }
 
   private void check(History history) {

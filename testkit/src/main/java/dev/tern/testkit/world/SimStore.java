@@ -5,6 +5,8 @@ import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -17,6 +19,7 @@ public final class SimStore {
   private final SimProcess process;
   private final ShardTables tables;
   private final int groups;
+  private final Map<Integer, Map<Long, Long>> grantNanos = new HashMap<>();
   private long slowNanos;
 
   public SimStore(World world, Links links, String region, int groups) {
@@ -48,8 +51,21 @@ public final class SimStore {
     return tables.peek(shard, key);
   }
 
+  /** When each epoch of a shard was granted. */
+  public Map<Long, Long> grantNanos(int shard) {
+    return grantNanos.getOrDefault(shard, Map.of());
+  }
+
   boolean reachableFrom(SimProcess caller) {
     return process.alive() && links.passes(caller, process);
+  }
+
+  private Result<Long> grant(int shard, long assignment) {
+    Result<Long> result = tables.fence(shard, assignment);
+    if (result instanceof Result.Ok<Long>(Long epoch) && epoch != Store.DECLINED) {
+      grantNanos.computeIfAbsent(shard, _ -> new HashMap<>(4)).put(epoch, world.nanos());
+    }
+    return result;
   }
 
   private boolean readsStale() {
@@ -80,7 +96,7 @@ public final class SimStore {
       writes.run(
           () -> "fence shard " + shard + " on " + assignment,
           SYNC_NANOS + slowNanos,
-          () -> tables.fence(shard, assignment),
+          () -> grant(shard, assignment),
           done);
     }
 

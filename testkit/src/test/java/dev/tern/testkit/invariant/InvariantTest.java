@@ -6,6 +6,8 @@ import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
+import dev.tern.testkit.history.Disturbance;
+import dev.tern.testkit.history.EpochGrant;
 import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
@@ -33,6 +35,8 @@ final class InvariantTest {
   private final List<Unanswered> unanswered = new ArrayList<>();
   private final List<Vigil> vigils = new ArrayList<>();
   private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
+  private final List<Disturbance> disturbances = new ArrayList<>();
+  private final List<EpochGrant> grants = new ArrayList<>();
   private long nowNanos;
 
   @BeforeEach
@@ -98,6 +102,22 @@ final class InvariantTest {
   void aReceiptThatChangesItsMind() {
     call("west", new Intent.Inquire(2), new Heard(0, new Answer.Rejected("lost", true), null));
     assertThat(broken(1L, 2L)).isEqualTo("DeclinedIsNeverApplied");
+  }
+
+  @Test
+  void aLossIsExcusedOnlyByAFaultThatEndedItsEpoch() {
+    decide(3, tentative(2, 3, 1L, 2L, 3L), new Heard(0, new Answer.Rejected("lost", true), null));
+    disturbances.add(new Disturbance(Disturbance.Kind.NODE, "west-1", 0, nowNanos));
+    disturbances.add(new Disturbance(Disturbance.Kind.MISHAPS, "", 0, nowNanos));
+    grants.add(new EpochGrant(SUBJECT, "west", 1, 0));
+    grants.add(new EpochGrant(SUBJECT, "east", 2, 0));
+    assertThat(broken(1L, 2L)).isEqualTo("SubmissionOrder");
+
+    grants.add(new EpochGrant(SUBJECT, "west", 2, 0));
+    assertThat(broken(1L, 2L)).isEqualTo("nothing");
+
+    disturbances.clear();
+    assertThat(broken(1L, 2L)).isEqualTo("SubmissionOrder");
   }
 
   @Test
@@ -228,7 +248,8 @@ final class InvariantTest {
   /** The first invariant to object, if this is what was read back. */
   private String broken(Long... order) {
     ActorHistory actor = new ActorHistory(SUBJECT, operations, new Sight(List.of(order), 0));
-    History history = new History(List.of(actor), List.of(), unanswered, Map.of(), twinsSentNanos);
+    History history =
+        new History(List.of(actor), disturbances, unanswered, Map.of(), twinsSentNanos, grants);
     try {
       Invariant.all().forEach(invariant -> invariant.check(actor, history));
       new WatchesAdvance(vigils).check(actor, history);
