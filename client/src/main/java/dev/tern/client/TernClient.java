@@ -100,7 +100,8 @@ public final class TernClient implements Tern, AutoCloseable {
   public void call(Request asked, Consumer<Answer> given) {
     Request request = asked.withTrace(Trace.parse(traceparent.get()));
     Consumer<Answer> listener = labelling(given);
-    if (endpoint.inLoop() && !closed.get()) {
+    // A call from the client's own thread must not pass one that another thread made before it.
+    if (endpoint.inLoop() && handedOver.get() == 0 && !closed.get()) {
       caller.call(request, listener);
     } else {
       handOver(() -> caller.call(request, listener), listener);
@@ -155,7 +156,7 @@ public final class TernClient implements Tern, AutoCloseable {
     return ActorId.mintKey(birthRegion, ThreadLocalRandom.current());
   }
 
-  /** The client's thread. Calls made from its tasks and timers need no hand-over. */
+  /** The client's thread. Calls from its tasks and timers need no hand-over, unless others wait. */
   public Loop loop() {
     return endpoint;
   }
