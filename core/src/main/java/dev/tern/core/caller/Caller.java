@@ -122,7 +122,7 @@ public final class Caller implements Tern {
       StreamPosition position = stream.positionOf(request);
       Consumer<Consumer<Answer>> submit =
           to -> callNumbered(request, new Place(stream, position), to);
-      submit.accept(new Resubmission(submit, observing(request, stream, listener)));
+      submit.accept(new Resubmission(loop, submit, observing(request, stream, listener)));
     } else {
       Place place = new Place(stream, stream.positionOf(request));
       callNumbered(request, place, observing(request, stream, listener));

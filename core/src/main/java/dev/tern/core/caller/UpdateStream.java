@@ -20,13 +20,15 @@ import java.util.function.Consumer;
  */
 public final class UpdateStream {
   /** As long as a key is promised to be remembered, and less than a copy keeps its marks. */
-  private static final long KEY_KEPT_MS = 15 * 60_000;
+  static final long PLACE_KEPT_MS = 15 * 60_000;
 
   private static final int MOST_KEYS_OF_A_CLIENT = 1 << 20;
   private static final int MOST_KEYS_OF_A_SOCKET = 1 << 11;
 
   private static final int SEEN_ACTORS_OF_A_CLIENT = 1 << 16;
   private static final int SEEN_ACTORS_OF_A_SOCKET = 64;
+
+  private static final int BYTES_A_KEY = 100;
 
   private record UndecidedKey(StreamPosition position, long firstSeenMs) {}
 
@@ -77,12 +79,17 @@ public final class UpdateStream {
     }
   }
 
+  /** About what the keys without a verdict take. Whoever fills a socket's stream answers for it. */
+  public long heldBytes() {
+    return (long) BYTES_A_KEY * keys.size();
+  }
+
   StreamPosition positionOf(Request update) {
     if (!(update.idempotencyKey() instanceof String key)) {
       return next();
     }
     long nowMs = loop.millis();
-    while (!keys.isEmpty() && nowMs - keys.get(keys.firstLongKey()).firstSeenMs() > KEY_KEPT_MS) {
+    while (!keys.isEmpty() && nowMs - keys.get(keys.firstLongKey()).firstSeenMs() > PLACE_KEPT_MS) {
       keys.removeFirst();
     }
     UndecidedKey known =

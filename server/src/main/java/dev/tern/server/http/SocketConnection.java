@@ -61,7 +61,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     this.fanout = door.fanout();
     this.share = share;
     this.session = new SocketSession(this, door, admitted);
-    share.countInstead(session::watchedBytes);
+    share.countInstead(session::heldBytes);
   }
 
   /** Sends a JSON object, with the id added as its first field. */

@@ -52,9 +52,9 @@ final class SocketSession {
     return pass != null && !pass.validAt(door.gateway().endpoint().wallMs());
   }
 
-  /** The keys and arguments of the watches, which stay in memory for as long as those last. */
-  long watchedBytes() {
-    return watchedBytes;
+  /** The keys and arguments of the watches, and the places of the updates that lack a verdict. */
+  long heldBytes() {
+    return watchedBytes + stream.heldBytes();
   }
 
   void receive(byte[] text) {

@@ -7,6 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.caller.UpdateStream;
+import dev.tern.core.state.Outcomes;
 import dev.tern.testkit.probe.MultiProbeRef;
 import java.util.List;
 import java.util.Objects;
@@ -70,6 +71,31 @@ final class SendOrderTest {
     assertThat(positions(stage.first))
         .extracting(StreamPosition::mayOvertake)
         .containsExactly(false, false, true);
+  }
+
+  @Test
+  void aLostUpdateIsNotResubmittedOnceTheMarksOfLaterOnesMayHaveExpired() {
+    Stage resubmitting = new Stage(CallerSettings.defaults().withResubmitsLost(true));
+    Answer lost = new Answer.Rejected("lost", true);
+    resubmitting.first.alwaysAnswer(TENTATIVE);
+    List<Answer> answers = resubmitting.call(UPDATE);
+    resubmitting.call(UPDATE);
+    resubmitting.world.runForMs(1000 * Outcomes.KEPT_S);
+
+    resubmitting.first.verdict(resubmitting.first.calls().getFirst(), lost);
+
+    assertThat(serials(resubmitting.first)).containsExactly(1L, 2L);
+    assertThat(answers).endsWith(lost);
+  }
+
+  @Test
+  void aSocketSaysWhatItHoldsForKeysThatWereNeverAdmitted() {
+    UpdateStream socket = stage.caller.newStream();
+    for (int i = 0; i < 1000; i++) {
+      socket.reserve(UPDATE.withIdempotencyKey("key-" + i));
+    }
+
+    assertThat(socket.heldBytes()).isBetween(64_000L, 256_000L);
   }
 
   private static List<Long> serials(Stage.ScriptedHost host) {
