@@ -50,5 +50,6 @@ landed four seconds late. Letting any earlier trouble in the region count excuse
 simulated store now notes when it granted each epoch, and the fault must also have befallen that very update: the epoch that accepted
 it has ended, or one of its attempts failed, or the network could have held it up on its way.
 
-In 1,000 seeds, 46 had an update overtaken, and 369 had one wait for its turn. The cost to a hot lobby has not been measured. An update
+In 1,000 seeds, 46 had an update overtaken, and 369 had one wait for its turn. In `SheddingTest` a host sheds nine calls in ten, and rejects none.
+The cost to a hot lobby has not been measured. An update
 gains about 12 bytes on the wire, two small objects and a map entry in the caller, and one object and three map lookups at the host.

@@ -1,0 +1,37 @@
+package dev.tern.testkit.copies;
+
+import static dev.tern.testkit.copies.TickerCluster.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.shard.Stats;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Keeping a stream's order must not turn what an overloaded host sheds into rejections. */
+final class SheddingTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsShedEndsRefusedOrConfirmed(boolean keyed) {
+    TickerCluster it = new TickerCluster(1, 1);
+    it.near.nodes().getFirst().process().starve(10_000, 100_000);
+
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int ms = 0; ms < 10_000; ms += 2) {
+      for (int i = 0; i < 10; i++) {
+        calls.add(it.submit(it.tick(keyed)));
+      }
+      it.world.runForMs(2);
+    }
+    it.world.runForMs(10_000);
+
+    assertThat(it.cluster.count(Stats.Event.CALL_SHED)).isPositive();
+    assertThat(calls)
+        .extracting(List::getLast)
+        .filteredOn(Answer.Rejected.class::isInstance)
+        .isEmpty();
+    assertThat(it.latest(TickerRef.Requests.late(KEY))).isZero();
+  }
+}
