@@ -10,14 +10,19 @@ read. With 600,000 keys in a shard the filter was full, and with the store away 
 | option | what it costs |
 | --- | --- |
 | Accept first, and look for a repeat before sending to the sequencer | Not built. A view could show an update twice, and a repeat would not get the first outcome. |
-| A set of 64-bit hashes | Not built. Exact enough, but 11 to 21 bytes a key, and it stops the loop whenever it doubles. |
+| A set of 64-bit hashes | Built later, for copies. Exact enough, but 11 to 21 bytes a key. It adds tables, since doubling a large one would stop the loop. |
 | A Bloom filter that adds a stage when it is full | Built. Nothing is copied, and a stage has at most 16 MiB. |
 
 A region may hold 100 million keys, most of them of single-instance actors, for which a mistake costs only a read. So there are two
 filters. That of the copies has 32 bits a key, and by calculation mistakes about one new key in a million for each stage. The other has
 12 bits, and mistakes about one in 300 for each stage. As the last stage may be nearly empty, 100 million keys take 150 to 300 MB across a
 region if they are of single-instance actors, and 400 to 800 MB if all are of copies. A shard needs twice its share while its sweep builds
-the next filter. None of this is counted against `host.memory_mib`.
+the next filter.
+
+That was the first fix. It had no bound, and a few keys in a million were still refused. So the filters of a host now share a budget of a
+quarter of its memory, which they take from its idle actors. Until half of that is used, the keys of copies are kept as whole hashes:
+of two million new keys, none was mistaken for one of two million stored. The Bloom filter takes what comes after, and once the budget
+is spent it stops growing and errs ever more often, which the counter `KEY_FILTER_OVERFILLED` shows.
 
 A first stage of 256 keys was worse than the old filter for a shard with a few hundred, and an existing test caught it. It now has 4,096.
 

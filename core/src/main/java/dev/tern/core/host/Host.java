@@ -82,6 +82,7 @@ public final class Host implements Tenant {
             new RegionCheck(loop, directory),
             stats,
             new Shelf(memory * 3 / 4),
+            new Budget(memory / 4),
             new Budget(Math.min(memory / 16, MOST_LINGERING_BYTES)),
             new Budget(memory / 16),
             new Budget(working),

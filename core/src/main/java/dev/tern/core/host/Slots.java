@@ -74,11 +74,17 @@ final class Slots {
 
   /** Evicts from each shard in turn until the resting actors fit their budget. */
   void makeRoom() {
-    for (int misses = 0; site.resting().exceeded() && misses < Limits.SHARDS; ) {
+    for (int misses = 0; crowded() && misses < Limits.SHARDS; ) {
       evictionHand = (evictionHand + 1) % Limits.SHARDS;
       misses =
           serving(evictionHand) instanceof Tenancy tenancy && tenancy.evictOne() ? 0 : misses + 1;
     }
+  }
+
+  private boolean crowded() {
+    return site.resting().usedBytes()
+            + Math.min(site.keyFilters().usedBytes(), site.keyFilters().limitBytes())
+        > site.resting().limitBytes();
   }
 
   void startTidying() {

@@ -53,12 +53,22 @@ final class BloomFilter {
       stages.add(new long[Math.ceilDiv(more * bitsAKey, Long.SIZE)]);
       capacity += more;
     }
+    overfill(hash);
+    return full && stages.size() > 1;
+  }
+
+  /** Whether it has a stage, and the next key would add another. */
+  boolean full() {
+    return keys == capacity && keys > 0;
+  }
+
+  /** Adds a key to the last stage without making room, at the price of more mistakes. */
+  void overfill(long hash) {
     long[] stage = stages.getLast();
     for (int probe = 0; probe < probes; probe++) {
       int bit = bit(hash, probe, stage);
       stage[bit >>> 6] |= 1L << bit;
     }
-    return full && stages.size() > 1;
   }
 
   boolean mayContain(long hash) {

@@ -28,6 +28,10 @@ public final class Budget {
     return usedBytes > limitBytes / 2;
   }
 
+  public long limitBytes() {
+    return limitBytes;
+  }
+
   public long usedBytes() {
     return usedBytes;
   }

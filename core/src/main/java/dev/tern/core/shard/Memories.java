@@ -41,7 +41,7 @@ public final class Memories {
       sweeping = true;
       new Sweep().start();
     } else {
-      filter = new KeyFilter();
+      filter = newFilter();
     }
   }
 
@@ -120,39 +120,21 @@ public final class Memories {
     }
   }
 
-  /** Knows of every stored key, and mistakes few others for one. */
-  private final class KeyFilter {
-    /** Fewer on a host of under a megabyte, so that the simulator's filters grow too. */
-    private final int firstKeys = Math.clamp(shard.site().resting().limitBytes() >> 7, 4, 4096);
-
-    /**
-     * A mistake costs only a read here. About 1 in 300 for each stage, for 1.5 to 3 bytes a key.
-     */
-    private final BloomFilter ofOwners = new BloomFilter(firstKeys, 12, 6);
-
-    /**
-     * A copy serves while the store is away, and then a mistake is a refusal. About 1 in a million
-     * for each stage, for 4 to 8 bytes a key.
-     */
-    private final BloomFilter ofCopies = new BloomFilter(firstKeys, 32, 12);
-
-    void add(byte[] key) {
-      if (filterOf(key).add(BloomFilter.hash(key))) {
-        shard.site().stats().add(Stats.Event.KEY_FILTER_GROWN);
-      }
+  /** Gives back what the filters hold, because the epoch has ended. */
+  void discard() {
+    if (filter != null) {
+      filter.discard();
     }
-
-    boolean mayContain(byte[] key) {
-      return filterOf(key).mayContain(BloomFilter.hash(key));
+    if (sweep != null) {
+      sweep.survivors.discard();
     }
+  }
 
-    boolean isEmpty() {
-      return ofOwners.isEmpty() && ofCopies.isEmpty();
-    }
-
-    private BloomFilter filterOf(byte[] key) {
-      return Keys.regional(key) ? ofCopies : ofOwners;
-    }
+  private KeyFilter newFilter() {
+    Site site = shard.site();
+    // Fewer on a host of under a megabyte, so that the simulator's filters grow too.
+    int firstKeys = Math.clamp(site.resting().limitBytes() >> 7, 4, 4096);
+    return new KeyFilter(site.keyFilters(), site.stats(), firstKeys);
   }
 
   /** A key that compares by content. */
@@ -215,13 +197,14 @@ public final class Memories {
 
   /** One pass that deletes what has expired and builds a filter of the rest. */
   private final class Sweep {
-    private final KeyFilter survivors = new KeyFilter();
+    private final KeyFilter survivors = newFilter();
 
     /** Keys whose stored value may be newer than the page being read shows. */
     private final Set<Name> spared = new HashSet<>();
 
     void start() {
       sweep = this;
+      survivors.replacing(filter == null ? 0 : filter.sizeBytes());
       scan(Keys.memories());
     }
 
@@ -251,6 +234,10 @@ public final class Memories {
         shard.afterCommit(() -> scan(Keys.after(page.entries().getLast().key())));
         return;
       }
+      if (filter != null) {
+        filter.discard();
+      }
+      survivors.replacing(0);
       filter = survivors;
       sweep = null;
       sweeping = !survivors.isEmpty();

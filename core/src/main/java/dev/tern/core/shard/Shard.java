@@ -286,6 +286,11 @@ public final class Shard {
   /** Ends the epoch here. What is not yet sealed is never written. */
   public void close() {
     closed = true;
+    try {
+      memories.discard();
+    } catch (Check.Failed e) {
+      fail(e);
+    }
   }
 
   public boolean closed() {

@@ -51,10 +51,6 @@ public final class Shelf {
     this.limitBytes = limitBytes;
   }
 
-  public boolean exceeded() {
-    return usedBytes > limitBytes;
-  }
-
   public long limitBytes() {
     return limitBytes;
   }

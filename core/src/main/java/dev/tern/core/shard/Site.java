@@ -13,6 +13,7 @@ import dev.tern.core.store.Store;
  *
  * @param ofLookUps and {@code ofClaims} tell whether the directory has stopped answering them
  * @param resting holds the actors that are idle in memory
+ * @param keyFilters bounds the filters of stored keys, which take their room from the idle actors
  * @param lingering bounds the large actors that stay decoded between calls
  * @param queued bounds the tentative updates held in memory; beyond it they spill to the journal
  * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
@@ -32,6 +33,7 @@ public record Site(
     RegionCheck regionCheck,
     Stats stats,
     Shelf resting,
+    Budget keyFilters,
     Budget lingering,
     Budget queued,
     Budget unconfirmed,

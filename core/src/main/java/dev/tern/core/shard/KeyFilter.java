@@ -1,0 +1,86 @@
+package dev.tern.core.shard;
+
+/**
+ * Knows of every key that a shard has stored, and mistakes few others for one.
+ *
+ * <p>A copy serves while the store is away, and then a mistake is a refusal. So the keys of copies
+ * are kept as whole hashes until the host's filters have used half their budget. Later ones go into
+ * a Bloom filter. Once the budget is spent nothing grows, and mistakes become ever more common.
+ */
+final class KeyFilter {
+  private final Budget budget;
+  private final Stats stats;
+
+  /** 11 to 21 bytes a key. */
+  private final KeyHashes ofCopies = new KeyHashes();
+
+  /** About 1 mistake in a million for each stage, for 4 to 8 bytes a key. */
+  private final BloomFilter ofMoreCopies;
+
+  /** A mistake costs only a read here. About 1 in 300 for each stage, for 1.5 to 3 bytes a key. */
+  private final BloomFilter ofOwners;
+
+  /** What a filter holds that will be discarded once this one is complete. */
+  private long replacedBytes;
+
+  private boolean discarded;
+
+  /** {@code firstKeys} fit a Bloom filter whatever is left of the budget. */
+  KeyFilter(Budget budget, Stats stats, int firstKeys) {
+    this.budget = budget;
+    this.stats = stats;
+    this.ofMoreCopies = new BloomFilter(firstKeys, 32, 12);
+    this.ofOwners = new BloomFilter(firstKeys, 12, 6);
+  }
+
+  /** Lets the filter take as much beyond the budget as the one that it will replace gives back. */
+  void replacing(long bytes) {
+    replacedBytes = bytes;
+  }
+
+  void add(byte[] key) {
+    long hash = BloomFilter.hash(key);
+    boolean ofCopy = Keys.regional(key);
+    if (discarded || mayContain(ofCopy, hash)) {
+      return;
+    }
+    long usedBytes = budget.usedBytes() - replacedBytes;
+    long beforeBytes = sizeBytes();
+    BloomFilter bloom = ofCopy ? ofMoreCopies : ofOwners;
+    if (ofCopy && (!ofCopies.full() || usedBytes < budget.limitBytes() / 2)) {
+      ofCopies.add(hash);
+    } else if (!bloom.full() || usedBytes < budget.limitBytes()) {
+      stats.add(Stats.Event.KEY_FILTER_GROWN, bloom.add(hash) ? 1 : 0);
+    } else {
+      stats.add(Stats.Event.KEY_FILTER_OVERFILLED);
+      bloom.overfill(hash);
+    }
+    budget.take(sizeBytes() - beforeBytes);
+  }
+
+  boolean mayContain(byte[] key) {
+    return discarded || mayContain(Keys.regional(key), BloomFilter.hash(key));
+  }
+
+  boolean isEmpty() {
+    return ofCopies.isEmpty() && ofMoreCopies.isEmpty() && ofOwners.isEmpty();
+  }
+
+  long sizeBytes() {
+    return ofCopies.sizeBytes() + ofMoreCopies.sizeBytes() + ofOwners.sizeBytes();
+  }
+
+  /** Gives its bytes back to the budget, once. */
+  void discard() {
+    if (!discarded) {
+      discarded = true;
+      budget.take(-sizeBytes());
+    }
+  }
+
+  private boolean mayContain(boolean ofCopy, long hash) {
+    return ofCopy
+        ? ofCopies.contains(hash) || ofMoreCopies.mayContain(hash)
+        : ofOwners.mayContain(hash);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tern.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class KeyFilterTest {
+  private static final ActorId ACTOR = ActorId.of(1, "lobby");
+  private static final int KEYS = 2_000_000;
+
+  @Test
+  void withRoomItMistakesNoKeyOfACopy() {
+    KeyFilter filter = filled(new Budget(256 << 20), 0);
+
+    assertThat(known(filter, 0)).isEqualTo(KEYS);
+    assertThat(known(filter, KEYS)).isZero();
+  }
+
+  @Test
+  void itStopsGrowingAtItsBudgetAndStillKnowsEveryKey() {
+    Budget budget = new Budget(1 << 20);
+    KeyFilter filter = filled(budget, 0);
+
+    assertThat(known(filter, 0)).isEqualTo(KEYS);
+    assertThat(budget.usedBytes()).isEqualTo(filter.sizeBytes()).isLessThan(2 << 20);
+    filter.discard();
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void theFilterThatASweepBuildsIsNotStarvedByTheOneItReplaces() {
+    Budget budget = new Budget(64 << 20);
+    KeyFilter old = filled(budget, 0);
+
+    assertThat(filled(budget, old.sizeBytes()).sizeBytes()).isEqualTo(old.sizeBytes());
+  }
+
+  private static KeyFilter filled(Budget budget, long replacedBytes) {
+    KeyFilter filter = new KeyFilter(budget, new Stats(), 4096);
+    filter.replacing(replacedBytes);
+    IntStream.range(0, KEYS).forEach(i -> filter.add(key(i)));
+    return filter;
+  }
+
+  private static long known(KeyFilter filter, int from) {
+    return IntStream.range(from, from + KEYS).filter(i -> filter.mayContain(key(i))).count();
+  }
+
+  private static byte[] key(int number) {
+    return Keys.memory(ACTOR, 1, CallId.named("key-" + number));
+  }
+}
