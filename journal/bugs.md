@@ -92,6 +92,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | a spilled journal that drains (B2) | A confirmed update took 10 s to show in the default view, which said `staleMs=0`. No rebase started while any batch was spilled. | A rebase reads spilled batches back, and a view that lags says so. | `WarmCopyTest` |
 | many stored keys, and a store that is away (B3) | Up to 99% of keyed updates to a warm copy were refused, because a filter of fixed size had filled. | The filter grows. | `WarmCopyTest`, `BloomFilterTest` |
 | stalled disks, and then a dead coordinator (B4) | None of 60 warm copies served. The election had left the living hosts out of touch for a moment, after which only the store could vouch for them. | Two heartbeats in touch with the region do as well. | `StalledDisksIT`, `WarmCopyTest` |
+| reading the fix of B4 | A replaced host that heard its region, and was not heard, took the coordinator's summonses for being in touch. It **showed a view without its region's later updates** for as long as the fault lasted. | A report counts only if the host has its sender's assignment. | `WarmCopyTest` |
 | reading the fix of B3 | The filter grew without bound, outside `host.memory_mib`, and still had a few new keys in a million refused while the store was away. | The keys of copies are kept as whole hashes while there is room. All filters share a budget. | `KeyFilterTest` |
 | reading what a socket holds | A player could make each socket remember 200 KB of keys that no budget counted, even with calls that were forbidden. | They count against the socket's share of the loop's memory. | `SendOrderTest`, for the count alone |
 | reading how long marks last | With `withResubmitsLost`, a client that heard of a loss after 20 minutes submitted the update again, when the copy may have forgotten that a later one had passed it. | It is resubmitted only within 15 minutes. | `SendOrderTest` |

@@ -32,8 +32,10 @@ A tentative answer passes no fence, so a host stops giving them after 750 ms out
 to wait for a fence check, since it may hear from the region before it hears that it has been replaced. The death of a coordinator
 silences everyone for a little longer than 750 ms. So with the disks stalled as well, none of 60 warm copies served.
 
-The doubt now also ends when the host has evidence of being in touch that is two heartbeats newer than its return. By then one of its own
-heartbeats has been answered, and the answer carries any newer assignment. The whole rule is one method, `Tenure.uncontested`, and
+The doubt now also ends when the host has evidence of being in touch that is two heartbeats newer than its return. We first argued that
+one of its own heartbeats has been answered by then. That was wrong: a host that hears and is not heard gets only summonses, which carry no
+assignment, and it served a stale view for as long as that lasted. So each report names its sender's assignment, and is no evidence to a host
+that lacks it. The whole rule is one method, `Tenure.uncontested`, and
 calls wait for it in one place, the `Anteroom`. They used to wait in the `Tenancy`, where a later call could pass them.
 
 Our first test with real processes passed on the old code. A fence check needs no disk, so it got through unless a write was stuck

@@ -219,6 +219,7 @@ final class Attendance {
         officeAgeMs,
         touch.silenceMs(),
         chart.topology().version(),
+        chart.assignment().number(),
         chart.newsFor(known),
         abroad);
   }
@@ -286,7 +287,11 @@ final class Attendance {
   }
 
   void heard(Report report) {
-    touch.wasInTouchAt(clock.nowMs() - report.outOfTouchMs());
+    // A summons has no news. If its sender has a later assignment, this host may be replaced in it.
+    if (report.news().assignment() != null
+        || report.assignmentNumber() <= chart.assignment().number()) {
+      touch.wasInTouchAt(clock.nowMs() - report.outOfTouchMs());
+    }
     Office theirs = report.office();
     if (theirs != null && theirs.holder().equals(report.from())) {
       heardCoordinator(theirs, report);

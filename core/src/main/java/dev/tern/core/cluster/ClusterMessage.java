@@ -128,6 +128,7 @@ sealed interface ClusterMessage extends Message {
       int officeAgeMs,
       int outOfTouchMs,
       long topologyVersion,
+      long assignmentNumber,
       News news,
       List<Assignment> abroad)
       implements ClusterMessage {
@@ -139,6 +140,7 @@ sealed interface ClusterMessage extends Message {
           in.readBoolean() ? Office.read(in) : null,
           in.readVarInt(),
           in.readVarInt(),
+          in.readVarLong(),
           in.readVarLong(),
           News.read(in),
           readAbroad(in));
@@ -160,8 +162,8 @@ sealed interface ClusterMessage extends Message {
       if (office != null) {
         office.write(out);
       }
-      news.write(
-          out.writeVarLong(officeAgeMs).writeVarLong(outOfTouchMs).writeVarLong(topologyVersion));
+      out.writeVarLong(officeAgeMs).writeVarLong(outOfTouchMs);
+      news.write(out.writeVarLong(topologyVersion).writeVarLong(assignmentNumber));
       out.writeList(abroad, Assignment::write);
     }
   }

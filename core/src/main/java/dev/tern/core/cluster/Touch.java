@@ -5,9 +5,8 @@ import dev.tern.core.port.Loop;
 /** When this host last had evidence of being with the bulk of its region. */
 final class Touch {
   /**
-   * A host can hear from its region again before it hears that it has been replaced. Evidence that
-   * is this much newer than its return follows a heartbeat of its own, whose answer would have
-   * said.
+   * What a host first hears on its return may have been sent before it was replaced. Evidence that
+   * is this much newer was not, and it counts only if the host has its sender's assignment.
    */
   private static final long SETTLE_MS = 2 * Pace.HEARTBEAT_MS;
 

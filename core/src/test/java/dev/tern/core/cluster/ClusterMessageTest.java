@@ -56,7 +56,7 @@ final class ClusterMessageTest {
     ShardMap owners = ShardMap.of(shard -> shard * hosts / Limits.SHARDS);
     News news = new News(null, new Assignment(1, 1, members, owners, ShardMap.EMPTY));
     Output out = new Output();
-    new Report(members.getFirst().address(), null, 0, 0, 1, news, List.of()).write(out);
+    new Report(members.getFirst().address(), null, 0, 0, 1, 0, news, List.of()).write(out);
     return out.toBytes();
   }
 }

@@ -7,11 +7,15 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +102,31 @@ final class WarmCopyTest {
         .filteredOn(Answer.Refused.class::isInstance)
         .isEmpty();
     assertThat(calls).extracting(List::getFirst).hasOnlyElementsOfType(Answer.Tentative.class);
+  }
+
+  /** The coordinator keeps summoning such a host, and no summons says who owns what. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aReplacedHostThatHearsItsRegionAndIsNotHeardShowsNoView(long seed) {
+    TickerCluster it = new TickerCluster(seed, 3);
+    String owner = it.ownerOf(ActorId.of(TickerType.INSTANCE.id(), KEY));
+    SimClient stranded = it.near.connect(CallerSettings.defaults());
+    it.world.runForMs(1000);
+    Predicate<SimProcess> apart = at -> at == stranded.process() || at.name().equals(owner);
+    it.cut((from, to) -> apart.test(from) && !apart.test(to));
+    it.cut((from, to) -> !apart.test(from) && to == stranded.process());
+    Links.Cut deafness = it.cut((from, to) -> !apart.test(from) && apart.test(to));
+    it.world.runForMs(5000);
+    assertThat(it.call(it.client, it.tick(false)).getFirst()).isInstanceOf(Answer.Tentative.class);
+
+    it.cluster.links().remove(deafness);
+    List<Answer> views = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      stranded.caller().call(TickerRef.Requests.ticks(KEY), views::add);
+      it.world.runForMs(100);
+    }
+
+    assertThat(views).isNotEmpty().hasOnlyElementsOfType(Answer.Refused.class);
   }
 
   @Test
