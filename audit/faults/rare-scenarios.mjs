@@ -185,6 +185,18 @@ const restartBesideFullDisk = (c, full, restarted) =>
     await seconds(5);
   });
 
+/** A node counts as stopped only while it is seen not to be ready, so the others must serve throughout. */
+async function upgrade(c, project) {
+  let done = false;
+  const follow = async (node) => {
+    const isReady = async () => (await readyAmong(c, [node])).length > 0;
+    for (; !done; await seconds(0.1)) {
+      if (!(await isReady())) await c.during(`upgrade of ${node}`, silent(node), () => until(120, isReady));
+    }
+  };
+  await Promise.all([c.tern('upgrade', '--app', project).finally(() => (done = true)), ...c.names().map(follow)]);
+}
+
 export const RARE_SCENARIOS = {
   rejoin: {
     ...LIGHT,
@@ -251,7 +263,7 @@ export const RARE_SCENARIOS = {
       const [renamed, retyped, mended] = await Promise.all(['renamed', 'retyped', 'mended'].map((build) => buildApp(c, build)));
       await tryBadUpgrade(c, renamed, 'Purse.gold');
       await tryBadUpgrade(c, retyped, 'Purse.bookings');
-      await c.during('an upgrade that renames one field and widens another', silent(...c.names()), () => c.tern('upgrade', '--app', mended));
+      await c.during('an upgrade that renames one field and widens another', {}, () => upgrade(c, mended));
     },
   },
 };
