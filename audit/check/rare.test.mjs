@@ -37,7 +37,11 @@ describe('the receipt of an update without a key', () => {
     later: verdict,
     last: last('a'),
   }, [
-    ['one that forgets its result', 'receipt-keeps-result', { later: { result: null } }],
+    ['one that has forgotten its result, as it may', 'note: receipt without its result', { later: { result: null, version: 2 } }],
+    ['the same, for an update with a key', 'first-outcome', { a: { unkeyed: false }, later: { result: null } }],
+    ['the same, though the socket was never told', 'first-outcome', { pushed: { socket: undefined }, later: { result: null } }],
+    ['the same, though nobody was ever told', 'one-order', { pushed: null, later: { result: null } }],
+    ['one with another result', 'first-outcome', { later: { result: 2 } }],
     ['one that names a version without the update', 'first-outcome', { later: { result: null, version: 0 } }],
     ['one that changes its verdict', 'first-outcome', { later: { result: null, status: 'rejected' } }],
   ]);

@@ -35,12 +35,12 @@ function describeUpdate(id, attempts, timeline) {
 }
 
 function checkOutcomes({ attempts, verdict, ifVersion }, report) {
-  // Named apart, because the documents allow just this of a Java client.
-  const lacksOnlyResult = (other) => attempts[0].unkeyed && verdict.pushed && other.op === 'receipt' && other.result === null
+  // Once a socket has been given the verdict of an update without a key, its receipt may lack the result.
+  const lacksOnlyResult = (other) => attempts[0].unkeyed && verdict.socket !== undefined && other.op === 'receipt' && other.result === null
     && other.status === 'confirmed' && verdict.status === 'confirmed' && other.version >= verdict.version;
   for (const other of attempts.filter(isFinal)) {
     const same = other.status === verdict.status && other.result === verdict.result;
-    if (!same || other.version !== verdict.version) report(lacksOnlyResult(other) ? 'receipt-keeps-result' : 'first-outcome', verdict, other);
+    if (!same || other.version !== verdict.version) report(lacksOnlyResult(other) ? 'note: receipt without its result' : 'first-outcome', verdict, other);
   }
   if (verdict?.status === 'confirmed') {
     if (verdict.result !== verdict.version) report('one-order', verdict);
