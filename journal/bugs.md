@@ -112,6 +112,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same | Of two backups the **older won**, if its machine's clock was ahead. | The actor's version decides. | `OneLifeTest` |
 | recovery seed 214 | A backup of all regions **left out two of three**, of which the host that it asked had not heard. | It asks the directory. | `OneLifeTest` |
 | recovery seed 1618 | An actor that was on its way out of a lost region was refused for good, if the heir had heard where to. | An heir with no stored record follows the trail from its start. | `OneLifeTest` |
+| reviewing the restore | An actor **forked**. A restore had asked a shard to put it back, and the shard was still loading its record when a second restore, into another heir, surveyed the shard and found nothing. Both put it back. | Whether the attempt is still the latest is asked in the turn that writes. | `OneLifeTest` |
 | a region that left and joined again (A11) | A confirmed update was reported **lost**. Its client asked the new region about numbers that only the old one knew. An unanswered attempt could also be run again there. | Calls and tracks name the region's id, and the new region fetches the old one's receipts. | `RejoinTest` |
 | the same (A12) | One idempotency key was **applied three times**, and a rejected one was applied. A key that the heir had called lost could be applied too. | The heir and the new region store the keys as their own, and the heir stores a loss that it declares. | `RejoinTest` |
 | a busy client that closed (A13) | A lost update's receipt said **confirmed**, because the client's floor had passed it and it had no record. | Confirmations are kept as ranges. A closing client sends no floor. | `ReceiptRecordTest` |

@@ -66,6 +66,7 @@ while a restore is under way. A region that takes actors is active when the atte
 | seed 214 of 600 | A backup "of all regions" read one of three. The directory had failed to answer once, and the host that was asked had not heard of the others. |
 | seed 1618 of 2,000 more | An actor was unreachable for good. It had been on its way out of the lost region, and the heir itself had heard where to. Such hints are not stored, so the restore did not see it, and the heir answered every question with the hint. Asked about a handover that does not come, an heir with no stored record now starts from the actor's birth region or its claim. |
 | seed 10217 of 2,000 with tasks | A task waited through a restore, which undid one of its updates, and a repeat that joined that same run was confirmed. A run now answers as its stored outcome would. |
+| review | Whether an attempt was still the latest was asked when its parcel arrived, and the actor was written later, once its record had been loaded. With that read held back, a second attempt surveyed the shard in between, and the actor lived in both heirs. |
 | seeds 2388 and 5483 | Not Tern but the scenario. It lifted the cut around a region that had not yet been declared lost, or never was because its leave had just ended, and then blamed Tern for hearing it. |
 
 Seeds are those of `--kind recovery`, on the code of the time. Two precautions have no test, because we saw no cheap way to

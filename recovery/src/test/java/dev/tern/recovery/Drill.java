@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Directory;
@@ -14,6 +15,8 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Result;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -30,9 +33,11 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -55,6 +60,12 @@ final class Drill {
   /** While this is set, the directory's replicas lag, and tell of this topology. */
   @Nullable Topology staleTopology;
 
+  /** While this is set, reads of an actor are held back. */
+  @Nullable SlowRead slowRead;
+
+  /** Which reads are held back, and those that have been. */
+  record SlowRead(ActorId actor, List<Runnable> held) {}
+
   /** The operator is in the first region. */
   Drill(long seed, String name, int formerRegions, String... regionNames) {
     this.world = new World(seed);
@@ -67,6 +78,11 @@ final class Drill {
               @Override
               public Directory directory(Directory directory, Loop loop) {
                 return lagging(directory);
+              }
+
+              @Override
+              public Store store(Store store, Loop loop) {
+                return slow(store, loop);
               }
             });
     cluster.succeed(formerRegions);
@@ -177,6 +193,24 @@ final class Drill {
     return (Directory)
         Proxy.newProxyInstance(
             Directory.class.getClassLoader(), new Class<?>[] {Directory.class}, handler);
+  }
+
+  @SuppressWarnings("unchecked")
+  private Store slow(Store real, Loop loop) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("read")
+              && slowRead instanceof SlowRead(ActorId actor, List<Runnable> held)
+              && arguments[1] instanceof byte[] key
+              && Arrays.equals(key, Keys.image(Keys.Role.HOME, actor))) {
+            var done = (Consumer<Result<Optional<byte[]>>>) arguments[2];
+            held.add(() -> loop.execute(() -> real.read((Store.Mark) arguments[0], key, done)));
+            return null;
+          }
+          return method.invoke(real, arguments);
+        };
+    return (Store)
+        Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
   }
 
   private SimRegion adopt(SimRegion region) {

@@ -129,6 +129,24 @@ final class OneLifeTest {
   }
 
   @Test
+  void anActorThatTheEarlierOfTwoRestoresWasStillLoadingIsNotPutBackByBoth() {
+    drill.confirm("west", append("bo", 1));
+    BackupFolder backup = drill.backUp(folder, "west");
+    loseWest();
+    List<Runnable> held = new ArrayList<>();
+    drill.slowRead = new Drill.SlowRead(ActorId.of(SingleProbeType.INSTANCE.id(), "bo"), held);
+    var _ = drill.beginRestore("east", backup);
+    assertThat(drill.world.runUntil(() -> !held.isEmpty(), 60_000)).isTrue();
+    drill.slowRead = null;
+
+    drill.restore("south", backup);
+    held.forEach(Runnable::run);
+    drill.world.runForMs(2000);
+
+    assertOneLife(drill, "bo", List.of(1L), "south", "east", "south");
+  }
+
+  @Test
   void ofTwoBackupsTheLaterStateWinsWhateverTheirClocksSay() {
     drill.confirm("west", append("bo", 1));
     BackupFolder earlier = drill.backUp(folder.resolve("earlier"), "west");

@@ -12,6 +12,7 @@ import dev.tern.core.copy.Copy;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
+import dev.tern.core.ownership.Home;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.store.Store;
@@ -99,14 +100,13 @@ final class Survey extends Session {
       return;
     }
     Check.that(!shard.sealed(), "a shard was sealed during a restore that gives it actors");
-    contents
-        .ownership()
-        .visit(
-            actor.actor(),
-            home -> {
-              home.install(actor);
-              shard.afterCommit(() -> answer.accept(new Finding.Done()));
-            });
+    visit(
+        actor.actor(),
+        answer,
+        home -> {
+          home.install(actor);
+          shard.afterCommit(() -> answer.accept(new Finding.Done()));
+        });
   }
 
   /**
@@ -148,16 +148,30 @@ final class Survey extends Session {
         };
     for (ShardMessage.Moved pointer : bequest.pointers()) {
       unsaved[0]++;
-      contents
-          .ownership()
-          .visit(
-              pointer.actor(),
-              home -> {
-                home.inherit(pointer.location());
-                tellCopy(pointer, () -> reserveName(pointer, saved, answer));
-              });
+      visit(
+          pointer.actor(),
+          answer,
+          home -> {
+            home.inherit(pointer.location());
+            tellCopy(pointer, () -> reserveName(pointer, saved, answer));
+          });
     }
     saved.run();
+  }
+
+  /** A later attempt may survey the shard while the actor loads, and would not see the change. */
+  private void visit(ActorId actor, Consumer<Finding> answer, Consumer<Home> change) {
+    contents
+        .ownership()
+        .visit(
+            actor,
+            home -> {
+              if (overtaken()) {
+                answer.accept(OVERTAKEN);
+              } else {
+                change.accept(home);
+              }
+            });
   }
 
   private void tellCopy(ShardMessage.Moved pointer, Runnable then) {
