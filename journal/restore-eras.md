@@ -69,8 +69,8 @@ while a restore is under way. A region that takes actors is active when the atte
 | review | Whether an attempt was still the latest was asked when its parcel arrived, and the actor was written later, once its record had been loaded. With that read held back, a second attempt surveyed the shard in between, and the actor lived in both heirs. |
 | seeds 2388 and 5483 | Not Tern but the scenario. It lifted the cut around a region that had not yet been declared lost, or never was because its leave had just ended, and then blamed Tern for hearing it. |
 
-Seeds are those of `--kind recovery`, on the code of the time. Two precautions have no test, because we saw no cheap way to
-reach them. A backup reads the topology again at its end, so that a region which joined meanwhile is counted. And a restore drops any
+Seeds are those of `--kind recovery`, on the code of the time. Two precautions are beyond the seeds, and have scripted tests
+(`OneLifeTest`, `SnapshotTest`). A backup reads the topology again at its end, so that a region which joined meanwhile is counted. And a restore drops any
 outcome of a later version than the state beside it, which a handover of several pages could leave.
 
 ## The seeds

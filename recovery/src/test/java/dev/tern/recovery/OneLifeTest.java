@@ -147,6 +147,19 @@ final class OneLifeTest {
   }
 
   @Test
+  void aBackupListsARegionThatJoinedWhileItRan() {
+    CompletableFuture<Manifest> backup = drill.beginBackup(new BackupFolder(folder), "west");
+    drill.world.runForMs(1000);
+    Links.Cut operatorAlone = (from, _) -> from.name().endsWith("operator");
+    drill.cluster.links().add(operatorAlone);
+    drill.rejoin("abroad");
+    assertThat(backup).isNotDone();
+    drill.cluster.links().remove(operatorAlone);
+
+    assertThat(drill.await(backup).topology().regions()).hasSize(5);
+  }
+
+  @Test
   void ofTwoBackupsTheLaterStateWinsWhateverTheirClocksSay() {
     drill.confirm("west", append("bo", 1));
     BackupFolder earlier = drill.backUp(folder.resolve("earlier"), "west");
