@@ -99,6 +99,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `TernClient` | An update made on the client's own thread, as in a callback, was **applied before an earlier one** that another thread had made, because it skipped the queue between the threads. | It skips the queue only if that is empty. | `ClientOrderTest` |
 | a record that checks its list, changed in place (A14) | **A state that could not be read again was confirmed.** The actor was lost to all calls, and a copy that rebased onto such a state crashed its shard again and again. | A save is [read back](schemas.md) unless the compiler proved that it can be. No failure to load gets out of `LiveState`. | `UnreadableStateTest` |
 | renaming the field `gold` (A15) | **10,000 gold became a confirmed 100.** A changed type or a renamed reminder's method stranded actors, and `tern upgrade` exited with 0. | [Schemas are recorded](schemas.md), and such a build is refused. | `SchemaChangeIT`, `BuildAdmissionTest`, `SchemaHistoryTest`, `RestoredSchemaTest` |
+| reviewing the schemas | A build that made a type multi-instance was admitted without a word, and a retry across the change was **applied twice**. | It is refused unless the class says `@Dropped(Dropped.OUTCOMES)`. | `BuildAdmissionTest` |
 | the test of a dropped update | A build in which no update could set a reminder never looked for those that an earlier build had set. | It looks if any recorded build could. | `BuildAdmissionTest` |
 | reading | If a query became an update, a sequencer on the old build ran the query, and **confirmed an update that changed nothing**. | It waits for the new build, as for any update that it lacks. | `BuildAdmissionTest` |
 | a restore into a new cluster (A8) | An actor in no backup **lived in two regions**. The heir created it by its pointer, and another region by a claim, for the restore had claimed only the names that it installed. | Each name is claimed along with the heir's pointer. | `OneLifeTest` |

@@ -21,5 +21,11 @@ public @interface Dropped {
   /** Drops a whole type of actor, when it marks an empty class of that name. */
   String EVERYTHING = "*";
 
+  /**
+   * Lets a single-instance type become multi-instance, which forgets the outcomes of its earlier
+   * calls. One that is retried across the change is applied again, so stop its callers first.
+   */
+  String OUTCOMES = "(outcomes)";
+
   String[] value();
 }

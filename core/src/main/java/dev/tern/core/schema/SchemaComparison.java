@@ -59,6 +59,15 @@ final class SchemaComparison {
           old.name() + " is stored as multi-instance, and this build makes it single-instance",
           "Its copies may hold updates, so keep it Instances.MULTI, or add a type of another name");
     }
+    if (old.kind() == Instances.SINGLE
+        && now.kind() == Instances.MULTI
+        && !drops(now.state().dropped(), Dropped.OUTCOMES)) {
+      stranded(
+          "This build makes %s multi-instance, which forgets the outcomes of its calls, so a retry would be applied twice"
+              .formatted(old.name()),
+          "Stop its callers until every node and client has the new build, and mark %s @Dropped(Dropped.OUTCOMES)"
+              .formatted(now.state().name()));
+    }
     compareStructs(old.name(), old.state(), now.state());
     for (StoredUpdate update : old.updates()) {
       String path = old.name() + "." + update.name();

@@ -180,6 +180,23 @@ final class BuildAdmissionTest {
   }
 
   @Test
+  void aTypeDoesNotBecomeMultiInstanceAndApplyARetryAgainWithoutSayingSo() {
+    Request once = earn("v0", 5).withIdempotencyKey("once");
+    ActorType<?> multi = CompiledActors.type("Vault", Instances.MULTI, FIRST);
+    call(inWest, once);
+
+    restart(new Catalog(List.of(multi)), cluster.nodes());
+    List<Answer> heard = new ArrayList<>();
+    Request retry = CompiledActors.request(multi, "v0", "earn", new Output().writeInt(5));
+    inWest.caller().call(retry.withIdempotencyKey("once"), heard::add);
+    world.runForMs(5000);
+
+    assertThat(heard).noneMatch(it -> it instanceof Answer.Confirmed && result(it) != 10_005);
+    restart(build(FIRST), cluster.nodes());
+    assertThat(result(call(inWest, once))).isEqualTo(10_005);
+  }
+
+  @Test
   void aReminderFindsItsRenamedMethod() {
     call(inWest, CompiledActors.request(first, "v0", "rent", new Output()));
     String renamed = FIRST.replace("pay()", "settle()");

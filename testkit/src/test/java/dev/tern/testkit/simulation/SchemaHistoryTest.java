@@ -84,10 +84,12 @@ final class SchemaHistoryTest {
   }
 
   @Test
-  void aTypeMayBecomeMultiInstanceButNotGoBack() {
-    Schema multi = of(type("", "Hero", Instances.MULTI));
+  void aTypeMayBecomeMultiInstanceIfItGivesUpItsOutcomesButNotGoBack() {
+    Schema multi = of(type("@Dropped(Dropped.OUTCOMES)", "Hero", Instances.MULTI));
     SchemaHistory history = after("long gold;");
 
+    assertThat(history.objection(of(type("", "Hero", Instances.MULTI))))
+        .contains("applied twice", "@Dropped(Dropped.OUTCOMES)");
     assertThat(history.objection(multi)).isEmpty();
     assertThat(history.with(multi).objection(hero("long gold;"))).contains("multi-instance");
   }
