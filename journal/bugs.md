@@ -100,6 +100,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | a record that checks its list, changed in place (A14) | **A state that could not be read again was confirmed.** The actor was lost to all calls, and a copy that rebased onto such a state crashed its shard again and again. | A save is [read back](schemas.md) unless the compiler proved that it can be. No failure to load gets out of `LiveState`. | `UnreadableStateTest` |
 | renaming the field `gold` (A15) | **10,000 gold became a confirmed 100.** A changed type or a renamed reminder's method stranded actors, and `tern upgrade` exited with 0. | [Schemas are recorded](schemas.md), and such a build is refused. | `SchemaChangeIT`, `BuildAdmissionTest`, `SchemaHistoryTest`, `RestoredSchemaTest` |
 | reviewing the schemas | A build that made a type multi-instance was admitted without a word, and a retry across the change was **applied twice**. | It is refused unless the class says `@Dropped(Dropped.OUTCOMES)`. | `BuildAdmissionTest` |
+| the same | Going back was admitted, with the word that all data was kept, to a build that lacked a record's component. Its first update that made the record anew **lost the component**. Going back past a drop showed the dropped field in place of its successor. | Going back may lack only fields of the actor itself, and none if it uses a field that was dropped. | `BuildAdmissionTest`, `SchemaHistoryTest` |
 | the test of a dropped update | A build in which no update could set a reminder never looked for those that an earlier build had set. | It looks if any recorded build could. | `BuildAdmissionTest` |
 | reading | If a query became an update, a sequencer on the old build ran the query, and **confirmed an update that changed nothing**. | It waits for the new build, as for any update that it lacks. | `BuildAdmissionTest` |
 | a restore into a new cluster (A8) | An actor in no backup **lived in two regions**. The heir created it by its pointer, and another region by a claim, for the restore had claimed only the names that it installed. | Each name is claimed along with the heir's pointer. | `OneLifeTest` |

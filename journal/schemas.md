@@ -34,6 +34,10 @@ A build that lacks a field is either careless or earlier. The fingerprints tell 
 what it can carry. So taking out exactly what the last release added counts as going back. Nothing is lost by that, and the
 next new schema is still judged against the latest.
 
+At first every unknown field counted as carried. A review showed that this holds only for the actor's own. A field within a record stays with
+the object that it was read for, and an earlier build that changes the record makes a new one: a confirmed 1 came back as 0. So going back may not
+lack such a field. An old node can still do this during an upgrade, which is why a component should be released before the code that fills it.
+
 An earlier build that could not read newer data is refused. Taken alone, that rule would keep a region from restarting in the middle
 of an upgrade, if another region had just widened a number. So a node's data folder remembers its last build, and a restart
 on it is always admitted. That is no worse than the node having run on: it refuses the actors that it cannot read.

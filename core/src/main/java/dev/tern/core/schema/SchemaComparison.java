@@ -68,7 +68,7 @@ final class SchemaComparison {
           "Stop its callers until every node and client has the new build, and mark %s @Dropped(Dropped.OUTCOMES)"
               .formatted(now.state().name()));
     }
-    compareStructs(old.name(), old.state(), now.state());
+    compareStructs(old.name(), old.state(), now.state(), true);
     for (StoredUpdate update : old.updates()) {
       String path = old.name() + "." + update.name();
       Optional<StoredUpdate> same = named(now.updates(), StoredUpdate::name, update.name());
@@ -104,22 +104,31 @@ final class SchemaComparison {
     }
   }
 
-  private void compareStructs(String path, Shape.Struct old, Shape.Struct now) {
+  /**
+   * A field that a build lacks stays with the object that it was read for, and only the actor
+   * itself is never made anew. Nor is it enough to carry one that may have taken over from a
+   * dropped field, which the build would show in its place.
+   */
+  private void compareStructs(String path, Shape.Struct old, Shape.Struct now, boolean isActor) {
     if (!compared.add(List.of(new StructKey(old), new StructKey(now)))) {
       return;
     }
     compareDrops(path, now.name(), old.dropped(), now.dropped());
+    boolean carries =
+        isActor && now.fields().get().stream().noneMatch(it -> drops(old.dropped(), it.name()));
     for (Field field : old.fields().get()) {
       String at = path + "." + field.name();
       Optional<Field> same = named(now.fields().get(), Field::name, field.name());
       if (same.isPresent()) {
         compareFields(at, field, same.get());
       } else if (!drops(now.dropped(), field.name())) {
-        carried(
-            "This build lacks the field %s, which is stored as %s"
-                .formatted(at, field.shape().describe()),
-            "If you renamed it, mark the new field @RenamedFrom(\"%1$s\"). To give its values up, mark %2$s @Dropped(\"%1$s\")"
-                .formatted(field.name(), now.name()));
+        conflicts.add(
+            new Conflict(
+                "This build lacks the field %s, which is stored as %s"
+                    .formatted(at, field.shape().describe()),
+                "If you renamed it, mark the new field @RenamedFrom(\"%1$s\"). To give its values up, mark %2$s @Dropped(\"%1$s\")"
+                    .formatted(field.name(), now.name()),
+                carries));
       }
     }
   }
@@ -150,7 +159,7 @@ final class SchemaComparison {
 
   private void compareContents(String path, Shape old, Shape now) {
     if (old instanceof Shape.Struct from && now instanceof Shape.Struct to) {
-      compareStructs(path, from, to);
+      compareStructs(path, from, to, false);
     } else if (old instanceof Shape.EnumOf from && now instanceof Shape.EnumOf to) {
       compareEnums(path, from, to);
     }

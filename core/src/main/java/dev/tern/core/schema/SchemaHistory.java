@@ -37,7 +37,11 @@ public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffec
             .filter(it -> !(goingBack && it.carried()))
             .map(it -> "\n- " + it.problem() + ". " + it.remedy() + ".")
             .collect(Collectors.joining());
-    return found.isEmpty() ? "" : "The build would lose or strand stored data:" + found;
+    String wayBack =
+        goingBack
+            ? "\nIt was deployed before. To go back, build its code again with what it lacks."
+            : "";
+    return found.isEmpty() ? "" : "The build would lose or strand stored data:" + found + wayBack;
   }
 
   /** What would lie unused under a build that there is no objection to. */

@@ -180,6 +180,29 @@ final class BuildAdmissionTest {
   }
 
   @Test
+  void goingBackDoesNotLoseAComponentOfARecordThatTheEarlierBuildMakesAnew() {
+    String pets = FIRST + "record Pet(int age) {} Pet pet = new Pet(0);";
+    String earlier = pets + "@Update void age() { pet = new Pet(pet.age() + 1); }";
+    String later =
+        FIRST
+            + """
+            record Pet(int age, long xp) {} Pet pet = new Pet(0, 0);
+            @Update void age() { pet = new Pet(pet.age() + 1, pet.xp()); }
+            @Update long train() { return (pet = new Pet(pet.age(), pet.xp() + 1)).xp(); }
+            """;
+    Request train = CompiledActors.request(vault("", later), "v0", "train", new Output());
+    restart(build(earlier), cluster.nodes());
+    restart(build(later), cluster.nodes());
+    call(inWest, train);
+
+    restart(build(earlier), cluster.nodes());
+    call(inWest, CompiledActors.request(vault("", earlier), "v0", "age", new Output()));
+    restart(build(later), cluster.nodes());
+
+    assertThat(result(call(inWest, train))).isEqualTo(2);
+  }
+
+  @Test
   void aTypeDoesNotBecomeMultiInstanceAndApplyARetryAgainWithoutSayingSo() {
     Request once = earn("v0", 5).withIdempotencyKey("once");
     ActorType<?> multi = CompiledActors.type("Vault", Instances.MULTI, FIRST);

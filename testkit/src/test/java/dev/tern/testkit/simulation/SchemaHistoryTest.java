@@ -112,6 +112,25 @@ final class SchemaHistoryTest {
     assertThat(after(first, second).objection(hero(first))).isNotEmpty();
   }
 
+  /** An update that makes the record anew would write it without the component. */
+  @Test
+  void norIfItLacksAFieldOfAValueWithinTheActor() {
+    String first = "record Pet(int age) {} List<Pet> pets;";
+
+    assertThat(after(first, first.replace("int age", "int age, long xp")).objection(hero(first)))
+        .contains("lacks the field Hero.pets.xp", "deployed before");
+  }
+
+  @Test
+  void norIfItWouldShowADroppedFieldInPlaceOfTheOneThatReplacedIt() {
+    String first = "int gold = 100;";
+    String both = "int gold = 100; String coins;";
+    SchemaHistory history = after(first, both, "@Dropped(\"gold\") :: String coins;");
+
+    assertThat(history.objection(hero(both))).isEmpty();
+    assertThat(history.objection(hero(first))).contains("lacks the field Hero.coins");
+  }
+
   /** By way of its bytes, as a node gets it. */
   private static SchemaHistory after(String... builds) {
     SchemaHistory history = SchemaHistory.NONE;
