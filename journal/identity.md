@@ -64,8 +64,9 @@ We weighed these on paper, and built none of them.
 
 ## What is left
 
-A group of one replica cannot know that its disk was rolled back. Once it has grown, its old disk still says that it is alone. It now waits for
-each node of `store.seeds` to answer or to say that it has no such replica. If the configuration names none, and no later member reaches it within an election
-timeout, it serves old state. So does the disk of an earlier store of one, until it hears from the present one.
+A group of one replica cannot know that its disk was rolled back, or is from an earlier store. Once it has grown, its old disk still says that it is alone,
+so what it has grown onto must be known from somewhere else. At first we only advised listing the new nodes in `store.seeds`, and a founder without them served old state.
+Now a lone replica takes no second member that its configuration does not name. At a start it waits for each seed, and for each member that a seed knows of,
+since a seed need not hold every group. It is still deceived if the configuration is rolled back too, and no later member reaches it within an election timeout.
 
 If every founder, seed and directory member that a configuration names is empty, `tern init` founds a new cluster. It has other ids, so it cannot mix with the old.

@@ -117,6 +117,8 @@ public final class Growth {
               ledger.requireUp();
               Seat seat = ledger.addNode(region);
               provision(ledger, seat);
+              // A lone replica grows only onto a node that its own store.seeds name.
+              ledger.seatsOf(region).forEach(it -> NodeConfigFile.write(folder, ledger, it));
               launcher.start(ledger, seat);
               return seat.name;
             });

@@ -13,8 +13,10 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,7 @@ public final class NodeMain {
   public static final int BAD_CONFIG = 2;
 
   private static final Duration INIT_LIMIT = Duration.ofMinutes(10);
+  private static final Duration SEEDS_CHECK = Duration.ofSeconds(1);
 
   private NodeMain() {}
 
@@ -59,6 +62,7 @@ public final class NodeMain {
       Thread hook = new Thread(() -> stop(node), "tern-stop");
       Runtime.getRuntime().addShutdownHook(hook);
       OptimizingCompiler.yieldToCalls();
+      Thread.ofPlatform().name("tern-seeds").daemon().start(() -> followSeeds(configFile, node));
       String reason = awaitRefusal(node, init);
       Runtime.getRuntime().removeShutdownHook(hook);
       node.close();
@@ -68,6 +72,23 @@ public final class NodeMain {
       System.err.println("The node cannot start: " + e.getMessage());
       rocks.join();
       return BAD_CONFIG;
+    }
+  }
+
+  /** {@code store.seeds} is the one setting that is read again while the node runs. */
+  private static void followSeeds(Path configFile, TernNode node) {
+    FileTime read = FileTime.fromMillis(0);
+    while (true) {
+      LockSupport.parkNanos(SEEDS_CHECK.toNanos());
+      try {
+        FileTime changed = Files.getLastModifiedTime(configFile);
+        if (!changed.equals(read)) {
+          node.nameStoreSeeds(ConfigFile.read(configFile).store().seeds());
+          read = changed;
+        }
+      } catch (IOException | BadConfig e) {
+        LoggerFactory.getLogger(NodeMain.class).debug("Cannot read {} again", configFile, e);
+      }
     }
   }
 

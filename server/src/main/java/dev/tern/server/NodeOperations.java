@@ -21,7 +21,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers an operator from the parts of one node. Any thread may call it. */
@@ -105,10 +107,13 @@ final class NodeOperations implements Operations {
 
   @Override
   public List<String> warnings() {
-    return parts.replicas().entrySet().stream()
-        .filter(it -> !it.getValue().serves())
-        .map(it -> describe(it.getKey(), it.getValue()))
-        .toList();
+    Stream<String> unwell =
+        parts.replicas().entrySet().stream()
+            .filter(it -> !it.getValue().serves())
+            .map(it -> describe(it.getKey(), it.getValue()));
+    return parts.store() instanceof StoreNode store
+        ? Stream.concat(unwell, store.warnings().stream()).toList()
+        : unwell.toList();
   }
 
   private static String describe(String group, Health replica) {
@@ -174,7 +179,10 @@ final class NodeOperations implements Operations {
     }
     String doing =
         hosts.isDone()
-            ? "moving the replicas of " + parts.replicas().keySet() + " to spare store nodes"
+            ? "moving the replicas of "
+                + parts.replicas().keySet()
+                + " to spare store nodes"
+                + warnings().stream().map(it -> "; " + it).collect(Collectors.joining())
             : "handing over the shards";
     return CompletableFuture.completedFuture(new Progress(false, doing));
   }

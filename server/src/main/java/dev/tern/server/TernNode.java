@@ -2,6 +2,7 @@ package dev.tern.server;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.Catalog;
+import dev.tern.core.port.Address;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NetworkConfig;
 import dev.tern.server.config.NodeConfig;
@@ -9,6 +10,7 @@ import dev.tern.server.http.HttpServer;
 import dev.tern.server.http.Operations.Progress;
 import dev.tern.server.security.Access;
 import dev.tern.server.sight.Spans;
+import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
 import java.io.UncheckedIOException;
@@ -30,6 +32,7 @@ public final class TernNode implements AutoCloseable {
 
   private final NodeConfig config;
   private final NodeOperations operations;
+  private final IdentityAgent identity;
   private final CompletableFuture<String> refusal;
 
   /** How to stop each thing that has started, the latest first. */
@@ -73,13 +76,13 @@ public final class TernNode implements AutoCloseable {
       }
       Reporter reporter = new Reporter(transport.traffic());
       stops.push(reporter::close);
+      identity = parts.identity();
       operations = new NodeOperations(config, parts, catalog, reporter, transport);
       HttpServer http = new HttpServer(config, transport, parts.gateways(), access, operations);
       stops.push(() -> await("finish the HTTP requests", http.finish(), 3));
       stops.push(() -> await("hand over the shards", operations.drainHosts(), 10));
       refusal =
-          parts
-              .identity()
+          identity
               .mismatch()
               .applyToEitherAsync(build.refusal(), this::stopFor, Thread.ofPlatform()::start);
     } catch (RuntimeException e) {
@@ -133,6 +136,14 @@ public final class TernNode implements AutoCloseable {
           ? new BadConfig(String.valueOf(refused.getMessage()), e)
           : e;
     }
+  }
+
+  /**
+   * Tells a running node that its configuration now has these as {@code store.seeds}, so that a
+   * region of one node can grow with no restart. Every later start must be given them too.
+   */
+  public void nameStoreSeeds(List<Address> seeds) {
+    identity.nameSeeds(seeds);
   }
 
   /** Waits for an answer, which a node that has stopped by itself would never give. */

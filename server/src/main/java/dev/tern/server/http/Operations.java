@@ -18,7 +18,7 @@ public interface Operations {
 
   /**
    * What does not keep this node from serving, but makes it unsafe to restart another: a replica
-   * here that does not vote, or whose group has no leader.
+   * here that does not vote, whose group has no leader, or that cannot grow.
    */
   List<String> warnings();
 

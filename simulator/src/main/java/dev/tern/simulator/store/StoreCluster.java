@@ -54,6 +54,9 @@ final class StoreCluster {
   /** Whether the clients are holding still. */
   boolean quiet;
 
+  /** Whether a new machine is added to the {@code store.seeds} of those that run. */
+  boolean tellsSeeds = true;
+
   /** Told when a machine appends a list of members, or has just fetched a snapshot. */
   Consumer<StoreMachine> onDelicateStep = _ -> {};
 
@@ -97,6 +100,10 @@ final class StoreCluster {
 
   StoreMachine addMachine() {
     machines.add(new StoreMachine(this, node(REGION, ++machinesMade), shape.groups()));
+    if (tellsSeeds) {
+      List<Address> seeds = machines.stream().map(it -> it.self.address()).toList();
+      machines.forEach(it -> it.ask(node -> node.identity().nameSeeds(seeds)));
+    }
     return machines.getLast();
   }
 

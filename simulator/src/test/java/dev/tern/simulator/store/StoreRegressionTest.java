@@ -2,6 +2,7 @@ package dev.tern.simulator.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.port.Address;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.simulator.store.StoreEpisodes.Episode;
 import dev.tern.store.raft.StoreNode;
@@ -12,6 +13,7 @@ import dev.tern.testkit.simulation.Report;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.Mishaps;
 import dev.tern.testkit.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -62,6 +64,58 @@ final class StoreRegressionTest {
           episodes.operator.heal(episodes.operator::acceptLoss);
 
           assertThat(cluster.world.counters()).containsKey("store: damaged data was set aside");
+        });
+  }
+
+  @Test
+  void aLoneFounderGrowsOnlyOntoANodeThatItsConfigurationNames() {
+    run(
+        1,
+        cluster -> {
+          StoreEpisodes episodes = new StoreEpisodes(cluster);
+          episodes.operator.found(() -> {});
+          StoreMachine founder = cluster.machines.getFirst();
+          cluster.tellsSeeds = false;
+          cluster.addMachine().start();
+          cluster.addMachine().start();
+          cluster.world.runForMs(20_000);
+
+          List<String> warnings = new ArrayList<>();
+          founder.ask(node -> warnings.addAll(node.warnings()));
+          cluster.world.runForMs(100);
+          assertThat(warnings).singleElement().asString().contains("store.seeds");
+          assertThat(cluster.machines.subList(1, 3))
+              .noneMatch(
+                  it -> it.health().get(GroupView.nameOf(0)) instanceof Health h && h.serves());
+
+          founder.crash(false, 100);
+          episodes.operator.heal();
+        });
+  }
+
+  /** That a seed has no replica of a group does not show that the group has not grown. */
+  @Test
+  void aLoneReplicaWouldWaitForMembersThatOnlyItsSeedsKnowOf() {
+    run(
+        1,
+        cluster -> {
+          StoreEpisodes episodes = new StoreEpisodes(cluster);
+          episodes.begin();
+          StoreMachine bystander =
+              cluster.machines.stream()
+                  .filter(it -> !it.health().containsKey(GroupView.nameOf(GroupView.DIRECTORY)))
+                  .findFirst()
+                  .orElseThrow();
+          bystander.crash(false, 100);
+          cluster.foreign.forEach(episodes.nemesis::isolate);
+          cluster.world.runForMs(1_000);
+
+          List<Address> awaited = new ArrayList<>();
+          bystander.ask(node -> awaited.addAll(node.identity().mayHold(GroupView.DIRECTORY)));
+          cluster.world.runForMs(100);
+          assertThat(awaited)
+              .containsAll(cluster.foreign.stream().map(it -> it.self.address()).toList());
+          episodes.operator.heal();
         });
   }
 

@@ -142,6 +142,11 @@ public final class StoreNode {
     return running instanceof Running now ? now.holdings().health() : Map.of();
   }
 
+  /** What an operator should know of this node's replicas, besides their health. */
+  public List<String> warnings() {
+    return running instanceof Running now ? now.holdings().warnings() : List.of();
+  }
+
   /** As of a second ago. */
   public DiskStatus disk() {
     return running instanceof Running now ? now.holdings().disk() : DiskStatus.WELL;

@@ -102,6 +102,8 @@ class FoundingIT {
     Path shelf = Files.move(rig.folder(first), root.resolve("shelf"));
     rig.forgetFounding(alone);
     nodes.forEach(node -> rig.start(grown.apply(node)));
+    // It starts next with no seeds, as if its configuration had been rolled back with its disk.
+    rig.store(first).identity().nameSeeds(Rig.addresses(nodes));
     rig.eventually("three replicas", () -> rig.serving("shards-0").size() == 3);
     Thread.sleep(3000); // The last newcomer has caught up a moment before it becomes a member.
 

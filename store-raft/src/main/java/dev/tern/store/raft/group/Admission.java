@@ -135,7 +135,7 @@ final class Admission {
       waitingFor =
           "waiting for "
               + unheard
-              + " of store.seeds, since the group may have grown onto it: start it, or declare it gone";
+              + ", since the group may have grown onto it: start it, or declare it gone";
     } else if (verdict.leaderless() && onOwnWord && wire.nowMs() < listenUntilMs) {
       waitingFor = "listening for members that neither the disk nor the configuration names";
     } else if (verdict.leaderless() && !foundLeaderless) {

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ public final class IdentityAgent {
   private final CompletableFuture<DiskIdentity> known = new CompletableFuture<>();
   private final CompletableFuture<String> mismatch = new CompletableFuture<>();
   private Supplier<ReplicaSummary> replicas = () -> ReplicaSummary.NONE;
+  private List<Address> seeds;
   private Loop.Timer round;
 
   /** The store that this disk is taking. A write that failed may yet have reached the disk. */
@@ -83,6 +85,7 @@ public final class IdentityAgent {
     this.settings = settings;
     this.chores = chores;
     this.database = database;
+    seeds = settings.seeds();
     fixed = FixedSettings.of(settings, database);
     file = new IdentityFile(folder);
     disk = file.open(loop.random());
@@ -144,18 +147,41 @@ public final class IdentityAgent {
     replicas = summary;
   }
 
+  /** The configuration's {@code store.seeds} as they are now, and will be at the next start. */
+  public void nameSeeds(List<Address> nodes) {
+    loop.execute(
+        () -> {
+          seeds = settings.withSeeds(nodes).seeds();
+          poll.meet(seeds);
+        });
+  }
+
+  /** On the loop: whether this node would ask the other at a restart, whatever its disk held. */
+  public boolean isSeed(Address node) {
+    return seeds.contains(node);
+  }
+
   /**
-   * On the loop: those of {@code store.seeds} that have not just said that they have no replica of
-   * the group. A node of another store is among them, since it may have taken this one's place.
+   * On the loop: the nodes onto which the group may have grown. They are the seeds and members of
+   * group 0 that have not just said that they have no replica of it, and whomever a neighbour knows
+   * as its members. A node of another store counts, since that may have taken this one's place.
    */
   public List<Address> mayHold(int group) {
     Map<Address, NodeIdentity> neighbours = poll.neighbours();
-    return settings.seeds().stream()
-        .filter(seed -> !seed.equals(settings.self().address()))
-        .filter(
-            seed ->
-                !(neighbours.get(seed) instanceof NodeIdentity node)
-                    || node.replicas().groups().contains(group))
+    Stream<Address> undenied =
+        Stream.concat(seeds.stream(), replicas.get().members().stream())
+            .filter(
+                other ->
+                    !(neighbours.get(other) instanceof NodeIdentity node)
+                        || node.replicas().groups().contains(group));
+    Stream<Address> reported =
+        neighbours.values().stream()
+            .map(node -> node.replicas().membersOf(group))
+            .filter(members -> members.size() > 1)
+            .flatMap(List::stream);
+    return Stream.concat(undenied, reported)
+        .filter(node -> !node.equals(settings.self().address()))
+        .distinct()
         .toList();
   }
 

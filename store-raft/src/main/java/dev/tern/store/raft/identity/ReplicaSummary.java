@@ -3,6 +3,7 @@ package dev.tern.store.raft.identity;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.wire.GroupView;
 import java.util.List;
 
 /**
@@ -13,22 +14,37 @@ import java.util.List;
  * @param asking whether a replica still waits for the guard
  * @param groups the groups of which it has a replica
  * @param members of group 0, as far as it knows
+ * @param layout where it believes each group to be, or empty if its new disk has not been told
  */
 public record ReplicaSummary(
-    boolean serving, boolean asking, List<Integer> groups, List<Address> members) {
-  public static final ReplicaSummary NONE = new ReplicaSummary(false, false, List.of(), List.of());
+    boolean serving,
+    boolean asking,
+    List<Integer> groups,
+    List<Address> members,
+    List<GroupView> layout) {
+  public static final ReplicaSummary NONE =
+      new ReplicaSummary(false, false, List.of(), List.of(), List.of());
+
+  /** The members that it knows the group to have, or none. */
+  List<Address> membersOf(int group) {
+    return layout.stream()
+        .filter(view -> view.group() == group)
+        .flatMap(view -> view.members().stream())
+        .toList();
+  }
 
   static ReplicaSummary read(Input in) {
     return new ReplicaSummary(
         in.readBoolean(),
         in.readBoolean(),
         in.readList(Input::readVarInt),
-        in.readList(Address::read));
+        in.readList(Address::read),
+        in.readList(GroupView::read));
   }
 
   void write(Output out) {
     out.writeBoolean(serving).writeBoolean(asking);
     out.writeList(groups, (group, to) -> to.writeVarLong(group));
-    out.writeList(members, Address::write);
+    out.writeList(members, Address::write).writeList(layout, GroupView::write);
   }
 }

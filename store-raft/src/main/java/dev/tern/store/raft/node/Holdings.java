@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,6 +74,12 @@ public final class Holdings implements ReplicaOwner {
   private final Set<Integer> closing = new HashSet<>();
   private boolean stopped;
 
+  /** Whether {@link #known} is more than the founding that a new disk has been told of. */
+  private boolean informed;
+
+  /** By group: what keeps it from being as it should be here, besides a replica's health. */
+  private final Map<Integer, String> warnings = new ConcurrentSkipListMap<>();
+
   /** Whether it knows which replicas it should have. A node that starts with none must be told. */
   private volatile boolean placed;
 
@@ -106,8 +113,10 @@ public final class Holdings implements ReplicaOwner {
         .forEach(members -> founders.put(founders.size(), members));
     founders.put(DIRECTORY, store.cluster().founders().stream().map(FoundingDisk::node).toList());
     founders.forEach((group, members) -> known.put(group, GroupView.leaderless(group, members)));
+    informed = disk.foundsStore(self);
     for (Plan plan : folder.readLayout()) {
       known.replace(plan.group(), plan.view());
+      informed = true;
       noteWhere(plan);
     }
     for (int group : founders.keySet()) {
@@ -155,6 +164,10 @@ public final class Holdings implements ReplicaOwner {
     return health;
   }
 
+  public List<String> warnings() {
+    return List.copyOf(warnings.values());
+  }
+
   public DiskStatus disk() {
     return monitor.status();
   }
@@ -192,7 +205,8 @@ public final class Holdings implements ReplicaOwner {
             .anyMatch(it -> it.getKey() != DIRECTORY && it.getValue().replica().caughtUp()),
         held.values().stream().anyMatch(it -> it.replica().health().phase() == Health.Phase.ASKING),
         groups,
-        members.isEmpty() ? hint(0).members() : members);
+        members.isEmpty() ? hint(0).members() : members,
+        informed ? List.copyOf(known.values()) : List.of());
   }
 
   @Override
@@ -266,7 +280,8 @@ public final class Holdings implements ReplicaOwner {
         plansAgainst.remove(plan.group());
         continue;
       }
-      moved |= !sameNodes(hint(plan.group()).members(), plan.view().members());
+      moved |= !informed || !sameNodes(hint(plan.group()).members(), plan.view().members());
+      informed = true;
       known.put(plan.group(), plan.view());
       noteWhere(plan);
       follow(plan);
@@ -295,7 +310,9 @@ public final class Holdings implements ReplicaOwner {
       }
       return;
     }
-    group.carryOut(plan, loop.millis());
+    if (mayCarryOut(plan)) {
+      group.carryOut(plan, loop.millis());
+    }
     boolean unwanted = !plan.includes(self) && !group.replica().leads();
     // A replica that lost its disk knows only whom it was told to ask, and they may all have left.
     boolean astray =
@@ -306,6 +323,27 @@ public final class Holdings implements ReplicaOwner {
     } else if (plansAgainst.merge(number, 1, Integer::sum) >= PLANS_TO_GIVE_UP) {
       close(number, group, unwanted, plan.view().term());
     }
+  }
+
+  /**
+   * An old copy of this disk would say that it is the only member, and serve. So a lone replica
+   * takes no second member but one that the configuration names, which it would then wait for. The
+   * directory is exempt: it waits for the members of group 0 as well.
+   */
+  private boolean mayCarryOut(Plan plan) {
+    List<Address> unnamed =
+        plan.group() != DIRECTORY && plan.view().members().equals(List.of(self))
+            ? plan.wanted().stream().filter(it -> !it.equals(self) && !identity.isSeed(it)).toList()
+            : List.of();
+    if (unnamed.isEmpty()) {
+      warnings.remove(plan.group());
+    } else {
+      warnings.put(
+          plan.group(),
+          "%s has its only replica here, and cannot grow or move until this node's store.seeds names %s"
+              .formatted(GroupView.nameOf(plan.group()), unnamed));
+    }
+    return unnamed.isEmpty();
   }
 
   private void join(int group, List<Address> contacts) {

@@ -27,12 +27,12 @@ public record GroupView(int group, long term, @Nullable Address leader, List<Add
     return members.stream().sorted(Comparator.comparing(member -> member.equals(leader))).toList();
   }
 
-  static GroupView read(Input in) {
+  public static GroupView read(Input in) {
     return new GroupView(
         in.readVarInt(), in.readVarLong(), readOptional(in), in.readList(Address::read));
   }
 
-  void write(Output out) {
+  public void write(Output out) {
     writeOptional(leader, out.writeVarLong(group).writeVarLong(term));
     out.writeList(members, Address::write);
   }
