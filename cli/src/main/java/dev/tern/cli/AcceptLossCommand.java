@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "accept-loss",
     description =
-        "Have a node's groups go on from the best copy that is left, after most of their disks were emptied or damaged. Confirmed updates may be lost for good.",
+        "Have a node's groups go on from the best copy that is left, after most of their disks were emptied or damaged. Confirmed updates may be lost for good. It is refused in a cluster of several regions.",
     sortOptions = false)
 final class AcceptLossCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")

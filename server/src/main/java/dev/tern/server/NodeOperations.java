@@ -18,6 +18,7 @@ import dev.tern.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -238,11 +239,26 @@ final class NodeOperations implements Operations {
 
   @Override
   public CompletableFuture<Progress> acceptLoss() {
-    if (parts.store() == null) {
+    if (!(parts.store() instanceof StoreNode store)) {
       return wrong("this node keeps no replicas; tell a store node that asks for this");
     }
-    return parts
-        .store()
+    return store.otherRegions().thenCompose(others -> acceptLoss(store, others));
+  }
+
+  /** Other regions would remember what this one, or the directory, is about to forget. */
+  private CompletableFuture<Progress> acceptLoss(StoreNode store, Optional<List<String>> others) {
+    if (others.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          new Progress(
+              false,
+              "waiting for a store node that still has its disk; if there is none, restore a backup"));
+    }
+    if (!others.get().isEmpty()) {
+      return wrong(
+          "the cluster also has %s, so going on from an older copy could fork actors. Put the lost disks back if you can. If not, and a group of shards waits, stop this region and use 'tern lose' and 'tern restore'; if the directory waits, back up each region with --region, and restore into a new cluster"
+              .formatted(others.get()));
+    }
+    return store
         .acceptLoss()
         .thenApply(
             stuck ->

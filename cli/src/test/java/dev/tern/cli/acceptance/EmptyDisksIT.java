@@ -102,6 +102,36 @@ class EmptyDisksIT {
     assertThat(entries("virginia-1")).containsExactly("before");
   }
 
+  /** The region's founding names no other, so the emptied nodes must learn of it from the third. */
+  @Test
+  void aLossIsNotAcceptedOnceAnotherRegionHasJoinedAndARestoreEndsTheWait(@TempDir Path spare) {
+    up("--regions 1");
+    append("virginia-3", "backed up");
+    cluster.run("region join oregon");
+    cluster.run("region join frankfurt");
+    for (String region : List.of("oregon", "frankfurt")) {
+      until(
+          "a replica of the directory in " + region,
+          () ->
+              cluster.local().nodes(region).stream().map(it -> get(it.name(), "/v1/status").body()),
+          all -> all.anyMatch(it -> it.contains("\"directory\":{\"phase\":\"FOLLOWING\"")));
+    }
+    cluster.run("backup --to " + spare.resolve("backup"));
+    cluster.run("fault wipe virginia-1");
+    cluster.run("fault wipe virginia-2");
+    cluster.run("fault start virginia-1 virginia-2");
+
+    for (String node : List.of("virginia-1", "virginia-3")) {
+      assertThat(cluster.attempt("accept-loss " + node).output()).contains("oregon", "tern lose");
+    }
+    assertServesNothing("virginia-3");
+
+    cluster.run("fault kill virginia-1 virginia-2 virginia-3");
+    cluster.run("lose virginia --accept-data-loss");
+    cluster.run("restore --heir oregon --from " + spare.resolve("backup"));
+    assertThat(entries("oregon-1")).containsExactly("backed up");
+  }
+
   @Test
   void aLaterMemberThatReturnsEmptyWhileThereIsNoLeaderIsRefilled() {
     up("--regions 1");

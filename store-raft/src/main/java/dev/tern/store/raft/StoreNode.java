@@ -28,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -175,7 +176,8 @@ public final class StoreNode {
 
   /**
    * An operator's word that groups which wait for emptied or damaged disks are to go on from the
-   * best log that is left. Confirmed updates may be lost. Repeat it until nothing waits.
+   * best log that is left. Confirmed updates may be lost. Repeat it until nothing waits. It mends
+   * only this store, so give it only if there are no {@link #otherRegions}.
    *
    * @return what does not serve on this node yet
    */
@@ -191,6 +193,11 @@ public final class StoreNode {
           return stuck.isEmpty() ? List.of("the region's store") : stuck;
         },
         loop::execute);
+  }
+
+  /** See {@link IdentityAgent#otherRegions}. */
+  public CompletableFuture<Optional<List<String>>> otherRegions() {
+    return CompletableFuture.supplyAsync(identity::otherRegions, loop::execute);
   }
 
   /** Hands over leadership and closes the replicas. The loop must run until it completes. */

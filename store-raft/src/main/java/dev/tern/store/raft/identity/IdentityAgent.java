@@ -8,10 +8,12 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.wire.GroupView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -145,6 +147,20 @@ public final class IdentityAgent {
   /** On the loop: says where to learn of this node's replicas. */
   public void describeWith(Supplier<ReplicaSummary> summary) {
     replicas = summary;
+  }
+
+  /**
+   * On the loop: the other regions that have a replica of the directory, as every active one does,
+   * by what this node or any neighbour knows. Empty if none of them knows where the directory is.
+   */
+  public Optional<List<String>> otherRegions() {
+    List<Address> members =
+        Stream.concat(Stream.of(own()), poll.neighbours().values().stream())
+            .flatMap(node -> node.replicas().membersOf(GroupView.DIRECTORY).stream())
+            .toList();
+    Stream<String> others =
+        members.stream().map(Address::region).filter(it -> !it.equals(fixed.region()));
+    return members.isEmpty() ? Optional.empty() : Optional.of(others.distinct().sorted().toList());
   }
 
   /** The configuration's {@code store.seeds} as they are now, and will be at the next start. */
