@@ -48,7 +48,10 @@ Letting the survivor be elected is not enough, for two reasons that we found by 
 - The store's epochs go back, while hosts still hold shards. One of them would pass its fence check on state that the store has forgotten. So the jump
   of the term also ends every epoch, and epochs and assignment numbers go on from the next multiple of 2^22.
 
-It does not put right what other regions remember, and at first the runbook only said to follow it with a restore. But the region would serve, and send, in between.
+Declaring a member gone can lose entries in the same way, if a disk that answers is old. So a group that elects a leader on that word jumps too, unless members
+that have not restarted meet every majority. A shard's tickets leave 27 bits for its epoch, so a group jumps at most 31 times, and then waits.
+
+Accepting a loss does not put right what other regions remember, and at first the runbook only said to follow it with a restore. But the region would serve, and send, in between.
 So a node now refuses the command if it, or a neighbour, knows of a replica of the directory in another region. The price is that such a region goes back to its last backup,
 though a newer copy is left. A store that went on only to be backed up would be better, and is not built.
 

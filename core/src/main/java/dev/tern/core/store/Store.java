@@ -28,6 +28,9 @@ public interface Store {
    */
   long EPOCHS_BETWEEN_LOSSES = 1 << 22;
 
+  /** A store does that at most so often, since a shard's tickets leave 27 bits for its epoch. */
+  long MAX_LOSSES = (1 << 27) / EPOCHS_BETWEEN_LOSSES - 1;
+
   /** A view of a shard that includes the epoch's batches up to {@code sequence}. */
   record Mark(int shard, long epoch, long sequence) {}
 

@@ -14,6 +14,7 @@ import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.Mishaps;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -63,6 +64,37 @@ final class StoreRegressionTest {
 
           episodes.operator.heal(episodes.operator::acceptLoss);
 
+          assertThat(cluster.world.counters()).containsKey("store: damaged data was set aside");
+        });
+  }
+
+  @Test
+  void aMemberThatWasDeclaredGoneBesideAnOldDiskKeepsWhatOnlyItHeld() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine old = cluster.machines.get(0);
+          StoreMachine given = cluster.machines.get(1);
+          SimDisk copy = old.disk.copy();
+          Links.Cut lag = episodes.nemesis.isolate(cluster.machines.get(2));
+          cluster.world.runForMs(4_000);
+          List.of(old, given).forEach(it -> it.halt(false));
+          long nowNanos = cluster.world.nanos();
+          List<Long> written =
+              Arrays.stream(cluster.history.writesBy(cluster.subject(0), nowNanos))
+                  .boxed()
+                  .filter(cluster.writesOnDisks()::contains)
+                  .toList();
+          old.disk = copy;
+          cluster.links.remove(lag);
+          old.start();
+          cluster.history.accept(new StoreHistory.AcceptedLoss(0, nowNanos, nowNanos));
+          episodes.operator.require(
+              "the two did not go on", () -> episodes.operator.declareGone(given), old::isReady);
+
+          given.start();
+          episodes.operator.heal();
+          assertThat(cluster.writesOnDisks()).containsAll(written);
           assertThat(cluster.world.counters()).containsKey("store: damaged data was set aside");
         });
   }

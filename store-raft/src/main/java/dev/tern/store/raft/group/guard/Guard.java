@@ -1,6 +1,7 @@
 package dev.tern.store.raft.group.guard;
 
 import dev.tern.core.port.Address;
+import dev.tern.core.store.Store;
 import dev.tern.store.raft.group.guard.Standing.Role;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -70,6 +71,8 @@ public record Guard(Address self, Roster founders) {
 
     List<Address> silent =
         everyone.stream().filter(one -> !answers.containsKey(one) && !gone.contains(one)).toList();
+    Predicate<Address> remembers =
+        one -> answers.containsKey(one) && answers.get(one).role() != Role.RETURNING;
     if (silent.isEmpty()) {
       Verdict loss = emptyMajority(roster, answers);
       loss = loss != null || led ? loss : damagedMajority(roster, answers, mark);
@@ -84,10 +87,15 @@ public record Guard(Address self, Roster founders) {
         loss = loss != null ? loss : damagedMajority(roster, answers, best.log());
         loss = loss != null ? loss : missedChange(roster, best.roster(), mark);
       }
-      return loss == null ? admit : unlessAccepted(loss, admit, answers);
+      if (loss != null) {
+        return unlessAccepted(loss, admit, answers);
+      }
+      // If a disk here is old, one who is gone may have held entries and terms that nobody else
+      // has.
+      boolean mayLose =
+          !led && !answers.keySet().containsAll(everyone) && !roster.meetsEveryMajority(remembers);
+      return mayLose ? afterLoss(admit, answers) : admit;
     }
-    Predicate<Address> remembers =
-        one -> answers.containsKey(one) && answers.get(one).role() != Role.RETURNING;
     boolean cannotHaveVoted = oldVotesExpired || !everyone.contains(self);
     if (led && cannotHaveVoted && roster.meetsEveryMajority(remembers)) {
       return admit;
@@ -177,9 +185,18 @@ public record Guard(Address self, Roster founders) {
     if (nothingLeft || answers.values().stream().noneMatch(Standing::lossAccepted)) {
       return loss;
     }
+    return afterLoss(admit, answers);
+  }
+
+  private static Verdict afterLoss(Verdict.Admit admit, Map<Address, Standing> answers) {
     // Damage may have cut the logs back to before an earlier loss.
     Position reached =
         answers.values().stream().map(Standing::lost).reduce(admit.mark(), Position::max);
+    if (lossesBefore(reached.term()) >= Store.MAX_LOSSES) {
+      return new Verdict.Wait(
+          "this group has gone on without a member's disk %d times, which is the most that it can: put the disk back, or restore a backup"
+              .formatted(Store.MAX_LOSSES));
+    }
     long nextTerm = (lossesBefore(reached.term()) + 1) * TERMS_BETWEEN_LOSSES;
     return new Verdict.Admit(
         Math.max(admit.term(), nextTerm), admit.mark(), admit.roster(), admit.leaderless());

@@ -6,6 +6,7 @@ import static dev.tern.store.raft.group.guard.Standing.Role.VOTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Address;
+import dev.tern.core.store.Store;
 import dev.tern.store.raft.group.guard.Standing.Role;
 import java.util.List;
 import java.util.Map;
@@ -156,6 +157,36 @@ class GuardTest {
   }
 
   @Test
+  void goingOnWithoutAGoneMemberLeavesItsTermsBehindUnlessEnoughOthersRemember() {
+    Standing maybeOld = without(C, says(RETURNING, 4, 80, THREE));
+    Standing voting = says(VOTING, 4, 80, FIVE);
+
+    assertThat(guard.weigh(maybeOld, Map.of(B, says(VOTING, 4, 80, THREE)), false))
+        .isInstanceOfSatisfying(
+            Verdict.Admit.class, admit -> assertThat(Guard.lossesBefore(admit.term())).isOne());
+    assertThat(
+            guard.weigh(
+                without(C, says(RETURNING, 4, 80, FIVE)),
+                Map.of(B, voting, D, voting, E, voting),
+                false))
+        .isEqualTo(new Verdict.Admit(4, voting.log(), FIVE, true));
+  }
+
+  @Test
+  void lossesEndBeforeAnEpochWouldOverflowAShardsTickets() {
+    long term = 4;
+    for (int tries = 0; tries < 100; tries++) {
+      Standing survivor = accepting(says(RETURNING, term, 80, THREE));
+      if (guard.weigh(EMPTY, Map.of(B, EMPTY, C, survivor), false) instanceof Verdict.Admit admit) {
+        term = admit.term() + 1;
+      }
+    }
+
+    long lastEpoch = (Guard.lossesBefore(term) + 1) * Store.EPOCHS_BETWEEN_LOSSES - 1;
+    assertThat(lastEpoch).isEqualTo(Long.MAX_VALUE >> 36);
+  }
+
+  @Test
   void noWordOfAnOperatorsPutsAnEmptyGroupInPlaceOfDamagedData() {
     Standing setAside =
         new Standing(
@@ -196,6 +227,20 @@ class GuardTest {
 
     assertThat(guard.weigh(lone, Map.of(B, says(RETURNING, 6, 257, Roster.UNKNOWN)), false))
         .isInstanceOf(Verdict.Wait.class);
+  }
+
+  private static Standing without(Address gone, Standing it) {
+    return new Standing(
+        it.role(),
+        it.term(),
+        it.log(),
+        it.lost(),
+        false,
+        it.roster(),
+        List.of(gone),
+        false,
+        0,
+        false);
   }
 
   private static Standing accepting(Standing it) {
