@@ -211,9 +211,17 @@ public final class LocalCluster {
     Waiting.until(
         CATCH_UP_LIMIT,
         () ->
-            isReady(node)
+            hasCaughtUp(node)
                 || nodes(region).stream().anyMatch(other -> other.state() != NodeState.RUNNING));
     return isReady(node);
+  }
+
+  /** Its replica of the directory counts too, unless that may be waiting for another region. */
+  private boolean hasCaughtUp(String node) {
+    boolean whole =
+        folder.read().cuts.isEmpty()
+            && nodes().stream().allMatch(other -> other.state() == NodeState.RUNNING);
+    return whole ? new NodeAdmin(node(node)).strictlyReady() : isReady(node);
   }
 
   /** Waits until the node says that it has caught up and serves. */

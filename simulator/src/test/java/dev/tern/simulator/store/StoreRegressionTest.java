@@ -100,6 +100,31 @@ final class StoreRegressionTest {
   }
 
   @Test
+  void anEmptiedNodeThatIsReadyWarnsUntilItsReplicaOfTheDirectoryIsBack() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          String directory = GroupView.nameOf(GroupView.DIRECTORY);
+          StoreMachine emptied =
+              cluster.machines.stream()
+                  .filter(it -> it.health().containsKey(directory))
+                  .findFirst()
+                  .orElseThrow();
+          cluster.foreign.forEach(episodes.nemesis::isolate);
+          cluster.world.runForMs(4_000);
+          emptied.halt(false);
+          emptied.disk = new SimDisk();
+          emptied.start();
+          assertThat(cluster.world.runUntil(emptied::isReady, 30_000)).isTrue();
+
+          assertThat(warningsOf(cluster, emptied)).singleElement().asString().contains(directory);
+          episodes.operator.heal();
+          cluster.world.runForMs(2_000);
+          assertThat(warningsOf(cluster, emptied)).isEmpty();
+        });
+  }
+
+  @Test
   void aLoneFounderGrowsOnlyOntoANodeThatItsConfigurationNames() {
     run(
         1,
@@ -112,10 +137,10 @@ final class StoreRegressionTest {
           cluster.addMachine().start();
           cluster.world.runForMs(20_000);
 
-          List<String> warnings = new ArrayList<>();
-          founder.ask(node -> warnings.addAll(node.warnings()));
-          cluster.world.runForMs(100);
-          assertThat(warnings).singleElement().asString().contains("store.seeds");
+          assertThat(warningsOf(cluster, founder))
+              .singleElement()
+              .asString()
+              .contains("store.seeds");
           assertThat(cluster.machines.subList(1, 3))
               .noneMatch(
                   it -> it.health().get(GroupView.nameOf(0)) instanceof Health h && h.serves());
@@ -260,6 +285,13 @@ final class StoreRegressionTest {
 
   private static List<StoreMachine> followers(StoreCluster cluster, StoreMachine leader) {
     return cluster.machines.stream().filter(machine -> machine != leader).toList();
+  }
+
+  private static List<String> warningsOf(StoreCluster cluster, StoreMachine machine) {
+    List<String> warnings = new ArrayList<>();
+    machine.ask(node -> warnings.addAll(node.warnings()));
+    cluster.world.runForMs(100);
+    return warnings;
   }
 
   private static StoreMachine leaderOfFirstGroup(StoreCluster cluster) {

@@ -276,6 +276,9 @@ public final class Holdings implements ReplicaOwner {
   void follow(List<Plan> plans) {
     boolean moved = false;
     for (Plan plan : plans) {
+      if (plan.group() == DIRECTORY) {
+        noteMissingDirectory(plan);
+      }
       if (stopped || !plan.fresh() || !known.containsKey(plan.group())) {
         plansAgainst.remove(plan.group());
         continue;
@@ -294,6 +297,15 @@ public final class Holdings implements ReplicaOwner {
     if (moved) {
       List<Plan> hints = known.values().stream().map(Plan::hint).toList();
       workers.chore(() -> attempt("note where the groups are", () -> folder.writeLayout(hints)));
+    }
+  }
+
+  /** An emptied node is ready before it opens that replica, and no other may be emptied by then. */
+  private void noteMissingDirectory(Plan plan) {
+    if (plan.view().members().contains(self) && !held.containsKey(DIRECTORY)) {
+      warnings.put(DIRECTORY, "the directory counts on this node, which has no replica of it yet");
+    } else {
+      warnings.remove(DIRECTORY);
     }
   }
 
