@@ -125,6 +125,33 @@ final class StoreRegressionTest {
   }
 
   @Test
+  void declaringADeadMemberGoneSetsNoSoundReplicaAside() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine dead = cluster.machines.getLast();
+          dead.halt(false);
+          cluster.world.runForMs(2_000);
+          cluster.quiet = true;
+          cluster.world.runForMs(1_000);
+          StoreMachine restarted = cluster.machines.getFirst();
+          restarted.crash(false, 100);
+          cluster.world.runForMs(3_000);
+          cluster.quiet = false;
+          long sinceNanos = cluster.world.nanos();
+          episodes.operator.require(
+              "the two did not go on",
+              () -> episodes.operator.declareGone(dead),
+              () -> cluster.hasConfirmed(sinceNanos));
+
+          assertThat(cluster.world.counters())
+              .doesNotContainKey("store: damaged data was set aside");
+          dead.start();
+          episodes.operator.heal();
+        });
+  }
+
+  @Test
   void aLoneFounderGrowsOnlyOntoANodeThatItsConfigurationNames() {
     run(
         1,

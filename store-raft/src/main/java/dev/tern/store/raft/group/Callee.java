@@ -103,7 +103,10 @@ final class Callee {
 
   void vote(Envelope envelope) {
     RequestVoteRequest request = Protobufs.parse(RequestVoteRequest.parser(), envelope.body());
-    if (!admission.mayVoteFor(new Position(request.getLastLogTerm(), request.getLastLogIndex()))) {
+    // If this run helped to elect a leader past a loss, the next would find its own log outdated.
+    if (!elections.mayEnterTerm.test(request.getTerm())
+        || !admission.mayVoteFor(
+            new Position(request.getLastLogTerm(), request.getLastLogIndex()))) {
       refuse(wire, envelope, "this replica has not caught up, or the candidate has not");
       return;
     }

@@ -24,7 +24,7 @@ final class Elections {
   private final Engine engine;
   private final Admission admission;
   private final Patience patience;
-  private final LongPredicate mayEnterTerm;
+  final LongPredicate mayEnterTerm;
   private final Poll poll;
   private @Nullable Address leader;
   private long leaderTerm;
