@@ -62,6 +62,7 @@ Unless it says otherwise, each has a test that failed before its fix. A seed rep
 | the same (A4) | Two empty disks and a lagging third served old state as confirmed, with no warning. | An empty majority waits for `tern accept-loss`. | `EmptyDisksIT`, `GuardTest` |
 | review of the fix for A2 | A lone founder could grow with no `store.seeds`, and then served old state from an old disk. With seeds, it did so for a group that no seed held. | A lone replica grows only onto a seed, and waits for the members that its seeds know of. | `StoreRegressionTest` |
 | review of the fix for B9 | An emptied node passed `/readyz?strict=true` before it had opened its replica of the directory, and `fault start` did not wait for that replica. Emptying a second one then would stop the directory. | The missing replica is a warning, and `fault start` waits for it. | `StoreRegressionTest` |
+| the same | A disk from before a rejoin, whose own members had all been replaced, was never turned away if the new store had restarted and waited for that node. | It stops if most of another store's group 0 counts on it. The message says that either side may be the old one. | `AdoptionRulesTest` |
 | the store's seeds, in that review | A sound member that had never stopped voted in the term after a loss, reopened, and was then set aside as outdated and copied afresh. | It asks the guard again before it votes. | `StoreRegressionTest` |
 | the same | A group that went on without a member declared gone kept its terms and epochs. If that member had held the last copy of a write, and returned, it was overwritten. And epochs would have overflowed a shard's tickets after 32 losses. | The term jumps as for an accepted loss, at most 31 times. | `StoreRegressionTest`, `GuardTest` |
 | review of the fix for A4 | `tern accept-loss` let a region, or the directory, forget what other regions remembered, so an actor could fork. | It is refused in a cluster of several regions. | `EmptyDisksIT` |

@@ -55,9 +55,20 @@ record AdoptionRules(Address self, NodeIdentity own, Map<Address, NodeIdentity> 
         .filter(
             other ->
                 (serves(other) && keepers(other) > keepers(mine))
-                    || countIn(own.replicas().members(), other) * 2
-                        > own.replicas().members().size())
+                    || isOnMost(own.replicas().members(), other)
+                    || (keepers(other) > keepers(mine) && waitsForThisNode(other)))
         .findFirst();
+  }
+
+  /** Whether most of the store's group 0 is there and counts on this node, so may never serve. */
+  private boolean waitsForThisNode(StoreIdentity store) {
+    return holders(store)
+        .map(node -> node.replicas().members())
+        .anyMatch(members -> members.contains(self) && isOnMost(members, store));
+  }
+
+  private boolean isOnMost(List<Address> members, StoreIdentity store) {
+    return countIn(members, store) * 2 > members.size();
   }
 
   /**

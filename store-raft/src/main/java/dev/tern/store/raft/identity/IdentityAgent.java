@@ -259,7 +259,7 @@ public final class IdentityAgent {
       blankMembers = rules.blankMembers();
       if (rules.successor().or(rules::claimant).orElse(null) instanceof StoreIdentity other) {
         refuse(
-            "%s belongs to %s, but %s belong to %s. This disk is from another cluster, or from before the region left and joined again. Give the node its own disk, or move this data folder away to start empty and catch up"
+            "%s belongs to %s, but %s belong to %s. Either this disk or theirs are from another cluster, or from before the region left and joined again. If it is this one, give the node its own disk, or move this data folder away, and keep it, to start empty and catch up. If it is theirs, stop those nodes"
                 .formatted(folder, store, rules.holdersOf(other), other));
       }
     } else if (chosen != null) {

@@ -28,6 +28,17 @@ class AdoptionRulesTest {
     assertThat(new AdoptionRules(A, of(1, all), neighbours).successor()).isPresent();
   }
 
+  @Test
+  void twoThatCountOnThisNodeTurnAwayADiskWhoseOwnMembersAreElsewhere() {
+    List<Address> all = List.of(A, B, C);
+    NodeIdentity own =
+        of(1, List.of(A, new Address("eu", "d", 1, 1000), new Address("eu", "e", 1, 1000)));
+
+    assertThat(new AdoptionRules(A, own, Map.of(B, of(2, all), C, of(2, all))).successor())
+        .isPresent();
+    assertThat(new AdoptionRules(A, own, Map.of(B, of(2, all))).successor()).isEmpty();
+  }
+
   private static NodeIdentity of(long store, List<Address> members) {
     ClusterIdentity cluster = new ClusterIdentity(1, List.of());
     return new NodeIdentity(
