@@ -229,6 +229,21 @@ class TransportTest {
   }
 
   @Test
+  void aNodeOfAnotherFoundingOfTheClusterOrOfTheRegionsStoreIsDeclined() throws Exception {
+    Party server = server(EAST.withIds(() -> new NodeIds(1, 10, 1000)));
+    Address address = server.endpoint.address();
+
+    for (NodeIds foreign : List.of(new NodeIds(2, 10, 1000), new NodeIds(1, 11, 1000))) {
+      Party stranger = client(EAST.withIds(() -> foreign));
+      stranger.send(address, "foreign");
+      assertThat(Party.next(stranger.disconnects)).isEqualTo(address);
+    }
+    client(EAST.withIds(() -> new NodeIds(1, 10, 1000))).send(address, "ours");
+
+    assertThat(server.next()).isEqualTo("ours");
+  }
+
+  @Test
   void anotherClusterAndAnUnknownEndpointAreDeclined() throws Exception {
     Party server = server(EAST);
     Address address = server.endpoint.address();
