@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
+import dev.tern.core.directory.Topology.Standing;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.nio.file.Path;
@@ -74,6 +75,25 @@ final class RestoredOutcomesTest {
     assertThat(drill.confirm("east", safe)).containsExactly(3L);
     assertThat(drill.confirm("east", since)).containsExactly(1L, 4L);
     assertThat(drill.confirm("east", since)).containsExactly(1L, 4L);
+  }
+
+  @Test
+  void aVerdictFromAfterTheRestoreStillHoldsAtAnHeirAndAtANamesake() {
+    Request since = MultiProbeRef.Requests.append("lobby", 2, 0).withIdempotencyKey("since");
+    drill.confirm("west", MultiProbeRef.Requests.append("lobby", 1, 0));
+    BackupFolder backup = drill.backUp(folder, "west");
+    drill.region("west").destroy();
+    drill.declareLost("west");
+    drill.restore("east", backup);
+    drill.confirm("south", since);
+    drill.region("south").nodes().getFirst().requestLeave("east");
+    assertThat(drill.world.runUntil(() -> drill.region("south").is(Standing.LEFT), 60_000))
+        .isTrue();
+    drill.region("south").destroy();
+    drill.rejoin("south");
+
+    assertThat(drill.confirm("east", since)).containsExactly(1L, 2L);
+    assertThat(drill.confirm("south", since)).containsExactly(1L, 2L);
   }
 
   @Test
