@@ -15,8 +15,11 @@ public final class ShardMeta {
   /** A shorter lull leaves a receipt recent for the 15 minutes that are promised. */
   private static final int LONG_LULL_S = 180;
 
-  /** A time in which the shard wrote nothing: from one saved clock to the next. */
-  record Lull(long fromS, long toS) {}
+  /**
+   * A time in which the shard wrote nothing. No update that was written before it has a receipt of
+   * a later time than {@code lastReceiptS}.
+   */
+  record Lull(long lastReceiptS, long toS) {}
 
   /**
    * The value under {@link Keys#META}.
@@ -24,6 +27,7 @@ public final class ShardMeta {
    * @param heir once the shard is sealed, the region that gets all it holds; otherwise 0
    * @param topologyVersion the least that a host must know of to open the shard
    * @param estateFetched whether it has the outcomes of its region's previous incarnation
+   * @param epochStartS the clock at the start of the last epoch that wrote anything
    * @param lulls the long ones that ended within the time that outcomes are kept, oldest first
    */
   record Stored(
@@ -32,8 +36,9 @@ public final class ShardMeta {
       int heir,
       long topologyVersion,
       boolean estateFetched,
+      long epochStartS,
       List<Lull> lulls) {
-    static final Stored FRESH = new Stored(1, false, 0, 0, false, List.of());
+    static final Stored FRESH = new Stored(1, false, 0, 0, false, 0, List.of());
 
     static Stored read(Input in) {
       return new Stored(
@@ -42,6 +47,7 @@ public final class ShardMeta {
           in.readVarInt(),
           in.readVarLong(),
           in.readBoolean(),
+          in.readVarLong(),
           in.readList(it -> new Lull(it.readVarLong(), it.readVarLong())));
     }
 
@@ -52,7 +58,8 @@ public final class ShardMeta {
           .writeVarLong(heir)
           .writeVarLong(topologyVersion)
           .writeBoolean(estateFetched)
-          .writeList(lulls, (it, to) -> to.writeVarLong(it.fromS()).writeVarLong(it.toS()))
+          .writeVarLong(epochStartS)
+          .writeList(lulls, (it, to) -> to.writeVarLong(it.lastReceiptS()).writeVarLong(it.toS()))
           .toBytes();
     }
   }
@@ -60,6 +67,7 @@ public final class ShardMeta {
   private final Shard shard;
   private final ShardClock clock;
   private Stored stored = Stored.FRESH;
+  private long epochStartS;
 
   ShardMeta(Shard shard, ShardClock clock) {
     this.shard = shard;
@@ -98,13 +106,13 @@ public final class ShardMeta {
   }
 
   /**
-   * The time itself, or if it lies in a long lull, the last at which anything can have been
-   * written.
+   * The time itself, or if it lies in a long lull, the last that is on the receipt of any update
+   * written before the lull.
    */
   public long beforeAnyLull(long timeS) {
     for (Lull lull : lullsUntil(clock.nowS())) {
       if (timeS < lull.toS()) {
-        return Math.min(timeS, lull.fromS() + CLOCK_SAVE_S);
+        return Math.min(timeS, lull.lastReceiptS());
       }
     }
     return timeS;
@@ -112,6 +120,7 @@ public final class ShardMeta {
 
   void restore(Stored found) {
     stored = found;
+    epochStartS = found.clockS();
     clock.startAt(found.clockS());
   }
 
@@ -127,7 +136,8 @@ public final class ShardMeta {
 
   /** Says that a batch with writes is about to be sealed. */
   void joinBatch() {
-    saveClockIfAheadS(CLOCK_SAVE_S - 1);
+    // An epoch that writes must say so, and save a later clock than it began with: see lullsUntil.
+    saveClockIfAheadS(stored.clockS() == epochStartS ? -1 : CLOCK_SAVE_S - 1);
   }
 
   private void save(boolean hasMemories, int heir, long topologyVersion) {
@@ -138,7 +148,10 @@ public final class ShardMeta {
     List<Lull> lulls = new ArrayList<>(stored.lulls());
     lulls.removeIf(it -> nowS - it.toS() > Outcomes.KEPT_S);
     if (nowS - stored.clockS() > LONG_LULL_S) {
-      lulls.add(new Lull(stored.clockS(), nowS));
+      // An update that one epoch answered and lost may have been repeated to the next.
+      long lastReceiptS =
+          Math.max(stored.clockS() + CLOCK_SAVE_S, stored.epochStartS() + ShardClock.SLACK_S);
+      lulls.add(new Lull(lastReceiptS, nowS));
     }
     return List.copyOf(lulls);
   }
@@ -146,7 +159,8 @@ public final class ShardMeta {
   private void save(boolean hasMemories, int heir, long topologyVersion, boolean estateFetched) {
     long nowS = clock.nowS();
     Stored next =
-        new Stored(nowS, hasMemories, heir, topologyVersion, estateFetched, lullsUntil(nowS));
+        new Stored(
+            nowS, hasMemories, heir, topologyVersion, estateFetched, epochStartS, lullsUntil(nowS));
     stored = next;
     shard.put(Keys.META, next.toBytes());
     shard.afterCommit(() -> clock.confirmed(next.clockS()));

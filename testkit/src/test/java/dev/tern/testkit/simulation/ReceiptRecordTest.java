@@ -130,6 +130,25 @@ final class ReceiptRecordTest {
     assertThat(scenario.inquire(scenario.inWest, lost)).isInstanceOf(Answer.Rejected.class);
   }
 
+  @Test
+  void aKeyThatWasAppliedJustBeforeALullIsNotCalledLostOnceItHasExpired() {
+    Request keyed = append(2).withIdempotencyKey("k");
+    world.runForMs(2 * 60_000);
+    cutOffStore();
+    List<Answer> first = scenario.call(scenario.inWest, keyed);
+    scenario.inWest.process().kill();
+    // The next epoch's clock starts from before the receipt's time.
+    restartWest();
+    SimClient again = scenario.newClientInWest();
+    assertThat(settled(again, keyed)).isInstanceOf(Answer.Confirmed.class);
+
+    for (int minutes = 0; minutes < 60; minutes += 5) {
+      world.runForMs(5 * 60_000);
+      assertThat(scenario.inquire(again, first))
+          .isInstanceOfAny(Answer.Confirmed.class, Answer.Invalid.class);
+    }
+  }
+
   private void assertAlternating(SimClient asker, List<List<Answer>> calls) {
     for (int i = 0; i < calls.size(); i += 7) {
       assertThat(scenario.inquire(asker, calls.get(i)))
