@@ -144,7 +144,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same | A replica waited for ever for a member that was declared gone, if its own log had that member only as a former one, or not at all. | Every replica on the node is told. | `StoreRegressionTest` |
 | the same | A group's only replica was moved to even out load. If its new home crashed meanwhile, the group needed an operator. | It is not moved for that. | `RegionPlannerTest` |
 | the bench, on a machine with other ephemeral ports | It took the ephemeral range to begin at 32,768. An outgoing connection could get a node's port while the node was down, and the failure to start was called `UNSAFE`. | The range is read from the kernel, by the audit too. A run that loses a port is `VOID`. | `PortsTest`, for the range |
-| seed 122 | A leave was not done after a minute. The store gave pages of one entry, tasks had left some hundreds of records, and each page cost a trip to the heir. | A leaving shard joins short pages. A handover still sends each page as it comes. | none but the seed |
+| seed 122 | A leave was not done after a minute. The store gave pages of one entry, tasks had left some hundreds of records, and each page cost a trip to the heir. | Short pages are joined before they go to another region, in a leave, a handover or a rejoin. | `RejoinTest` |
 
 ## Known, and not fixed
 

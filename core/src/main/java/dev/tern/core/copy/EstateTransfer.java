@@ -6,6 +6,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.link.Retry;
 import dev.tern.core.link.ShardMessage.EstatePage;
 import dev.tern.core.link.ShardMessage.FetchEstate;
+import dev.tern.core.shard.JoinedScan;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
@@ -76,8 +77,12 @@ public final class EstateTransfer {
     shard.meta().bindTo(topology);
     shard.afterCommit(
         () ->
-            shard.scan(
-                start, Keys.beyond(Keys.memories()), PAGE_BYTES, it -> reply(asker, request, it)));
+            JoinedScan.run(
+                shard,
+                start,
+                Keys.beyond(Keys.memories()),
+                PAGE_BYTES,
+                it -> reply(asker, request, it)));
   }
 
   public void take(EstatePage page) {

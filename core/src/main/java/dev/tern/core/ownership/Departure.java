@@ -5,6 +5,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.copy.Estate;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Moved;
+import dev.tern.core.shard.JoinedScan;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.store.Store;
@@ -86,7 +87,8 @@ public final class Departure {
    * actors.
    */
   private void moveActors(byte[] from) {
-    shard.scan(
+    JoinedScan.run(
+        shard,
         from,
         Keys.beyond(Keys.images(Keys.Role.HOME)),
         PAGE_BYTES,
@@ -183,11 +185,11 @@ public final class Departure {
   }
 
   private void bequeathRange(byte[] from, byte[] to, Legacy legacy, Runnable nextStep) {
-    gather(
+    JoinedScan.run(
+        shard,
         from,
         to,
         4 * PAGE_BYTES,
-        new ArrayList<>(),
         page ->
             bequeath(
                 page.entries().stream().flatMap(entry -> legacy.of(entry).stream()).toList(),
@@ -195,28 +197,6 @@ public final class Departure {
                 page,
                 next -> bequeathRange(next, to, legacy, nextStep),
                 nextStep));
-  }
-
-  /** A store may give short pages. They are joined, since each costs a trip to the heir. */
-  private void gather(
-      byte[] from, byte[] to, int roomBytes, List<Store.Entry> found, Consumer<Store.Page> then) {
-    shard.scan(
-        from,
-        to,
-        roomBytes,
-        page -> {
-          found.addAll(page.entries());
-          int leftBytes =
-              roomBytes
-                  - page.entries().stream()
-                      .mapToInt(it -> it.key().length + it.value().length)
-                      .sum();
-          if (page.more() && leftBytes > PAGE_BYTES) {
-            gather(Keys.after(found.getLast().key()), to, leftBytes, found, then);
-          } else {
-            then.accept(new Store.Page(found, page.more()));
-          }
-        });
   }
 
   /** Has the heir keep what one page yielded, then goes on to the next page or the next step. */

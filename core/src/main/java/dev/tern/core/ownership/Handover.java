@@ -5,6 +5,7 @@ import dev.tern.core.directory.Location;
 import dev.tern.core.link.Retry;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.sequencer.Sequencer;
+import dev.tern.core.shard.JoinedScan;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Image;
@@ -83,7 +84,8 @@ final class Handover {
   }
 
   private void sendMemories(byte[] from) {
-    shard.scan(
+    JoinedScan.run(
+        shard,
         from,
         Keys.beyond(Keys.memories(id)),
         MEMORY_PAGE_BYTES,

@@ -5,15 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.link.ShardMessage.Bequest;
+import dev.tern.core.link.ShardMessage.EstatePage;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.ReadBehavior;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -137,6 +144,56 @@ final class RejoinTest {
     scenario.cluster.links().remove(noHeir);
     assertThat(scenario.cluster.awaitReady(10_000)).isTrue();
     assertThat(version(settled(connect(again), paid))).isEqualTo(2);
+  }
+
+  @Test
+  void shortPagesOfTheStoreDoNotEachCostATripToOrFromTheHeir() {
+    int keys = 100;
+    for (int i = 0; i < keys; i++) {
+      scenario.call(scenario.inWest, append(2 + i).withIdempotencyKey("key-" + i));
+    }
+    world.runForMs(2000);
+    scenario.cluster.links().setReadBehavior(new ReadBehavior(0, 1));
+    int shard = ActorId.of(MultiProbeType.INSTANCE.id(), "m").shard();
+    List<ShardMessage> sent = new ArrayList<>();
+    scenario
+        .cluster
+        .internet()
+        .onSend(
+            (_, message) -> {
+              if (message instanceof Envelope it && it.shard() == shard) {
+                sent.add(it.body());
+              }
+            });
+    leave(scenario.west, "east");
+    SimClient again = connect(join("west"));
+
+    assertThat(sent).filteredOn(Bequest.class::isInstance).hasSizeBetween(1, keys / 4);
+    assertThat(sent).filteredOn(EstatePage.class::isInstance).hasSizeBetween(1, keys / 4);
+    for (int i = 0; i < keys; i++) {
+      Request repeat = append(2 + i).withIdempotencyKey("key-" + i);
+      assertThat(version(scenario.call(again, repeat).getFirst())).isEqualTo(2 + i);
+    }
+  }
+
+  @Test
+  void aNamesakeWhoseHeirStaysAwayTakesKeysOnceTheOldOnesHaveExpired() {
+    join("north");
+    join("south");
+    leave(scenario.west, "north");
+    scenario
+        .cluster
+        .links()
+        .add((from, to) -> from.region().equals("west") && to.region().equals("north"));
+    SimRegion again = join("west");
+    SimClient client = connect(again);
+    Request keyed = append(2).withIdempotencyKey("new");
+
+    world.runForMs(15 * 60_000);
+    assertThat(settled(client, keyed)).isInstanceOf(Answer.Refused.class);
+    world.runForMs(6 * 60_000);
+    assertThat(again.nodes()).allMatch(SimNode::ready);
+    assertThat(version(settled(client, keyed))).isEqualTo(2);
   }
 
   private List<Answer> loseWithItsClient(Request update) {
