@@ -16,8 +16,9 @@ public final class Operation {
   private int attempts;
   private boolean byTask;
   private boolean named;
-  private boolean copyAnswered;
   private boolean attemptFailed;
+  private long toldVersion;
+  private boolean copyWasBehind;
   private int stream;
 
   public Operation(Subject subject, Intent intent, String region, long startNanos) {
@@ -89,13 +90,19 @@ public final class Operation {
     stream = number;
   }
 
-  /** Whether some attempt was given confirmed state, which its client may have passed over. */
-  public boolean copyAnswered() {
-    return copyAnswered;
+  /** Notes the highest version of the actor that the client had been told when this began. */
+  public void markTold(long version) {
+    toldVersion = version;
   }
 
-  public void markCopyAnswered() {
-    copyAnswered = true;
+  /** Notes that an attempt was given confirmed state. */
+  public void markServed(long version) {
+    copyWasBehind = version < toldVersion;
+  }
+
+  /** Whether the last state that an attempt was given is older than its client had been told. */
+  public boolean copyWasBehind() {
+    return copyWasBehind;
   }
 
   /** Whether some attempt was refused, in doubt or unanswered, whatever its client then heard. */

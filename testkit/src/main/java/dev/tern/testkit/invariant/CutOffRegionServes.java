@@ -32,7 +32,7 @@ final class CutOffRegionServes implements Invariant {
         if (operation.startNanos() > usedSinceNanos.getOrDefault(operation.region(), Long.MAX_VALUE)
             && healthy(operation, heard, history)) {
           require(
-              served(heard.answer()) || passedOver(operation),
+              served(heard.answer()) || passedOver(operation, heard),
               "%s found its region healthy",
               operation);
         }
@@ -45,9 +45,14 @@ final class CutOffRegionServes implements Invariant {
     }
   }
 
-  /** The region served the confirmed view, but its client had been told of a later version. */
-  private static boolean passedOver(Operation operation) {
-    return operation.intent().equals(new Intent.Read(View.CONFIRMED)) && operation.copyAnswered();
+  /**
+   * The region served the confirmed view, but this very client had been told of a later version,
+   * and so refuses it. No tentative read or update is excused.
+   */
+  private static boolean passedOver(Operation operation, Heard heard) {
+    return operation.intent().equals(new Intent.Read(View.CONFIRMED))
+        && operation.copyWasBehind()
+        && heard.answer() instanceof Answer.Refused;
   }
 
   private static boolean isLocal(Intent intent) {

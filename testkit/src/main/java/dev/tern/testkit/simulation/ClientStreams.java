@@ -5,7 +5,10 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.caller.UpdateStream;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.history.Operation;
+import dev.tern.testkit.history.Subject;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class ClientStreams {
   private record Numbered(int number, @Nullable UpdateStream socket) {}
 
+  private record Told(int stream, Subject subject) {}
+
   private final IdentityHashMap<SimClient, Numbered> byClient = new IdentityHashMap<>();
+  private final Map<Told, Long> highestVersions = new HashMap<>();
 
   void call(SimClient client, Operation operation, Request request, Consumer<Answer> listener) {
     int next = byClient.size() + 1;
@@ -21,10 +27,19 @@ final class ClientStreams {
         byClient.computeIfAbsent(
             client, _ -> new Numbered(next, next % 2 == 0 ? client.caller().newStream() : null));
     operation.markStream(stream.number());
+    Told told = new Told(stream.number(), operation.subject());
+    operation.markTold(highestVersions.getOrDefault(told, 0L));
+    Consumer<Answer> noting =
+        answer -> {
+          if (answer instanceof Answer.Confirmed it) {
+            highestVersions.merge(told, it.version(), Math::max);
+          }
+          listener.accept(answer);
+        };
     if (stream.socket() == null) {
-      client.caller().call(request, listener);
+      client.caller().call(request, noting);
     } else {
-      client.caller().call(request, stream.socket(), listener);
+      client.caller().call(request, stream.socket(), noting);
     }
   }
 }

@@ -190,8 +190,8 @@ final class Recorder {
     Operation operation = byRequest.get(request);
     if (operation != null) {
       operation.countAttempt();
-      if (answer instanceof Answer.Confirmed) {
-        operation.markCopyAnswered();
+      if (answer instanceof Answer.Confirmed it) {
+        operation.markServed(it.version());
       }
       if (answer == null || answer instanceof Answer.Refused || answer instanceof Answer.InDoubt) {
         operation.markAttemptFailed();

@@ -182,6 +182,13 @@ final class InvariantTest {
   }
 
   @Test
+  void aRefusedViewIsExcusedOnlyIfItIsTheConfirmedOneAndItsClientKnewBetter() {
+    assertThat(brokenByRefusing(View.CONFIRMED, 2, 1)).isEqualTo("nothing");
+    assertThat(brokenByRefusing(View.CONFIRMED, 2, 2)).isEqualTo("CutOffRegionServes");
+    assertThat(brokenByRefusing(View.TENTATIVE, 2, 1)).isEqualTo("CutOffRegionServes");
+  }
+
+  @Test
   void aWatchThatSkipsValuesButEndsAtTheLatestIsSound() {
     assertThat(brokenByWatching(tentative(0, 1, 1L), confirmed(1L, 2L))).isEqualTo("nothing");
   }
@@ -206,6 +213,15 @@ final class InvariantTest {
     assertThat(brokenByWatching()).isEqualTo("WatchesAdvance");
     assertThat(brokenByWatching(confirmed(1L))).isEqualTo("WatchesAdvance");
     assertThat(brokenByWatching(tentative(1, 2, 1L, 2L))).isEqualTo("WatchesAdvance");
+  }
+
+  private String brokenByRefusing(View view, long toldVersion, long servedVersion) {
+    call("west", new Intent.Read(view), new Heard(0, REFUSED, null));
+    operations.getLast().markTold(toldVersion);
+    operations.getLast().markServed(servedVersion);
+    String broken = broken(1L, 2L);
+    operations.removeLast();
+    return broken;
   }
 
   private String brokenByWatching(Heard... values) {
