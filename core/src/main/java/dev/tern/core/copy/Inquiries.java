@@ -64,6 +64,11 @@ record Inquiries(
       attempt.answerAfterCommit(standing);
     } else if (standing != null) {
       saves.then(() -> attempt.answer(standing));
+    } else if (call.named() && shard.sealed()) {
+      // The heir may have the keys already, and would not know to reject a repeat of this one.
+      attempt.refuse(
+          Answer.Cause.REGION_LEAVING,
+          "this region is leaving, and only its heir can decide this receipt; ask there once it has left");
     } else if (shard.backlog() instanceof Answer.Refused refusal) {
       attempt.answer(refusal);
     } else if (!call.named() && !numbered.admits(call.client())) {

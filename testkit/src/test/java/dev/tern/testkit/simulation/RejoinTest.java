@@ -127,6 +127,19 @@ final class RejoinTest {
   }
 
   @Test
+  void aRegionThatHasLeftDoesNotCallAKeyLostThatItsHeirHasSinceApplied() {
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    SimClient asker = connect(scenario.west);
+    scenario.west.nodes().getFirst().requestLeave("east");
+    assertThat(world.runUntil(() -> scenario.west.is(Standing.LEFT), 60_000)).isTrue();
+
+    assertThat(version(settled(scenario.inEast, keyed))).isEqualTo(2);
+    assertThat(scenario.inquire(asker, lost)).isInstanceOf(Answer.Refused.class);
+    assertThat(version(scenario.inquire(scenario.inEast, lost))).isEqualTo(2);
+  }
+
+  @Test
   void aNamesakeThatCannotReachTheHeirTakesNoKeyAndIsNotReady() {
     join("north");
     join("south");
