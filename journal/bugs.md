@@ -133,6 +133,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading the heir's code | An heir dropped the era of the keys that it adopted. If the actor had ever been restored, a repeat of a confirmed update was in doubt, with the advice to submit it under a new key. | The era is kept. | `RestoredOutcomesTest` |
 | reading the lulls | A confirmed update was called **lost** once its record had expired. Its first host had answered and died, the next had applied its repeat at an earlier time on the clock, and the receipt then seemed to date from the lull that followed. | A lull counts only for receipts later than any that an earlier epoch can have issued. | `ReceiptRecordTest` |
 | asking a region that had left | It called a keyed update **lost** that its heir had applied, or would apply if it were repeated. The heir already had its keys, and never heard of that verdict. | A sealed shard leaves that verdict to the heir. | `RejoinTest` |
+| the same, of an heir that was cut off | It called a keyed update lost, not knowing that the name had joined again. The new region gave up waiting for the keys, and **applied** the repeat minutes later. | An heir reads the directory before it gives that verdict. | `RejoinTest` |
 | [the store's seeds](store-simulator.md) | An operator's word to accept a loss stayed in force for 30 s, so **a second loss in that time was accepted silently**. | The word is spent once the replica has caught up under a leader. | `StoreRegressionTest` |
 | the same | A replica that was running, but cut off, when a loss was accepted could win a later term with the log that had been given up. **Writes confirmed since the loss were lost.** | A replica that meets a term from after a loss passes the guard again. | `StoreRegressionTest` |
 | the same | Two disks came back from before their group had moved, and called back the node that it had left. With its empty replica they **served the old state**. | A node that knows the group to be elsewhere holds out for 30 s, in which the true member speaks. If that one stays away for longer, the loss goes unnoticed. | `StoreRegressionTest` |

@@ -21,6 +21,7 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.sight.Dossier;
 import dev.tern.core.state.Image;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,8 +104,9 @@ public final class Copy extends Activation {
   }
 
   /** Answers for a named update of which the region that issued the receipt left no trace. */
-  public void inquireInherited(Attempt attempt, UpdateReceipt receipt, boolean wouldBeKept) {
-    inquiries().answerNamed(attempt, receipt, () -> wouldBeKept);
+  public void inquireInherited(
+      Attempt attempt, UpdateReceipt receipt, BooleanSupplier wouldBeKept) {
+    inquiries().answerNamed(attempt, receipt, wouldBeKept);
   }
 
   private Inquiries inquiries() {

@@ -22,7 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,11 @@ public final class Estate {
       new Answer.Invalid(
           Answer.Flaw.NOT_FOUND,
           "the region that issued this receipt has joined again, and now answers for it; ask a node there");
+
+  private static final Answer UNSURE_OF_NAMESAKE =
+      new Answer.Refused(
+          Answer.Cause.REGION_UNREACHABLE,
+          "the region that issued this receipt has left, and may have joined again; try again");
 
   private Estate() {}
 
@@ -154,7 +161,7 @@ public final class Estate {
    *     had it been journaled. Its key is this region's now, so the copy here has the last word.
    */
   public static void inquire(
-      Shard shard, Attempt attempt, UpdateReceipt receipt, Consumer<Boolean> untraced) {
+      Shard shard, Attempt attempt, UpdateReceipt receipt, Consumer<BooleanSupplier> untraced) {
     shard.site().stats().add(Stats.Event.RECEIPT_INHERITED);
     Cluster cluster = shard.site().cluster();
     ActorId actor = receipt.actor();
@@ -219,7 +226,7 @@ public final class Estate {
       Attempt attempt,
       UpdateReceipt receipt,
       List<@Nullable Memory> found,
-      Consumer<Boolean> untraced) {
+      Consumer<BooleanSupplier> untraced) {
     Cluster cluster = shard.site().cluster();
     Topology topology = cluster.topology();
     // A backup may have caught an estate half bequeathed.
@@ -234,11 +241,39 @@ public final class Estate {
       attempt.answerAfterCommit(numberedOutcome(receipt, found, leftAtS));
     } else if (found.getFirst() instanceof Memory own) {
       attempt.answerAfterCommit(own.answer());
-    } else if (topology.successor(topology.latestIncarnation(receipt.region()))
-        != cluster.region()) {
-      attempt.answer(ASK_NAMESAKE);
     } else {
-      untraced.accept(leftAtS != null && recent(receipt.issuedAtS(), leftAtS));
+      boolean wouldBeKept = leftAtS != null && recent(receipt.issuedAtS(), leftAtS);
+      passOnUntraced(shard, attempt, receipt.region(), wouldBeKept, untraced);
+    }
+  }
+
+  /**
+   * Only the region that a repeat would go to may call a key lost. An heir's own topology cannot
+   * tell it that this is still so, and a namesake does not wait for it for ever.
+   */
+  private static void passOnUntraced(
+      Shard shard,
+      Attempt attempt,
+      int issuer,
+      boolean wouldBeKept,
+      Consumer<BooleanSupplier> untraced) {
+    Cluster cluster = shard.site().cluster();
+    Predicate<Topology> decidesHere =
+        it -> it.successor(it.latestIncarnation(issuer)) == cluster.region();
+    // A namesake may fetch the keys while the copy is being loaded.
+    Runnable pass =
+        () -> untraced.accept(() -> wouldBeKept && decidesHere.test(cluster.topology()));
+    if (!decidesHere.test(cluster.topology())) {
+      attempt.answer(ASK_NAMESAKE);
+    } else if (!wouldBeKept || cluster.topology().latestIncarnation(issuer) == cluster.region()) {
+      pass.run();
+    } else {
+      shard
+          .site()
+          .regionCheck()
+          .verify(
+              decidesHere,
+              sure -> shard.run(sure ? pass : () -> attempt.answer(UNSURE_OF_NAMESAKE)));
     }
   }
 

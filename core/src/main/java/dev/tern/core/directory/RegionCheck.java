@@ -5,16 +5,17 @@ import dev.tern.core.port.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
- * Finds out for certain that a region has never joined. A host's own topology cannot tell that, for
+ * Finds out for certain that a region has not joined. A host's own topology cannot tell that, for
  * it may be old. All the questions of a short while share one linearizable read of the directory.
  */
 public final class RegionCheck {
   /** Any caller can make up such keys, and the directory serves the whole cluster. */
   private static final long PAUSE_MS = 250;
 
-  private record Question(int region, Consumer<Boolean> then) {}
+  private record Question(Predicate<Topology> claim, Consumer<Boolean> then) {}
 
   private final Loop loop;
   private final Directory directory;
@@ -31,7 +32,12 @@ public final class RegionCheck {
    * the directory did not say.
    */
   public void neverJoined(int region, Consumer<Boolean> then) {
-    waiting.add(new Question(region, then));
+    verify(latest -> latest.lacks(region), then);
+  }
+
+  /** The same, for any claim about the topology. */
+  public void verify(Predicate<Topology> claim, Consumer<Boolean> then) {
+    waiting.add(new Question(claim, then));
     if (!busy) {
       ask();
     }
@@ -50,7 +56,7 @@ public final class RegionCheck {
   private void answer(List<Question> asked, Result<Topology> latest) {
     loop.scheduleMs(PAUSE_MS, this::ask);
     for (Question it : asked) {
-      it.then().accept(latest instanceof Result.Ok<Topology> ok && ok.value().lacks(it.region()));
+      it.then().accept(latest instanceof Result.Ok<Topology> ok && it.claim().test(ok.value()));
     }
   }
 }

@@ -140,6 +140,25 @@ final class RejoinTest {
   }
 
   @Test
+  void anHeirThatIsCutOffDoesNotCallAKeyLostThatANamesakeWillSoonTake() {
+    SimClient inNorth = connect(join("north"));
+    join("south");
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "north");
+    scenario
+        .cluster
+        .links()
+        .add((from, to) -> from.region().equals("north") != to.region().equals("north"));
+    SimClient again = connect(join("west"));
+    world.runForMs(12 * 60_000);
+
+    assertThat(scenario.inquire(inNorth, lost)).isInstanceOf(Answer.Refused.class);
+    world.runForMs(9 * 60_000);
+    assertThat(version(settled(again, keyed))).isEqualTo(2);
+  }
+
+  @Test
   void aNamesakeThatCannotReachTheHeirTakesNoKeyAndIsNotReady() {
     join("north");
     join("south");
