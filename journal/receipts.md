@@ -34,7 +34,10 @@ at the cost of a byte. An unanswered attempt under a numbered id stays bound to 
 The price is that a region which joins again needs its heir before it is ready.
 
 A keyed update that was never journaled leaves nothing to inherit. Only one region may then call it lost, or another could apply its
-repeat. That is the heir until the name has a new bearer, and that bearer afterwards.
+repeat. That is the region itself until its shard is sealed, then the heir until the name has a new bearer, and that bearer afterwards.
+We at first let a sealed shard go on giving that verdict, and let the heir go by its own topology. Both could reject a key that another
+region applied. So a sealed shard now refuses the question, and the heir first reads the directory. A new region that gives up on its heir
+after 20 minutes has then outwaited every such verdict.
 
 ## When absence does prove something
 
@@ -45,6 +48,10 @@ Our first repair kept the order, let the clock vouch for only 17 of the 20 minut
 had left. That was not enough, and three of 1,500 seeds showed it. A shard's new owner began the bequest again, renewed the clock, and was
 deleted before it had renewed the rest. Now the leaver first reads the heir's clock, and sends its own last, dated with that reading. No repeat
 can make it younger than any piece. Without a young clock a record still answers, and anything else is "expired".
+
+A receipt's time is never far ahead of the clock that was last saved, so after a long lull a fresh receipt looks old. A shard therefore remembers its
+lulls, and counts a receipt from one as issued at its end. But a crash sets the clock back, so a receipt of the epoch before can bear the same time, and its
+key may have been repeated and confirmed before the lull. Such a receipt gets no allowance.
 
 ## The seeds
 
