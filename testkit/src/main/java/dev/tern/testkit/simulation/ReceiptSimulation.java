@@ -131,6 +131,9 @@ public final class ReceiptSimulation {
       List<SimProcess> doomed = nodes.stream().map(SimNode::process).toList();
       cutFor(200, (from, to) -> doomed.contains(from) && to.role() == SimProcess.Role.STORE);
       within(100, () -> nodes.forEach(it -> nemesis.takeDown(it, 100, SimNode::crash)));
+      if (world.chance(0.7)) {
+        world.after(100 * World.MS, () -> replaceOnceServed(client, nodes, world.millis() + 4000));
+      }
     } else if (kind == 1) {
       // Its region is cut off and restarts, just as a verdict has come or at any time.
       Runnable strike =
@@ -153,6 +156,15 @@ public final class ReceiptSimulation {
     workload.burst(client);
     if (kind == 3 || world.chance(0.4)) {
       within(kind == 3 ? 300 : 3000, () -> workload.replace(client));
+    }
+  }
+
+  /** Has a client close as soon as its hosts are back, and so before it asks what they lost. */
+  private void replaceOnceServed(SimClient client, List<SimNode> hosts, long untilMs) {
+    if (hosts.stream().allMatch(SimNode::ready)) {
+      workload.replace(client);
+    } else if (world.millis() < untilMs) {
+      world.after(5 * World.MS, () -> replaceOnceServed(client, hosts, untilMs));
     }
   }
 
