@@ -3,15 +3,20 @@ package dev.tern.simulator.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Address;
+import dev.tern.core.port.Network;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.simulator.store.StoreEpisodes.Episode;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
+import dev.tern.store.raft.identity.StampedNetwork;
 import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.StoreMessage.Layout;
 import dev.tern.testkit.simulation.Report;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +29,7 @@ import org.junit.jupiter.api.Test;
 /** What the store's seeds have found, each played on purpose, under a few different timings. */
 final class StoreRegressionTest {
   private static final int TIMINGS = 10;
+  private static final String RETIRED = "store: a replica was retired";
 
   @Test
   void anOperatorsWordDoesNotCoverASecondLoss() {
@@ -300,6 +306,36 @@ final class StoreRegressionTest {
           newcomer.start();
 
           episodes.operator.heal();
+        });
+  }
+
+  @Test
+  void aMemberThatHearsFromItsLeaderIsNotRetiredByPlansFromBeforeItJoined() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine leader = leaderOfFirstGroup(cluster);
+          StoreMachine member = followers(cluster, leader).getFirst();
+          Address leaderAt = leader.self.address();
+          List<Address> before = List.of(leaderAt);
+          Plan late = new Plan(new GroupView(0, 1, leaderAt, before), true, before, null);
+          SimProcess relay =
+              new SimProcess(cluster.world, leaderAt.region(), "relay", SimProcess.Role.NODE);
+          Network network =
+              cluster.internet.bind(relay, new Address(leaderAt.region(), "relay", 7000, 0));
+          cluster.world.runForMs(10_000);
+          long retired = cluster.world.counters().getOrDefault(RETIRED, 0L);
+
+          leader.ask(
+              node -> {
+                Network stamped = new StampedNetwork(network, node.identity()::store, _ -> {});
+                for (int version = 1; version <= 8; version++) {
+                  stamped.peer(member.self.address()).send(new Layout(version, List.of(late)));
+                }
+              });
+          cluster.world.runForMs(500);
+
+          assertThat(cluster.world.counters().getOrDefault(RETIRED, 0L)).isEqualTo(retired);
         });
   }
 

@@ -325,7 +325,8 @@ public final class Holdings implements ReplicaOwner {
     if (mayCarryOut(plan)) {
       group.carryOut(plan, loop.millis());
     }
-    boolean unwanted = !plan.includes(self) && !group.replica().leads();
+    // Plans are seconds old. A leader speaks only to members, and to those it is about to add.
+    boolean unwanted = !plan.includes(self) && group.replica().leader() == null;
     // A replica that lost its disk knows only whom it was told to ask, and they may all have left.
     boolean astray =
         group.replica().health().phase() == Health.Phase.ASKING
