@@ -79,12 +79,24 @@ sealed interface Inode extends BasicFileAttributes {
     /** What the disk is sure to hold, or null if that is all of it. */
     private byte @Nullable [] synced;
 
+    /** Where a sector begins that the disk will not give back until it is written, or -1. */
+    private int badSectorAt = -1;
+
     @Override
     public long size() {
       return bytes.length;
     }
 
+    void spoilSector(int at) {
+      badSectorAt = at - at % SECTOR_BYTES;
+    }
+
+    boolean touchesBadSector(long at, int length) {
+      return badSectorAt >= 0 && at < badSectorAt + SECTOR_BYTES && at + length > badSectorAt;
+    }
+
     void write(int at, ByteBuffer source) {
+      badSectorAt = touchesBadSector(at, source.remaining()) ? -1 : badSectorAt;
       resize(Math.max(bytes.length, at + source.remaining()));
       source.get(bytes, at, source.remaining());
     }

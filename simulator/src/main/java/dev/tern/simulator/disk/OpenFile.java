@@ -41,6 +41,9 @@ final class OpenFile extends FileChannel {
       return -1;
     }
     int length = (int) Math.min(target.remaining(), size() - at);
+    if (file().touchesBadSector(at, length)) {
+      throw new IOException("Input/output error");
+    }
     target.put(file().bytes, (int) at, length);
     return length;
   }

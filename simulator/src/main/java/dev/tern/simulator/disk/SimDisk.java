@@ -103,6 +103,11 @@ public final class SimDisk {
     Objects.requireNonNull(inodes().get(path), path).flip(bit);
   }
 
+  /** Makes every read of the sector that holds a byte fail, until that sector is written. */
+  public void spoilSector(String path, int at) {
+    Objects.requireNonNull(inodes().get(path), path).spoilSector(at);
+  }
+
   private Map<String, Inode.File> inodes() {
     Map<String, Inode.File> files = new TreeMap<>();
     collect("", root, files);

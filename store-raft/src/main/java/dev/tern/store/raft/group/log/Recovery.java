@@ -69,6 +69,10 @@ final class Recovery {
       // Even an empty segment shows that the one before it was complete.
       Position before = new Position(i < to ? 0 : end.term(), suspect.firstIndex - 1);
       seen = seen.max(before).max(suspect.last()).max(beyondDamage.get(i));
+      if (suspect.isUnreadable()) {
+        // What could not be read may be entries, and is not known to be a torn write.
+        seen = seen.max(new Position(Math.max(end.term(), 1), end.index() + 1));
+      }
     }
     if (!end.reaches(seen)) {
       Path aside = quarantine.admit(seen);

@@ -37,6 +37,7 @@ final class Segment implements Closeable {
   final long firstIndex;
   private final int salt;
   private volatile FileChannel file;
+  private volatile boolean unreadable;
 
   /** Where each frame starts, and then where the last one ends. */
   private int[] offsets = new int[256];
@@ -171,9 +172,12 @@ final class Segment implements Closeable {
         got = file.read(bytes, from);
       } catch (ClosedChannelException e) {
         throw e;
-      } catch (IOException unreadable) {
+      } catch (IOException e) {
         // What the disk will not give is damage, and the frames around it are still of use.
-        UncachedFile.readBlocks(file, from, bytes.array(), bytes.position(), bytes.remaining());
+        if (!UncachedFile.readBlocks(
+            file, from, bytes.array(), bytes.position(), bytes.remaining())) {
+          unreadable = true;
+        }
         bytes.position(bytes.limit());
       }
     }
@@ -253,6 +257,11 @@ final class Segment implements Closeable {
 
   synchronized long nextIndex() {
     return firstIndex + count;
+  }
+
+  /** Whether the disk has refused to give some block of the file. */
+  boolean isUnreadable() {
+    return unreadable;
   }
 
   synchronized int usedBytes() {

@@ -88,8 +88,9 @@ public final class UncachedFile implements Closeable {
     return bytes;
   }
 
-  /** Reads block by block, and leaves zeros for each that fails. */
-  public static void readBlocks(FileChannel file, long from, byte[] into, int at, int length) {
+  /** Reads block by block, and leaves zeros for each that fails. Returns whether none did. */
+  public static boolean readBlocks(FileChannel file, long from, byte[] into, int at, int length) {
+    boolean whole = true;
     for (int done = 0; done < length; done += BLOCK_BYTES) {
       int blockBytes = Math.min(BLOCK_BYTES, length - done);
       ByteBuffer block = ByteBuffer.wrap(into, at + done, blockBytes).slice();
@@ -100,8 +101,10 @@ public final class UncachedFile implements Closeable {
         }
       } catch (IOException unreadable) {
         Arrays.fill(into, at + done, at + done + blockBytes, (byte) 0);
+        whole = false;
       }
     }
+    return whole;
   }
 
   private boolean readWhole(ByteBuffer chunk, long from, int wanted) {
