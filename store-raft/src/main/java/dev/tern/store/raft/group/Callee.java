@@ -66,8 +66,7 @@ final class Callee {
       unclaimedBytes -= entry.getDataLen();
     }
     if (disk.snapshot() instanceof Snapshot snapshot
-        && request.getPrevLogIndex() < snapshot.position().index()
-        && request.getPrevLogIndex() < disk.log.getFirstLogIndex()) {
+        && request.getPrevLogIndex() < snapshot.position().index()) {
       request = after(snapshot.position(), request);
     }
     if (request.getEntriesCount() > 0 && wire.nowMs() < nextCommitMs) {
@@ -86,11 +85,15 @@ final class Callee {
   /**
    * The part of a request that follows a snapshot. What the snapshot holds is committed, so it
    * matches the leader's log. JRaft would refuse an entry that it no longer has, and the leader
-   * would then search backwards for ever.
+   * would then search backwards for ever. A request that plainly does not match is left as it is.
    */
   private static AppendEntriesRequest after(Position snapshot, AppendEntriesRequest request) {
     List<EntryMeta> entries = request.getEntriesList();
     int covered = (int) Math.min(entries.size(), snapshot.index() - request.getPrevLogIndex());
+    long term = covered == 0 ? request.getPrevLogTerm() : entries.get(covered - 1).getTerm();
+    if (term > snapshot.term()) {
+      return request;
+    }
     long coveredBytes = entries.stream().limit(covered).mapToLong(EntryMeta::getDataLen).sum();
     return request.toBuilder()
         .setPrevLogIndex(snapshot.index())

@@ -206,6 +206,29 @@ class JRaftInternalsTest {
   }
 
   @Test
+  void aFollowerRefusesToMatchAnEntryThatOnlyItsSnapshotHolds() {
+    bare.start(3).lead();
+    for (int snapshots = 0; snapshots < 2; snapshots++) {
+      bare.commit();
+      assertThat(bare.snapshot().isOk()).isTrue();
+    }
+    long last = bare.node.getLastLogIndex();
+
+    assertThat(send(2, last - 1, 0, ByteString.EMPTY).join())
+        .matches(reply -> !((AppendEntriesResponse) reply).getSuccess());
+    assertThat(send(2, last, 0, ByteString.EMPTY).join())
+        .matches(reply -> ((AppendEntriesResponse) reply).getSuccess());
+  }
+
+  @Test
+  void aTermBeginsWithAnEntryThatTheMachineIsNotGiven() {
+    bare.start(3).lead();
+
+    assertThat(bare.node.getLastAppliedLogIndex()).isEqualTo(1);
+    assertThat(bare.applied).isEmpty();
+  }
+
+  @Test
   void aMachineThatThrowsFailsTheNode() {
     bare.start(3).lead();
     bare.applyThrows = true;
@@ -319,12 +342,16 @@ class JRaftInternalsTest {
 
   /** As a leader of term 1, sends one entry, or a heartbeat if there is no data. */
   private CompletableFuture<Message> send(long after, long committed, ByteString data) {
+    return send(1, after, committed, data);
+  }
+
+  private CompletableFuture<Message> send(long term, long after, long committed, ByteString data) {
     AppendEntriesRequest.Builder request =
         AppendEntriesRequest.newBuilder()
             .setGroupId("another name")
             .setServerId(peer(1).toString())
             .setPeerId(peer(0).toString())
-            .setTerm(1)
+            .setTerm(term)
             .setPrevLogTerm(Math.min(after, 1))
             .setPrevLogIndex(after)
             .setCommittedIndex(committed);
