@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,11 @@ final class Applier extends StateMachineAdapter {
   private long machineIndex;
   private volatile long appliedIndex;
   private volatile long leaderTerm;
+  private volatile long begunIndex;
+
+  /** The first entry since the term or the members last changed. Either leaves a gap in indexes. */
+  private volatile long unbrokenFromIndex;
+
   private volatile @Nullable Snapshot written;
 
   /**
@@ -69,6 +75,10 @@ final class Applier extends StateMachineAdapter {
       for (; entries.hasNext(); entries.next()) {
         index = entries.getIndex();
         term = entries.getTerm();
+        if (index != begunIndex + 1) {
+          unbrokenFromIndex = index;
+        }
+        begunIndex = index;
         Check.that(
             index > machineIndex || !(entries.done() instanceof Proposal),
             "a new entry has the index of one that the machine already holds");
@@ -101,6 +111,8 @@ final class Applier extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    long index = writer.getCurrentMeta().getLastIncludedIndex();
+    boolean replaying = index < machineIndex;
     wire.background()
         .execute(
             () -> {
@@ -110,11 +122,14 @@ final class Applier extends StateMachineAdapter {
                 written =
                     Snapshot.save(
                         disk.machine,
+                        () -> reachIndex(index, replaying),
                         writer,
                         folder,
                         disk.snapshot(),
                         disk.repair,
                         wire.background());
+              } catch (CancellationException e) {
+                status = new Status(RaftError.EBUSY, "%s", e.getMessage());
               } catch (IOException | RuntimeException e) {
                 if (e instanceof Corrupt
                     || e instanceof Check.Failed
@@ -126,6 +141,15 @@ final class Applier extends StateMachineAdapter {
               }
               done.run(status);
             });
+  }
+
+  /** See {@link Snapshot#reachIndex}. A snapshot that cannot keep to that is taken again later. */
+  private long reachIndex(long snapshotIndex, boolean replaying) {
+    long reached = Math.max(snapshotIndex, begunIndex);
+    if (replaying || unbrokenFromIndex > snapshotIndex + 1) {
+      throw new CancellationException("the leader or the members may have changed meanwhile");
+    }
+    return reached;
   }
 
   @Override

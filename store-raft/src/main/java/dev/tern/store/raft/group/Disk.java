@@ -69,6 +69,12 @@ final class Disk {
       log.close();
       throw e;
     }
+    try {
+      advanceSnapshot();
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
   }
 
   /** The furthest that the log or the snapshot in a replica's folder reached. It only reads. */
@@ -135,6 +141,7 @@ final class Disk {
       opened.close();
       reached = reached.max(new Position(end().term(), appliedIndex));
     }
+    LOG.warn("Rebuilding the machine of group {}", settings.name());
     // Until the log has those entries again, the machine may be all that is left of them.
     if (!end().reaches(reached)
         && Files.exists(machineFolder)
@@ -150,6 +157,33 @@ final class Disk {
       Folders.delete(Files.move(machineFolder, doomed));
     }
     return opener.open(Folders.create(machineFolder));
+  }
+
+  /**
+   * A snapshot's machine may hold entries that the log lacks. They are committed, so the disk then
+   * ends with them. Otherwise, after an accepted loss, their indexes could go to new entries, which
+   * this machine alone would skip.
+   */
+  private void advanceSnapshot() throws IOException {
+    if (!(snapshot instanceof Snapshot saved) || holdsSince(saved, saved.reachIndex())) {
+      return;
+    }
+    Path folder = Snapshot.folder(snapshots, saved.position().index());
+    repair.verify(folder);
+    machine.load(Snapshot.machineFiles(folder));
+    long index = machine.appliedIndex();
+    if (!holdsSince(saved, index)) {
+      LOG.info("The snapshot of group {} is ahead of its log, at {}", settings.name(), index);
+      snapshot = saved.advanceTo(index, snapshots, repair);
+      if (!log.reset(index + 1)) {
+        throw new IOException("the log in " + logFolder + " could not be emptied; check the disk");
+      }
+    }
+  }
+
+  private boolean holdsSince(Snapshot saved, long index) {
+    Position at = saved.position();
+    return index <= at.index() || log.holds(new Position(at.term(), index));
   }
 
   @Nullable Snapshot snapshot() {

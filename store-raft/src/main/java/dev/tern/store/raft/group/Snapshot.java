@@ -23,11 +23,13 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +38,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param checksums of the machine's files, by name
  * @param bytes their size together
+ * @param reachIndex the machine is saved while entries are applied, so it may hold those up to this
+ *     one too. They are all of the snapshot's term, and none changes the members.
  */
-record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
+record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes, long reachIndex) {
   private static final String PREFIX = "snapshot_";
   private static final String MANIFEST = "manifest";
   private static final String LISTING = "__raft_snapshot_meta";
@@ -89,9 +93,14 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
     return newest;
   }
 
-  /** Has the machine write a snapshot, and makes it durable. */
+  /**
+   * Has the machine write a snapshot, and makes it durable.
+   *
+   * @param reachIndex asked as soon as the machine has written
+   */
   static Snapshot save(
       Machine machine,
+      LongSupplier reachIndex,
       SnapshotWriter writer,
       Path folder,
       @Nullable Snapshot previous,
@@ -100,6 +109,7 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
       throws IOException {
     repair.keepOnly(previous);
     machine.save(machineFiles(folder));
+    long reached = reachIndex.getAsLong();
     Map<String, Integer> checksums = new HashMap<>();
     long bytes = 0;
     for (Path file : Folders.list(machineFiles(folder))) {
@@ -118,10 +128,8 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
       writer.addFile(FILES + "/" + name);
     }
     Folders.sync(machineFiles(folder));
-    Snapshot snapshot = new Snapshot(writer.getCurrentMeta(), checksums, bytes);
-    byte[] manifest = Sealed.write(new Output(), snapshot::write).toBytes();
-    Folders.sync(Files.write(manifest(folder), manifest));
-    repair.protectManifest(snapshot, manifest);
+    Snapshot snapshot = new Snapshot(writer.getCurrentMeta(), checksums, bytes, reached);
+    snapshot.writeManifest(folder, repair);
     writer.addFile(MANIFEST);
     if (previous != null) {
       Path oldFiles = machineFiles(folder.resolveSibling(PREFIX + previous.position().index()));
@@ -132,6 +140,35 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
               .toList());
     }
     return snapshot;
+  }
+
+  /**
+   * Durably makes a snapshot of the same files, at the later entry that they have turned out to end
+   * with. JRaft deletes this one when it starts, and its own folder for unfinished ones too.
+   */
+  Snapshot advanceTo(long index, Path snapshots, SnapshotRepair repair) throws IOException {
+    Snapshot later =
+        new Snapshot(meta.toBuilder().setLastIncludedIndex(index).build(), checksums, bytes, index);
+    Path staged = snapshots.resolve("temp");
+    Folders.delete(staged);
+    Path files = Files.createDirectories(machineFiles(staged));
+    for (String name : checksums.keySet()) {
+      Path file = machineFiles(folder(snapshots, position().index())).resolve(name);
+      Files.createLink(files.resolve(name), file);
+    }
+    Folders.sync(files);
+    later.writeManifest(staged, repair);
+    later.writeListing(staged);
+    Folders.sync(staged);
+    Files.move(staged, folder(snapshots, index), StandardCopyOption.ATOMIC_MOVE);
+    Folders.sync(snapshots);
+    return later;
+  }
+
+  private void writeManifest(Path folder, SnapshotRepair repair) throws IOException {
+    byte[] manifest = Sealed.write(new Output(), this::write).toBytes();
+    Folders.sync(Files.write(manifest(folder), manifest));
+    repair.protectManifest(this, manifest);
   }
 
   /** A file hard-linked into both snapshots need not be read again. */
@@ -146,7 +183,7 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
   private void write(Output out) {
     out.writeBytes(meta.toByteArray()).writeVarLong(checksums.size());
     checksums.forEach((name, checksum) -> out.writeString(name).writeInt(checksum));
-    out.writeVarLong(bytes);
+    out.writeVarLong(bytes).writeVarLong(reachIndex);
   }
 
   /** A manifest, or null if it is damaged. */
@@ -158,7 +195,7 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes) {
       for (int left = in.readCount(); left > 0; left--) {
         checksums.put(in.readString(), in.readInt());
       }
-      return new Snapshot(meta, checksums, in.readVarLong());
+      return new Snapshot(meta, checksums, in.readVarLong(), in.readVarLong());
     } catch (Malformed | InvalidProtocolBufferException e) {
       return null;
     }

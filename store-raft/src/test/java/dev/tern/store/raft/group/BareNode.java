@@ -206,7 +206,8 @@ final class BareNode implements AutoCloseable {
         Machine machine =
             new Ledger(Files.createDirectories(folder.resolve("machine")), () -> false);
         SnapshotRepair repair = new SnapshotRepair(folder, new DiskCounters());
-        saved = Snapshot.save(machine, writer, Path.of(writer.getPath()), null, repair, background);
+        Path target = Path.of(writer.getPath());
+        saved = Snapshot.save(machine, () -> 0, writer, target, null, repair, background);
       } catch (IOException e) {
         throw new AssertionError(e);
       }

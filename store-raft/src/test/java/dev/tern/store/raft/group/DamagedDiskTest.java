@@ -6,10 +6,13 @@ import dev.tern.store.raft.group.LocalGroup.Node;
 import dev.tern.store.raft.group.log.Folders;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -114,6 +117,93 @@ class DamagedDiskTest {
     group.assertWaits("damaged");
 
     assertThat(contents(node(0).folder.path().resolve("damaged"))).contains(state);
+  }
+
+  @Test
+  void entriesThatOnlyASnapshotsTablesHoldAreNotWrittenOver() throws IOException {
+    group.tuning = settings -> settings.withSnapshotLogBytes(64 << 10);
+    Node leader = group.start();
+    Node keeper = group.others(leader).getFirst();
+    Node laggard = group.others(leader).getLast();
+    CompletableFuture<Void> resume = beginSnapshot(keeper);
+    group.assertNothingLost(group.nodes);
+    group.isolate(laggard);
+    group.write(50, List.of(leader, keeper));
+    group.assertNothingLost(List.of(leader, keeper));
+    resume.complete(null);
+    group.await(() -> hasSnapshot(keeper));
+    group.cutPower();
+    Folders.delete(keeper.folder.path().resolve("machine"));
+    for (Path file : Folders.list(keeper.folder.path().resolve("log"))) {
+      if (file.toString().endsWith(".log")) {
+        Files.write(file, new byte[7]);
+      }
+    }
+    leader.folder.wipe();
+
+    group.nodes.forEach(Node::start);
+    group.await(
+        () -> {
+          group.nodes.forEach(node -> node.tell(replica -> replica.acceptLoss(1000)));
+          return group.nodes.stream().allMatch(node -> node.replica.caughtUp());
+        });
+
+    group.write(100);
+    group.await(() -> group.nodes.stream().map(it -> it.ledger.numbers()).distinct().count() == 1);
+    group.assertNothingLost(group.nodes);
+  }
+
+  @Test
+  void aSnapshotWhoseTablesHaveRunIntoAnotherTermIsNotKept() {
+    group.tuning = settings -> settings.withSnapshotLogBytes(64 << 10);
+    Node leader = group.start();
+    Node keeper = group.others(leader).getFirst();
+    CompletableFuture<Void> resume = beginSnapshot(keeper);
+    CompletableFuture<Boolean> firstWasKept = new CompletableFuture<>();
+    keeper.ledger.beforeSave = () -> firstWasKept.complete(hasSnapshot(keeper));
+    leader.stop();
+    group.assertNothingLost(group.others(leader));
+
+    resume.complete(null);
+
+    group.await(
+        () -> {
+          group.write(20, group.others(leader));
+          return firstWasKept.isDone();
+        });
+    assertThat(firstWasKept).isCompletedWithValue(false);
+    group.await(() -> hasSnapshot(keeper));
+  }
+
+  @Test
+  void aFollowerCatchesUpThoughItsLeaderLooksForItBeforeItsSnapshot() throws IOException {
+    Node leader = group.start();
+    Node follower = group.others(leader).getFirst();
+    follower.stop();
+    group.tuning = settings -> settings.withSnapshotLogBytes(4 << 10);
+    follower.start();
+    // The follower takes entries and saves them, and its leader hears nothing of that.
+    group.await(
+        () -> {
+          group.heal();
+          group.assertNothingLost(group.nodes);
+          Await.ms(200);
+          long heardIndex = follower.ledger.appliedIndex();
+          group.cut(follower, leader);
+          for (int round = 0; round < 4; round++) {
+            group.write(50);
+            Await.ms(25);
+          }
+          Await.ms(500);
+          return snapshotIndex(follower) > heardIndex + 1;
+        });
+    follower.stop();
+    Folders.delete(follower.folder.path().resolve("log"));
+    group.heal();
+
+    follower.start();
+
+    group.assertNothingLost(group.nodes);
   }
 
   @Test
@@ -232,6 +322,35 @@ class DamagedDiskTest {
       Await.ms(100);
     }
     Await.ms(500);
+  }
+
+  /** Writes until a node begins its first snapshot, which then waits for the result. */
+  private CompletableFuture<Void> beginSnapshot(Node node) {
+    CompletableFuture<Void> begun = new CompletableFuture<>();
+    CompletableFuture<Void> resume = new CompletableFuture<>();
+    node.ledger.beforeSave =
+        () -> {
+          begun.complete(null);
+          resume.orTimeout(60, TimeUnit.SECONDS).join();
+        };
+    group.await(
+        () -> {
+          group.write(20);
+          return begun.isDone();
+        });
+    return resume;
+  }
+
+  private static boolean hasSnapshot(Node node) {
+    return snapshotIndex(node) > 0;
+  }
+
+  private static long snapshotIndex(Node node) {
+    try {
+      return Snapshot.newestIndex(node.folder.path().resolve("snapshots"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Damages the machine, and two blocks of one stripe of the snapshot. */

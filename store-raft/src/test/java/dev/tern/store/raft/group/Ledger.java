@@ -28,6 +28,9 @@ final class Ledger implements Machine {
   /** Whether a bit of the next snapshot flips as soon as it is written. */
   volatile boolean nextSaveRots;
 
+  /** Runs once a snapshot has its index, while entries are still applied. */
+  volatile Runnable beforeSave = () -> {};
+
   /** Files that stand for tables which are in no snapshot yet. */
   final List<Path> tables = new CopyOnWriteArrayList<>();
 
@@ -71,7 +74,8 @@ final class Ledger implements Machine {
   }
 
   @Override
-  public synchronized void save(Path target) throws IOException {
+  public void save(Path target) throws IOException {
+    beforeSave.run();
     if (savesFail) {
       throw new IOException("a background error");
     }
