@@ -58,6 +58,16 @@ We went through every deletion, and four could take a last copy.
   synced once a second and when it closes, with no fsync. Entries from the last second before a crash, or the last half minute before a
   power cut, can still be mistaken if they also rot.
 
+## Tables that are ahead of their snapshot
+
+JRaft gives a snapshot its index first, and the tables are saved afterwards, while entries go on being applied. A replica that loads them skips the entries that
+they already hold. That is sound only while those indexes cannot go to other entries, and after an accepted loss they can. A test showed two replicas
+with different states at the same index.
+
+To stop applying during the save would hold up every commit for a fold. To stop the replica that would skip is safe, but it may have the only copy. So a replica
+that opens with such a snapshot, and a log that lacks those entries, moves the snapshot up to the last of them. They were committed, so it then counts
+as having them, and they are not even lost. For that it must know their term and members. So a snapshot during which either changed is thrown away, and taken again 5 s later.
+
 ## A disk that takes no writes
 
 The guard needs from each member only its term and the end of its log. A replica that cannot open says what it last knew, or what it can read, as

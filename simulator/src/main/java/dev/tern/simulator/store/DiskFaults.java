@@ -10,8 +10,6 @@ import java.util.TreeMap;
 
 /** What can happen to a machine's disk. */
 final class DiskFaults {
-  private static final int LAST_BATCH_BYTES = 400;
-
   private final StoreCluster cluster;
   private final World world;
   private final Map<StoreMachine, List<SimDisk>> copies = new HashMap<>();
@@ -44,26 +42,9 @@ final class DiskFaults {
 
   /** Flips a bit or a few, in any files. */
   void damage(StoreMachine machine) {
-    damage(machine, 0);
-  }
-
-  /**
-   * Spares the end of each log file. Damage to a log's last batch looks like a write that a crash
-   * tore, so on a majority of disks it is a loss that nothing can notice.
-   */
-  void damageBeforeTheEnd(StoreMachine machine) {
-    damage(machine, LAST_BATCH_BYTES);
-  }
-
-  private void damage(StoreMachine machine, int sparedLogBytes) {
     note(machine, "came back damaged");
     Map<String, Integer> targets = new TreeMap<>();
-    machine
-        .disk
-        .files()
-        .forEach(
-            (path, file) ->
-                targets.put(path, usedBytes(file) - (path.endsWith(".log") ? sparedLogBytes : 0)));
+    machine.disk.files().forEach((path, file) -> targets.put(path, usedBytes(file)));
     targets.values().removeIf(bytes -> bytes <= 0);
     for (int left = world.random().nextInt(1, 5); left > 0 && !targets.isEmpty(); left--) {
       String path = cluster.any(List.copyOf(targets.keySet()));

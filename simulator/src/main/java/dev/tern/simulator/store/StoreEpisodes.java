@@ -369,7 +369,7 @@ final class StoreEpisodes {
     List<StoreMachine> order = cluster.shuffled();
     order.forEach(machine -> machine.halt(false));
     disks.empty(order.getFirst());
-    order.subList(1, order.size()).forEach(disks::damageBeforeTheEnd);
+    order.subList(1, order.size()).forEach(disks::damage);
     long destroyedNanos = world.nanos();
     Set<Long> left = cluster.writesOnDisks();
     cluster.quiet = false;

@@ -5,6 +5,8 @@
  * <p>Invariants: a disk takes an identity once, and says so only when that is durable. An identity
  * is made only at an operator's command, and names the disks that may found its groups, so no disk
  * that was emptied later can found them again. No message passes between two identities.
+ *
+ * <p>A check refuses a second identity, at the line that would take it.
  */
 @NullMarked
 package dev.tern.store.raft.identity;

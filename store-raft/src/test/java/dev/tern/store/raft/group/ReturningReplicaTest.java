@@ -3,6 +3,7 @@ package dev.tern.store.raft.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.store.raft.group.LocalGroup.Node;
+import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -164,8 +165,8 @@ class ReturningReplicaTest {
       hurt(group, victim, () -> Files.write(victim.folder.firstSegment(), new byte[7]));
       hurt(group, victim, () -> Files.write(folder.resolve("ballot"), new byte[3]));
       hurt(group, victim, () -> Folder.flipBit(folder.resolve("machine/ledger"), 20));
+      Path marker = folder.resolve("snapshots");
       for (String file : List.of("manifest", "__raft_snapshot_meta", "machine/ledger")) {
-        Path marker = folder.resolve("snapshots");
         group.await(
             () -> {
               group.write(100);
@@ -177,6 +178,22 @@ class ReturningReplicaTest {
             () -> {
               Folder.flipBit(victim.folder.snapshot().resolve(file), 20);
               Folder.flipBit(folder.resolve("machine/ledger"), 20);
+            });
+      }
+      // Those were mended from its own parity. Without that, only the others can help.
+      for (String file : List.of("manifest", "machine/ledger")) {
+        hurt(
+            group,
+            victim,
+            () -> {
+              Folders.delete(folder.resolve("parity"));
+              Folder.flipBit(victim.folder.snapshot().resolve(file), 20);
+              Folder.flipBit(folder.resolve("machine/ledger"), 20);
+            });
+        group.await(
+            () -> {
+              group.write(100);
+              return marker.toFile().list((_, name) -> name.startsWith("snapshot_")).length > 0;
             });
       }
       Ledger suspect = victim.ledger;
