@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +68,10 @@ final class SnapshotRepair {
     try {
       return Snapshot.read(folder);
     } catch (Corrupt damage) {
+      if (Snapshot.newestIndex(Objects.requireNonNull(folder.getParent()))
+          > Snapshot.indexOf(folder)) {
+        throw damage; // It has been replaced, and JRaft may be deleting it.
+      }
       Path manifest = Snapshot.manifest(folder);
       for (Path source : new Path[] {manifest, manifestCopy(Snapshot.indexOf(folder))}) {
         byte[] bytes = Files.exists(source) ? UncachedFile.readAll(source) : new byte[0];

@@ -1,6 +1,7 @@
 package dev.tern.store.raft.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.store.raft.group.LocalGroup.Node;
 import dev.tern.store.raft.group.log.Folders;
@@ -307,6 +308,20 @@ class DamagedDiskTest {
           return group.nodes.stream().allMatch(node -> disk(node).scrubPasses() >= 30);
         });
     assertThat(group.nodes).allMatch(node -> disk(node).repairs() + disk(node).failures() == 0);
+  }
+
+  @Test
+  void aSnapshotThatIsBeingDeletedIsNotMended() throws IOException {
+    fillSnapshots(false);
+    group.cutPower();
+    Path replaced = node(0).folder.snapshot();
+    Files.createDirectory(replaced.resolveSibling("snapshot_" + (Snapshot.indexOf(replaced) + 1)));
+    Files.delete(replaced.resolve("__raft_snapshot_meta"));
+    SnapshotRepair repair = new SnapshotRepair(node(0).folder.path(), new DiskCounters());
+
+    assertThatThrownBy(() -> repair.read(replaced)).isInstanceOf(Corrupt.class);
+
+    assertThat(replaced.resolve("__raft_snapshot_meta")).doesNotExist();
   }
 
   /**
