@@ -40,12 +40,18 @@ final class DiskFaults {
     machine.disk = new SimDisk();
   }
 
-  /** Flips a bit or a few, in any files. */
+  /** Flips a bit or a few, in any files, and sometimes one at the start of each file of a log. */
   void damage(StoreMachine machine) {
     note(machine, "came back damaged");
     Map<String, Integer> targets = new TreeMap<>();
     machine.disk.files().forEach((path, file) -> targets.put(path, usedBytes(file)));
     targets.values().removeIf(bytes -> bytes <= 0);
+    if (world.chance(0.3)) {
+      note(machine, "had all of its logs cut short");
+      targets.keySet().stream()
+          .filter(it -> it.endsWith(".log"))
+          .forEach(it -> machine.disk.flip(it, 0));
+    }
     for (int left = world.random().nextInt(1, 5); left > 0 && !targets.isEmpty(); left--) {
       String path = cluster.any(List.copyOf(targets.keySet()));
       int bit = world.random().nextInt(8 * targets.get(path));

@@ -15,8 +15,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class StoreSimulationTest {
   private static final int SEEDS = 500;
 
-  /** About one seed in a thousand reaches this. */
-  private static final String RAREST = "store: a replica that knew no member was reopened";
+  /** A few seeds in a thousand reach these, or fewer. */
+  private static final List<String> RAREST =
+      List.of(
+          "store: a replica that knew no member was reopened",
+          "store: a snapshot was ahead of its log");
 
   /** Beside the branches that the store logs, and the episodes and faults themselves. */
   private static final List<String> RARE =
@@ -61,7 +64,8 @@ final class StoreSimulationTest {
     assertThat(campaign.seedsReaching().keySet())
         .filteredOn(name -> campaign.seedsReaching().get(name) > 0)
         .containsAll(RARE)
-        .containsAll(StoreLog.BRANCHES.values().stream().filter(it -> !it.equals(RAREST)).toList())
+        .containsAll(
+            StoreLog.BRANCHES.values().stream().filter(it -> !RAREST.contains(it)).toList())
         .containsAll(Stream.of(Episode.values()).map(it -> "store episode: " + it).toList())
         .containsAll(
             Stream.of(StoreNemesis.Kind.values()).map(it -> "store fault: " + it).toList());
