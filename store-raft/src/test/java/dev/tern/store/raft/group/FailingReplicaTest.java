@@ -69,6 +69,8 @@ class FailingReplicaTest {
     leader.start();
     group.assertNothingLost(group.nodes);
     group.isolate(third);
+    // It may have taken over, and a leader that is cut off takes a while to notice.
+    group.await(() -> !third.leads());
     group.assertNothingLost(List.of(leader, failing));
     fill();
     leader.vanish();
