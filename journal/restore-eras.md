@@ -33,11 +33,8 @@ the reason. To tell exactly, a copy would need the version at which each of its 
 stored with every copy, and a task would need that for each actor that it called. We did not build it. The price is that a
 repeat which spans a restore is in doubt even if the backup held the update, or if the task touched only survivors.
 
-One case stays open. A task's log goes back with the task's own actor, and the ids of its updates come from a random number
-in that log. A repeat after such a restore is therefore a new task, and surviving actors apply its updates again, as they do
-a letter that is sent again. Seeds 15, 26 and many more showed it as soon as they ran tasks. Ids drawn from the key alone would
-mend it, but would let a key that is reused much later meet its predecessor's outcomes. The operator's guide says so, and the
-seeds do not repeat a task whose own actor may have gone back.
+A task's log also goes back with the task's own actor. A repeat was then a new task, and surviving actors applied its updates again.
+Seeds 15, 26 and many more showed it as soon as they ran tasks. [Such a repeat is now in doubt](tasks.md#a-log-that-a-restore-took-away).
 
 ## Names in a new cluster
 

@@ -61,11 +61,29 @@ runs at once, and the code is told its result before it is confirmed, since what
 The commit of the outcome stays. Without it, a deposed host could confirm one ending while its successor, told the last answers in another order, went on to other updates.
 So a task is still about half as slow again as it was, and in the run above it missed the bench's 99% where the old code met it. The second pair's builds also differ by other changes to `core`.
 
+## A log that a restore took away
+
+The ids of a keyed task's updates hang on its seed, so that a key which is used again after it was forgotten starts a whole new task. But a restore
+takes the log back with its actor. The repeat drew a new seed, surviving actors applied its updates again, and it was confirmed. Six of the first 40 recovery seeds failed
+once they repeated such tasks. These options were reasoned through, and the last was built.
+
+| option | why not |
+| --- | --- |
+| Take the ids from the task's id alone | The restored actor tells the repeat other things, so another call could go under an old id and be confirmed. |
+| The same, and have callees compare the arguments | A repeat may call another actor or mint another key. An update of a multi-instance actor had its id in the lost region, so nobody knows it. |
+| Take the seed from the task's id too | Whoever chose the key could foretell the task's dice and minted keys, and the first objection stands. |
+| **Run no task that may be a repeat, until none can come** | Chosen. |
+
+Each shard notes when it takes part in a restore. For the 15 minutes in which a repeat is the same call, a missing log proves nothing of an actor in a restored era.
+Any key may have been used before, so a keyed task is in doubt, and that includes new ones. A task with no key can be repeated only by its own caller, which now says
+in each attempt whether an earlier one may have been applied. So those run at once. A task that another task calls counts as keyed.
+
+Two gaps remain. A first attempt that a paused host holds from before the loss until after the restore does not say that it is a repeat, although its retry may have run.
+And a region that joins a restored cluster in its first 15 minutes does not hold back an actor that was in no backup and moves there.
+
 ## What is left
 
 - An update of a multi-instance actor has an id in one region. If the task's actor moves while such an update is unanswered, the retry
   cannot repeat it, and says so. At first a mere login could cause that, so a move now waits up to a second for such a task to end.
 - A result of blocking work that is not a number, text or bytes has no encoding. The work is done again, and the fingerprint judges what follows.
-- The ids of a keyed task's updates hang on its seed, so that a key which is used again after it was forgotten starts a whole new task. The price is paid if the
-  task's own region is lost and restored: the log is gone, and a repeat applies its updates again at the actors that survived.
 - The records stay for 20 minutes, even when a Java client has taken the answer.

@@ -36,6 +36,7 @@ public sealed interface CallMessage extends Message {
    *     did.
    * @param position null unless this is an update of a multi-instance actor that has an order to
    *     keep
+   * @param repeated whether this caller made an earlier attempt that may have been applied
    */
   record Call(
       long ticket,
@@ -49,12 +50,14 @@ public sealed interface CallMessage extends Message {
       byte[] arguments,
       @Nullable Trace trace,
       int region,
-      @Nullable StreamPosition position)
+      @Nullable StreamPosition position,
+      boolean repeated)
       implements CallMessage {
     private static final View[] VIEWS = View.values();
     private static final int MOVE_HERE = 1;
     private static final int TRACED = 2;
     private static final int ORDERED = 4;
+    private static final int REPEATED = 8;
 
     /** A call that is not traced, for any region, with no order to keep. */
     public Call(
@@ -67,31 +70,33 @@ public sealed interface CallMessage extends Message {
         long ifVersion,
         boolean moveHere,
         byte[] arguments) {
-      this(ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, null, 0, null);
+      this(
+          ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, null, 0, null,
+          false);
     }
 
     public Call withTrace(Trace other) {
       return new Call(
           ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, other, region,
-          position);
+          position, repeated);
     }
 
     public Call withTicket(long other) {
       return new Call(
           other, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
-          position);
+          position, repeated);
     }
 
     public Call withId(CallId other) {
       return new Call(
           ticket, actor, method, other, floor, view, ifVersion, moveHere, arguments, trace, region,
-          position);
+          position, repeated);
     }
 
     public Call withPosition(StreamPosition other) {
       return new Call(
           ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
-          other);
+          other, repeated);
     }
 
     public static Call readFields(Input in) {
@@ -103,7 +108,7 @@ public sealed interface CallMessage extends Message {
       View view = in.readEnum(VIEWS);
       long ifVersion = in.readVarLong() - 1;
       int flags = in.readByte();
-      if ((flags & ~(MOVE_HERE | TRACED | ORDERED)) != 0) {
+      if ((flags & ~(MOVE_HERE | TRACED | ORDERED | REPEATED)) != 0) {
         throw new Malformed("a call has unknown flags");
       }
       return new Call(
@@ -118,7 +123,8 @@ public sealed interface CallMessage extends Message {
           in.readBytes(),
           (flags & TRACED) == 0 ? null : Trace.read(in),
           in.readVarInt(),
-          (flags & ORDERED) == 0 ? null : StreamPosition.read(in));
+          (flags & ORDERED) == 0 ? null : StreamPosition.read(in),
+          (flags & REPEATED) != 0);
     }
 
     public void writeFields(Output out) {
@@ -130,7 +136,8 @@ public sealed interface CallMessage extends Message {
       int flags =
           (moveHere ? MOVE_HERE : 0)
               | (trace == null ? 0 : TRACED)
-              | (position == null ? 0 : ORDERED);
+              | (position == null ? 0 : ORDERED)
+              | (repeated ? REPEATED : 0);
       out.writeVarLong(ifVersion + 1).writeByte(flags).writeBytes(arguments);
       if (trace != null) {
         trace.write(out);

@@ -64,7 +64,8 @@ class Submission extends Exchange {
         it.arguments(),
         it.trace(),
         region,
-        place == null ? null : place.sending(region));
+        place == null ? null : place.sending(region),
+        doubtful);
   }
 
   @Override

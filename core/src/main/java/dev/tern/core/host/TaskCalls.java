@@ -123,7 +123,8 @@ final class TaskCalls implements TaskContext {
     CallId id =
         request.idempotencyKey() != null
             ? CallId.named(request.idempotencyKey())
-            : childId(callee, toCopy);
+            : childId(
+                callee, toCopy || (!multi && request.method().kind() == ActorMethod.Kind.TASK));
     TaskCall update =
         number(
             toCopy || (multi && !id.named()) ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
@@ -154,11 +155,12 @@ final class TaskCalls implements TaskContext {
 
   /**
    * A tentative update may outlive the task, and so must not depend on the floor of the task's
-   * caller.
+   * caller. Another task must know that it may be a repeat, whichever run sends it. So both of
+   * these have {@code named} ids.
    */
-  private CallId childId(ActorId callee, boolean mayBeTentative) {
+  private CallId childId(ActorId callee, boolean named) {
     CallId id = log.childId(updatesByCallee.merge(callee, 1, Integer::sum));
-    return new CallId(id.named() || mayBeTentative, id.client(), id.sequence());
+    return new CallId(id.named() || named, id.client(), id.sequence());
   }
 
   /** Null for a call that needs the host's door, to be traced or found too large. */

@@ -18,5 +18,11 @@ final class TaskDoubts {
           "the task is part done, and cannot safely repeat an update that it sent from another"
               + " region or over 16 minutes ago; look at the actors that it calls");
 
+  static final Answer FORGOTTEN =
+      new Answer.InDoubt(
+          "this attempt made no call, because the task's actor was restored in the last 15 minutes"
+              + " and may have forgotten an earlier one; if the call is new, make it later or with"
+              + " no idempotency key, and otherwise look at the actors that it calls");
+
   private TaskDoubts() {}
 }

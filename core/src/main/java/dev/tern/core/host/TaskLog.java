@@ -12,6 +12,7 @@ import dev.tern.core.caller.Caller;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.Site;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.shard.TaskStorage;
@@ -155,7 +156,7 @@ final class TaskLog {
         stepId(length),
         memory -> {
           if (memory == null) {
-            then.accept(null);
+            then.accept(length == 0 ? doubtOfFirstRun() : null);
             return;
           }
           Answer found = answerFrom(memory);
@@ -171,6 +172,20 @@ final class TaskLog {
             then.accept(found);
           }
         });
+  }
+
+  /**
+   * Null if a task that has no log has never run. Otherwise its updates may stand at actors that
+   * survived a restore, and a new run could not be made to send the same ones under the same ids.
+   */
+  private @Nullable Answer doubtOfFirstRun() {
+    if ((!call.id().named() && !call.repeated()) || !storage.mayLackRecords()) {
+      return null;
+    }
+    // Otherwise each failover of an idle shard would start the wait again.
+    shard.meta().saveClockIfAheadS(ShardClock.SLACK_S);
+    shard.site().stats().add(Stats.Event.TASK_MAYBE_FORGOTTEN);
+    return TaskDoubts.FORGOTTEN;
   }
 
   private boolean keep(CallId id, Answer value) {

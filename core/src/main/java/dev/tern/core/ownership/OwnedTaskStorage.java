@@ -32,6 +32,11 @@ final class OwnedTaskStorage implements TaskStorage {
   }
 
   @Override
+  public boolean mayLackRecords() {
+    return shard.meta().restoredLately(home.location().era());
+  }
+
+  @Override
   public boolean keep(CallId id, Memory record) {
     if (!home.houses(resident)) {
       return false;

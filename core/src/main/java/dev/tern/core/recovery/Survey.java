@@ -43,7 +43,7 @@ final class Survey extends Session {
   }
 
   void start(Consumer<Finding> answer) {
-    shard.meta().bindTo(topology());
+    shard.meta().joinRestore(topology());
     shard.afterCommit(() -> turn(0, answer));
   }
 

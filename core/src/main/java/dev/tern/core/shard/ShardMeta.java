@@ -29,6 +29,7 @@ public final class ShardMeta {
    * @param estateFetched whether it has the outcomes of its region's previous incarnation
    * @param epochStartS the clock at the start of the last epoch that wrote anything
    * @param lulls the long ones that ended within the time that outcomes are kept, oldest first
+   * @param restoreWindow opened by the latest restore that the shard took part in
    */
   record Stored(
       long clockS,
@@ -37,8 +38,10 @@ public final class ShardMeta {
       long topologyVersion,
       boolean estateFetched,
       long epochStartS,
-      List<Lull> lulls) {
-    static final Stored FRESH = new Stored(1, false, 0, 0, false, 0, List.of());
+      List<Lull> lulls,
+      RestoreWindow restoreWindow) {
+    static final Stored FRESH =
+        new Stored(1, false, 0, 0, false, 0, List.of(), RestoreWindow.UNKNOWN);
 
     static Stored read(Input in) {
       return new Stored(
@@ -48,7 +51,8 @@ public final class ShardMeta {
           in.readVarLong(),
           in.readBoolean(),
           in.readVarLong(),
-          in.readList(it -> new Lull(it.readVarLong(), it.readVarLong())));
+          in.readList(it -> new Lull(it.readVarLong(), it.readVarLong())),
+          RestoreWindow.read(in));
     }
 
     byte[] toBytes() {
@@ -60,6 +64,7 @@ public final class ShardMeta {
           .writeBoolean(estateFetched)
           .writeVarLong(epochStartS)
           .writeList(lulls, (it, to) -> to.writeVarLong(it.lastReceiptS()).writeVarLong(it.toS()))
+          .writeRaw(restoreWindow.toBytes())
           .toBytes();
     }
   }
@@ -93,6 +98,21 @@ public final class ShardMeta {
     save(stored.hasMemories(), stored.heir(), topology.version());
   }
 
+  /**
+   * As {@link #bindTo}, for a topology in which an attempt at a restore has begun. A new cluster
+   * cannot tell an actor that its backups lack from a new one, so there all count as restored.
+   */
+  public void joinRestore(Topology topology) {
+    int era = topology.awaitsDirectory() ? 0 : topology.era();
+    RestoreWindow window = stored.restoreWindow().reopened(era, clock.nowS());
+    save(stored.hasMemories(), heir(), topology.version(), stored.estateFetched(), window);
+  }
+
+  /** Whether an actor of this era may have lost the record of a call that can still be repeated. */
+  public boolean restoredLately(int era) {
+    return stored.restoreWindow().covers(era, clock.nowS());
+  }
+
   public boolean aheadOf(Topology topology) {
     return stored.topologyVersion() > topology.version();
   }
@@ -102,7 +122,7 @@ public final class ShardMeta {
   }
 
   public void markEstateFetched() {
-    save(stored.hasMemories(), heir(), stored.topologyVersion(), true);
+    save(stored.hasMemories(), heir(), stored.topologyVersion(), true, stored.restoreWindow());
   }
 
   /**
@@ -141,7 +161,7 @@ public final class ShardMeta {
   }
 
   private void save(boolean hasMemories, int heir, long topologyVersion) {
-    save(hasMemories, heir, topologyVersion, stored.estateFetched());
+    save(hasMemories, heir, topologyVersion, stored.estateFetched(), stored.restoreWindow());
   }
 
   private List<Lull> lullsUntil(long nowS) {
@@ -156,11 +176,23 @@ public final class ShardMeta {
     return List.copyOf(lulls);
   }
 
-  private void save(boolean hasMemories, int heir, long topologyVersion, boolean estateFetched) {
+  private void save(
+      boolean hasMemories,
+      int heir,
+      long topologyVersion,
+      boolean estateFetched,
+      RestoreWindow window) {
     long nowS = clock.nowS();
     Stored next =
         new Stored(
-            nowS, hasMemories, heir, topologyVersion, estateFetched, epochStartS, lullsUntil(nowS));
+            nowS,
+            hasMemories,
+            heir,
+            topologyVersion,
+            estateFetched,
+            epochStartS,
+            lullsUntil(nowS),
+            window);
     stored = next;
     shard.put(Keys.META, next.toBytes());
     shard.afterCommit(() -> clock.confirmed(next.clockS()));

@@ -10,6 +10,9 @@ public interface TaskStorage {
   /** Finds a record, which may be unconfirmed. */
   void recall(CallId id, Consumer<@Nullable Memory> then);
 
+  /** Whether a restore may have taken away the records of a task that can still be repeated. */
+  boolean mayLackRecords();
+
   /** Adds a record to the open batch, or returns false if the actor has moved away. */
   boolean keep(CallId id, Memory record);
 
@@ -29,6 +32,11 @@ public interface TaskStorage {
       @Override
       public void recall(CallId id, Consumer<@Nullable Memory> then) {
         shard.memories().recall(Keys.memory(actor, region, id), then);
+      }
+
+      @Override
+      public boolean mayLackRecords() {
+        return false;
       }
 
       @Override

@@ -53,15 +53,7 @@ final class RecoveryWorkload {
   record Repeatable(TrackedActor actor, long tag, CallId id, SimClient client) {}
 
   /** A task that appends three tags in a row, one to each of its actors. */
-  private record RelayTask(
-      List<TrackedActor> actors, long firstTag, SimClient client, long beganMs) {
-    /**
-     * If its own actor has gone back since, so may its log have, and a repeat would be a new task.
-     */
-    boolean remembered() {
-      return actors.getFirst().rollbacks.stream().allMatch(it -> it.restoredMs < beganMs);
-    }
-  }
+  private record RelayTask(List<TrackedActor> actors, long firstTag) {}
 
   private final World world;
   private final Supplier<SimDeployment> deployment;
@@ -126,7 +118,7 @@ final class RecoveryWorkload {
     if (world.chance(0.06)) {
       startTask(actor, client);
     } else if (!tasks.isEmpty() && world.chance(0.04)) {
-      runTask(pick(tasks), Source.TASK_REPEAT);
+      runTask(pick(tasks), client, Source.TASK_REPEAT);
     } else if (world.chance(0.15)) {
       read(actor, client, actor.multi && world.chance(0.7) ? View.CONFIRMED : View.LATEST);
     } else if (!earlier.isEmpty() && world.chance(0.15)) {
@@ -186,17 +178,15 @@ final class RecoveryWorkload {
         && !singles.isEmpty()
         && !multis.isEmpty()
         && !deployment.get().lost(client.region())) {
-      tasks.add(
-          new RelayTask(
-              List.of(own, pick(singles), pick(multis)), lastTag + 1, client, world.millis()));
+      tasks.add(new RelayTask(List.of(own, pick(singles), pick(multis)), lastTag + 1));
       lastTag += 3;
-      runTask(tasks.getLast(), Source.UPDATE);
+      runTask(tasks.getLast(), client, Source.UPDATE);
     }
   }
 
-  private void runTask(RelayTask task, Source source) {
-    SimRegion region = task.client().region();
-    if (region.destroyed() || deployment.get().lost(region) || !task.remembered()) {
+  private void runTask(RelayTask task, SimClient client, Source source) {
+    SimRegion region = client.region();
+    if (region.destroyed() || deployment.get().lost(region)) {
       return;
     }
     List<TrackedActor> on = task.actors();
@@ -227,7 +217,7 @@ final class RecoveryWorkload {
             }
           }
         };
-    task.client().caller().call(request, listener);
+    client.caller().call(request, listener);
   }
 
   SentCall read(TrackedActor actor, SimClient client, View view) {

@@ -44,6 +44,7 @@ final class RecoverySimulationTest {
             "recovery: during a restore, JOIN",
             "recovery: during a restore, SECOND_LOSS");
     assertThat(campaign.seedsReaching().get("host: OUTCOME_OUTDATED")).isPositive();
+    assertThat(campaign.seedsReaching().get("host: TASK_MAYBE_FORGOTTEN")).isPositive();
   }
 
   @ParameterizedTest

@@ -14,10 +14,15 @@ final class SimulationTest {
 
   /**
    * Alarms, which no sound run raises, and branches that the probes are too small or too quick to
-   * reach. Only a restore outdates an outcome, so {@code RecoverySimulationTest} asks for that.
+   * reach. Only a restore outdates an outcome or loses a log, so {@code RecoverySimulationTest}
+   * asks for those.
    */
   private static final List<String> UNREACHED =
-      List.of("host: SHARD_CRASHED", "host: CHECKSUM_MISMATCH", "host: OUTCOME_OUTDATED");
+      List.of(
+          "host: SHARD_CRASHED",
+          "host: CHECKSUM_MISMATCH",
+          "host: OUTCOME_OUTDATED",
+          "host: TASK_MAYBE_FORGOTTEN");
 
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {

@@ -185,6 +185,20 @@ final class TaskReplayTest {
     assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-3L, 0L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"14, true", "17, false"})
+  void anUpdateIsRepeatedOnlyWhileItsOutcomeMustBeKnown(long minutes, boolean goesOn) {
+    confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
+    Request payOut = TreasuryRef.Requests.payOutAll("crown", "far").withIdempotencyKey("once");
+    stopHalfWay(payOut);
+    scenario.world.runForMs(minutes * 60_000);
+
+    Answer answer = scenario.call(scenario.inWest, payOut).getFirst();
+
+    assertThat(answer.toString()).contains(goesOn ? "Confirmed" : "over 16 minutes ago");
+    assertThat(balance("far")).isEqualTo(goesOn ? 90 : 0);
+  }
+
   @Test
   void aTaskCannotMakeUpForAnUpdateThatWasAppliedUnheard() {
     Request pay = TreasuryRef.Requests.payOrUndo("crown", "far").withIdempotencyKey("once");

@@ -1,0 +1,133 @@
+package dev.tern.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.SingleProbeRef;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A task's log goes back with its actor, while the actors that it updated do not. */
+final class ForgottenTaskTest {
+  private static final long MINUTE_MS = 60_000;
+
+  private final Drill drill = new Drill(11, "tern", 0, "east", "west", "south");
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void settleTheCalleesInTheEast() {
+    drill.confirm("east", SingleProbeRef.Requests.look("bo"));
+    drill.confirm("east", MultiProbeRef.Requests.append("lobby", 1, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"in the backup", "in no backup", "minted, and in no backup"})
+  void aRepeatMakesNoCallWhereverItsActorGoes(String actor) {
+    String key = actor.startsWith("minted") ? drill.client("west").caller().mintKey() : "ana";
+    if (actor.equals("in the backup")) {
+      drill.confirm("west", SingleProbeRef.Requests.look(key));
+    }
+    BackupFolder backup = drill.backUp(folder, "west");
+    Request task = relay(key, 10).withIdempotencyKey("once");
+    assertConfirmed(drill.call("west", task));
+    loseTheWest();
+    drill.restore("south", backup);
+
+    assertForgotten(drill.call("east", task));
+    drill.region("south").nodes().forEach(SimNode::crash);
+    drill.region("south").nodes().forEach(SimNode::start);
+    drill.world.runForMs(14 * MINUTE_MS);
+    assertForgotten(drill.call("south", task));
+    assertThat(drill.confirm("east", SingleProbeRef.Requests.look(key).withMoveHere())).isEmpty();
+    assertForgotten(drill.call("east", task));
+
+    assertCalleesUpdatedOnce(drill);
+  }
+
+  @Test
+  void norDoesTheOwnRetryOfAPatientClient() {
+    drill.confirm("west", SingleProbeRef.Requests.look("ana"));
+    drill.confirm("east", SingleProbeRef.Requests.look("ana"));
+    drill.confirm("west", SingleProbeRef.Requests.look("bo"));
+    SimClient patient =
+        drill.region("east").connect(CallerSettings.defaults().withRetries(1500, 20, 5000, false));
+    drill.world.runForMs(2000);
+    List<Answer> answers = new ArrayList<>();
+    patient.caller().call(relay("ana", 10), answers::add);
+    while (drill.confirm("east", lookAtLobby()).size() < 2) {
+      drill.world.runForMs(1);
+    }
+    loseTheWest();
+    drill.restore("south");
+
+    assertThat(drill.world.runUntil(() -> !answers.isEmpty(), 3 * MINUTE_MS)).isTrue();
+    assertCalleesUpdatedOnce(drill);
+    assertForgotten(answers);
+  }
+
+  @Test
+  void norOneInANewClusterWhoseBackupsHoldTheUpdatesAndNotTheActor() {
+    Request task = relay("ana", 10).withIdempotencyKey("once");
+    assertConfirmed(drill.call("west", task));
+    BackupFolder backup = drill.backUp(folder, "east");
+    Drill next = new Drill(12, "tern-2", 3, "east", "west");
+    next.restore("east", backup);
+
+    assertForgotten(next.call("west", task));
+
+    assertCalleesUpdatedOnce(next);
+  }
+
+  @Test
+  void aTaskWithNoKeyRunsAtOnceAndOneWithAKeyWhenNoRepeatCanCome() {
+    drill.confirm("west", SingleProbeRef.Requests.look("ana"));
+    loseTheWest();
+    drill.restore("south");
+
+    assertConfirmed(drill.call("south", relay("ana", 10)));
+    drill.world.runForMs(15 * MINUTE_MS);
+    assertConfirmed(drill.call("south", relay("ana", 20).withIdempotencyKey("new")));
+  }
+
+  private void loseTheWest() {
+    drill.region("west").destroy();
+    drill.declareLost("west");
+  }
+
+  private static void assertCalleesUpdatedOnce(Drill in) {
+    assertThat(in.confirm("east", SingleProbeRef.Requests.look("bo"))).containsExactly(11L);
+    assertThat(in.confirm("east", lookAtLobby())).containsExactly(1L, 12L);
+  }
+
+  private static void assertConfirmed(List<Answer> answers) {
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  private static void assertForgotten(List<Answer> answers) {
+    assertThat(answers)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Answer.InDoubt.class, it -> assertThat(it.reason()).contains("may have forgotten"));
+  }
+
+  private static Request lookAtLobby() {
+    return MultiProbeRef.Requests.look("lobby").withView(View.LATEST);
+  }
+
+  private static Request relay(String key, long tag) {
+    return SingleProbeRef.Requests.relay(key, tag, "bo", "lobby");
+  }
+}
