@@ -2,28 +2,29 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.api.Services;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.port.Address;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
-import dev.tern.testkit.effects.DiaryRef;
-import dev.tern.testkit.effects.DiaryType;
-import dev.tern.testkit.effects.Greeter;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.treasury.TreasuryRef;
+import dev.tern.testkit.treasury.TreasuryType;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,20 +49,30 @@ final class RetentionTest {
     assertThat(version(scenario.call(scenario.inWest, once))).isEqualTo(3);
   }
 
+  /** The task's first step is confirmed during the pause, and its host hears of that on waking. */
   @Test
   void aTaskThatWakesAfterItsRetryIsForgottenMakesNoUpdate() {
-    Services services = Services.NONE.with(Greeter.class, new Greeter());
-    scenario.deploy(new Catalog(List.of(DiaryType.INSTANCE), List.of(), services));
-    String key = scenario.inEast.caller().mintKey();
-    Request once = DiaryRef.Requests.lookUp(key, "cy").withIdempotencyKey("once");
-    scenario.inWest.caller().call(once, _ -> {});
-    scenario.world.runUntil(() -> scenario.cluster.count(Stats.Event.TASK) == 1, 1000);
-    scenario.west.nodes().getFirst().process().pause(40 * MINUTE_MS);
-    assertThat(version(scenario.call(scenario.inEast, once))).isEqualTo(1);
+    scenario.deploy(new Catalog(List.of(TreasuryType.INSTANCE)));
+    SimRegion north = scenario.cluster.start(new RegionShape("north", 3, 1, 1, 1 << 20));
+    SimClient client = north.connect(CallerSettings.defaults().withRetries(1500, 8, 100, false));
+    assertThat(scenario.cluster.awaitReady(20_000)).isTrue();
+    scenario.world.runForMs(15_000);
+    SimNode sleeper = north.nodes().getLast();
+    String crown = keyHostedBy(client, sleeper);
+    String payer = keyHostedBy(client, north.nodes().getFirst());
+    scenario.call(client, TreasuryRef.Requests.change(crown, 0));
+    List<Answer> answers = new ArrayList<>();
+    long commits = scenario.cluster.count(Stats.Event.COMMIT);
+    Request once = TreasuryRef.Requests.levy(crown, List.of(payer)).withIdempotencyKey("once");
+    client.caller().call(once, answers::add);
+    scenario.world.runUntil(() -> scenario.cluster.count(Stats.Event.COMMIT) > commits, 1000);
+    sleeper.process().pause(40 * MINUTE_MS);
 
     scenario.world.runForMs(41 * MINUTE_MS);
 
-    assertThat(version(scenario.call(scenario.inEast, DiaryRef.Requests.lines(key)))).isEqualTo(1);
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    assertThat(scenario.cluster.count(Stats.Event.TASK_RESUMED)).isEqualTo(1);
+    assertThat(version(scenario.call(client, TreasuryRef.Requests.balance(payer)))).isEqualTo(1);
   }
 
   @Test
@@ -328,6 +339,18 @@ final class RetentionTest {
   private void assertVerdict(List<Answer> answers, Class<? extends Answer> verdict) {
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, verdict);
     assertThat(scenario.inquire(scenario.inEast, answers)).isExactlyInstanceOf(verdict);
+  }
+
+  private static String keyHostedBy(SimClient client, SimNode node) {
+    return Stream.generate(client.caller()::mintKey)
+        .limit(100)
+        .filter(
+            key ->
+                client.routes().owner(ActorId.of(TreasuryType.INSTANCE.id(), key).shard())
+                        instanceof Address owner
+                    && owner.host().equals(node.name()))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static long version(List<Answer> answers) {
