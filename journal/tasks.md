@@ -61,6 +61,9 @@ runs at once, and the code is told its result before it is confirmed, since what
 The commit of the outcome stays. Without it, a deposed host could confirm one ending while its successor, told the last answers in another order, went on to other updates.
 So a task is still about half as slow again as it was, and in the run above it missed the bench's 99% where the old code met it. The second pair's builds also differ by other changes to `core`.
 
+Nor would it help to skip the step before a first round that depends only on the arguments. In `match_end` that step already shares a commit, and
+without it a retry could not be told that its code has taken another way.
+
 ## A log that a restore took away
 
 The ids of a keyed task's updates hang on its seed, so that a key which is used again after it was forgotten starts a whole new task. But a restore
@@ -86,4 +89,6 @@ And a region that joins a restored cluster in its first 15 minutes does not hold
 - An update of a multi-instance actor has an id in one region. If the task's actor moves while such an update is unanswered, the retry
   cannot repeat it, and says so. At first a mere login could cause that, so a move now waits up to a second for such a task to end.
 - A result of blocking work that is not a number, text or bytes has no encoding. The work is done again, and the fingerprint judges what follows.
+- The limit of 16 minutes is measured on the shard's clock, which stands still while the shard has no owner, and a move gives the log a new term.
+  So it stops most retries that come too late, and not all. Like any call, a task that is repeated after 15 minutes may apply an update again.
 - The records stay for 20 minutes, even when a Java client has taken the answer.
