@@ -58,6 +58,20 @@ final class ForgottenTaskTest {
   }
 
   @Test
+  void norDoesOneWhoseActorStartsAfreshAtTheHeirOfALeavingHeir() {
+    Request task = relay(drill.client("west").caller().mintKey(), 10).withIdempotencyKey("once");
+    assertConfirmed(drill.call("west", task));
+    loseTheWest();
+    drill.restore("south");
+    drill.region("south").nodes().getFirst().requestLeave("east");
+    drill.world.runForMs(500);
+
+    assertForgotten(drill.call("south", task));
+
+    assertCalleesUpdatedOnce(drill);
+  }
+
+  @Test
   void norDoesTheOwnRetryOfAPatientClient() {
     drill.confirm("west", SingleProbeRef.Requests.look("ana"));
     drill.confirm("east", SingleProbeRef.Requests.look("ana"));
@@ -86,6 +100,10 @@ final class ForgottenTaskTest {
     Drill next = new Drill(12, "tern-2", 3, "east", "west");
     next.restore("east", backup);
 
+    next.rejoin("north");
+
+    assertForgotten(next.call("north", task));
+    next.confirm("west", SingleProbeRef.Requests.look("ana").withMoveHere());
     assertForgotten(next.call("west", task));
 
     assertCalleesUpdatedOnce(next);

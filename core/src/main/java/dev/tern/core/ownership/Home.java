@@ -177,10 +177,15 @@ public final class Home extends Activation {
 
   /**
    * Creates an actor in the stead of a leaving region. It skips to the second generation, so that
-   * the news replaces every hint that names the leaver.
+   * the news replaces every hint that names the leaver. An orphan goes further, to the latest era.
    */
   void createForLeaver() {
-    if (standing == Standing.POINTER && location.generation() == 1) {
+    if (standing != Standing.POINTER || location.generation() != 1) {
+      return;
+    }
+    if (site.cluster().topology().passesLoss(location.region())) {
+      create(true);
+    } else {
       settle(new Location(ownRegion(), 2));
       write(Image.NO_BYTES, null);
       search.found();

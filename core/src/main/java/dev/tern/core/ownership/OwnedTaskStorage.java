@@ -1,6 +1,7 @@
 package dev.tern.core.ownership;
 
 import dev.tern.core.CallId;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
@@ -33,7 +34,15 @@ final class OwnedTaskStorage implements TaskStorage {
 
   @Override
   public boolean mayLackRecords() {
-    return shard.meta().restoredLately(home.location().era());
+    int era = home.location().era();
+    // A restored cluster cannot tell a new name from one that its backups lacked.
+    if (home.id().birthRegion() == 0
+        && shard.site().cluster().topology().region(Topology.FIRST_REGION)
+            instanceof Topology.Region first
+        && first.former()) {
+      era = Math.max(era, first.restore().era());
+    }
+    return shard.meta().restoredLately(era);
   }
 
   @Override

@@ -98,13 +98,9 @@ public final class ShardMeta {
     save(stored.hasMemories(), stored.heir(), topology.version());
   }
 
-  /**
-   * As {@link #bindTo}, for a topology in which an attempt at a restore has begun. A new cluster
-   * cannot tell an actor that its backups lack from a new one, so there all count as restored.
-   */
+  /** As {@link #bindTo}, for a topology in which an attempt at a restore has begun. */
   public void joinRestore(Topology topology) {
-    int era = topology.awaitsDirectory() ? 0 : topology.era();
-    RestoreWindow window = stored.restoreWindow().reopened(era, clock.nowS());
+    RestoreWindow window = stored.restoreWindow().reopened(topology.era(), clock.nowS());
     save(stored.hasMemories(), heir(), topology.version(), stored.estateFetched(), window);
   }
 
