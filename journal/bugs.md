@@ -118,6 +118,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | a repeat after a restore (A10) | It was **confirmed and not applied**, from an outcome that a region had kept of the actor's lost past. The same went for clients kept outside the header. | An outcome's key names its era, and [each attempt at a restore has its own](restore-eras.md). | `RestoredOutcomesTest` |
 | the first seeds with restores, and reading | The same for a keyed update of a multi-instance actor, and for a task, whose records do not go back with the state. | They note their era, and such a repeat is in doubt. | `RestoredOutcomesTest` |
 | recovery seeds that repeat any task | A task's log went back with its own actor. A repeat was **confirmed, and applied twice** at the actors that survived. | For 15 minutes after a restore, [a task that may be a repeat is in doubt](tasks.md#a-log-that-a-restore-took-away). | `ForgottenTaskTest` |
+| recovery seeds 295, 458 and 684, with that mended | An actor in no backup started afresh in its first era if a leaving heir passed it on, or if a move asked for it first. Its tasks **ran twice**. | It enters the latest era however it is created. | `ForgottenTaskTest` |
 | recovery seed 10217 | A task that had waited through a restore for its last update was confirmed, although its first had been undone. | Its callers are told what a repeat would be. | `RestoredOutcomesTest` |
 | recovery seed 2 | An actor **forked** when a former cluster's backup, which the new cluster had gone without, was used after a later loss. | That backup is refused. | `OneLifeTest` |
 | reading the restore | After two losses, both heirs **created an actor** that had passed through both regions and was in no backup. | The second heir is left a pointer too. | `OneLifeTest` |

@@ -81,7 +81,8 @@ Each shard notes when it takes part in a restore. For the 15 minutes in which a 
 Any key may have been used before, so a keyed task is in doubt, and that includes new ones. A task with no key can be repeated only by its own caller, which now says
 in each attempt whether an earlier one may have been applied. So those run at once. A task that another task calls counts as keyed.
 
-The first version had two holes, which 3 of 500 seeds found. An actor that started afresh at the heir of a leaving heir kept its first era. And only the
+The first version had three holes, which 4 of 1,000 seeds found. An actor that started afresh kept its first era if the heir of a leaving heir created it, or if
+another region had asked the heir for it. And only the
 regions that were there for a restore into a new cluster held back the names that its backups lacked.
 
 One gap remains. A first attempt that a paused host holds from before the loss until after the restore does not say that it is a repeat, although its retry may have run.

@@ -72,6 +72,19 @@ final class ForgottenTaskTest {
   }
 
   @Test
+  void norOneWhoseActorStartsAfreshBecauseAnotherRegionAskedForIt() {
+    Request task = relay("ana", 10).withIdempotencyKey("once");
+    assertConfirmed(drill.call("west", task));
+    loseTheWest();
+    drill.restore("south");
+    drill.confirm("east", SingleProbeRef.Requests.look("ana").withMoveHere());
+
+    assertForgotten(drill.call("east", task));
+
+    assertCalleesUpdatedOnce(drill);
+  }
+
+  @Test
   void norDoesTheOwnRetryOfAPatientClient() {
     drill.confirm("west", SingleProbeRef.Requests.look("ana"));
     drill.confirm("east", SingleProbeRef.Requests.look("ana"));

@@ -47,7 +47,11 @@ final class Transfers {
       home.search().createIfHandoverWasLost();
     }
     if (!home.occupied()) {
-      home.learn(new Location(cluster.region(), pull.generation()));
+      // Only a claim or a minted key tells whose a first generation was, and so whether it was
+      // lost.
+      if (pull.generation() > 1) {
+        home.learn(new Location(cluster.region(), pull.generation()));
+      }
       pointOut(home, from, () -> receive(home, from, pull));
     } else if (pull.generation() != home.location().generation()) {
       tellLocation(home, from);
