@@ -63,6 +63,7 @@ final class BareNode implements AutoCloseable {
   /** Whether the others grant every vote and take every entry. Otherwise they are silent. */
   volatile boolean othersAgree;
 
+  int electionTimeoutMs = ELECTION_TIMEOUT_MS;
   volatile int leaseMs = 60_000;
   volatile boolean applyThrows;
   volatile Status snapshotResult = Status.OK();
@@ -88,7 +89,7 @@ final class BareNode implements AutoCloseable {
   BareNode start(int members) {
     NodeOptions options = new CourierOptions(this::carry, () -> leaseMs);
     options.setFsm(new Recorder());
-    options.setElectionTimeoutMs(ELECTION_TIMEOUT_MS);
+    options.setElectionTimeoutMs(electionTimeoutMs);
     options.setSnapshotUri(snapshots.toString());
     options.setSnapshotIntervalSecs(1);
     options.setInitialConf(

@@ -79,6 +79,7 @@ class JRaftInternalsTest {
 
   @Test
   void anAppendForAnotherTermOrOneThatIsBusyNeverReachesTheLog() {
+    bare.electionTimeoutMs = 60_000; // A handover is given up after this, and is then not busy.
     bare.start(3).lead();
     long last = bare.node.getLastLogIndex();
     assertThat(bare.append(bare.ballot.getTerm() + 1).join().isOk()).isFalse();
