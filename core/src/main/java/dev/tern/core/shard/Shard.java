@@ -53,6 +53,7 @@ public final class Shard {
    * trusted.
    */
   public Shard(Site site, Lane lane, int number, long epoch, Consumer<Shard> onLost) {
+    Check.that(epoch != Store.DECLINED, "a shard was opened without an epoch");
     this.site = site;
     this.lane = lane;
     this.number = number;

@@ -13,7 +13,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class AnsweredInTime implements Invariant {
   private static final long CALL_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long ATTEMPT_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1850);
+
+  /** Below the caller's own deadline, or no attempt could ever have waited this long. */
+  private static final long ATTEMPT_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1600);
 
   @Override
   public void check(ActorHistory actor, History history) {

@@ -49,6 +49,13 @@ final class ShardTables {
         : new Result.Ok<>(applier.stale.build().toArray());
   }
 
+  Result<int[]> check(int group, Commit commit) {
+    Applier applier = new Applier(group);
+    applier.checking = true;
+    commit.accept(applier);
+    return new Result.Ok<>(applier.stale.build().toArray());
+  }
+
   /** {@code stale} asks for the oldest view that the mark allows. */
   Result<Optional<byte[]>> read(Store.Mark mark, byte[] key, boolean stale) {
     NavigableMap<byte[], byte[]> view = view(mark, key, Arrays.copyOf(key, key.length + 1), stale);
@@ -96,6 +103,7 @@ final class ShardTables {
     final IntStream.Builder stale = IntStream.builder();
     Table table = tables[0];
     boolean early;
+    boolean checking;
 
     Applier(int group) {
       this.group = group;
@@ -105,6 +113,9 @@ final class ShardTables {
     public boolean batch(int shard, long epoch, long sequence) {
       if (Store.groupOf(shard, groups) != group) {
         throw new IllegalArgumentException("shard " + shard + " is not in group " + group);
+      }
+      if (checking && sequence != 0) {
+        throw new IllegalArgumentException("a check of shard " + shard + " carries writes");
       }
       table = tables[shard];
       if (epoch != table.epoch) {

@@ -117,7 +117,7 @@ public final class SimStore {
     @Override
     public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
       Commit sent = new Commit(commit.bytes().clone());
-      reads.run(() -> "check" + Describe.commit(sent), 0, () -> tables.commit(group, sent), done);
+      reads.run(() -> "check" + Describe.commit(sent), 0, () -> tables.check(group, sent), done);
     }
 
     @Override

@@ -38,6 +38,32 @@ final class LeaseTest {
   }
 
   @Test
+  void aNewOwnerConfirmsNothingWhileTheLastOneMayStillServeReads() {
+    long leaseMs = 20_000;
+    Scenario scenario =
+        new Scenario(
+            new Wiring() {
+              @Override
+              public HostSettings settings(HostSettings defaults) {
+                return defaults.withLeaseMs(leaseMs);
+              }
+            });
+    long leasedAtMs = scenario.world.millis();
+    assertThat(scenario.call(scenario.inWest, SingleProbeRef.Requests.append("s", 1, 0)))
+        .hasExactlyElementsOfTypes(Answer.Confirmed.class);
+
+    scenario.west.nodes().getFirst().crash();
+    scenario.west.nodes().getFirst().start();
+    Answer answer;
+    do {
+      answer = scenario.call(scenario.inWest, SingleProbeRef.Requests.append("s", 2, 0)).getFirst();
+    } while (!(answer instanceof Answer.Confirmed) && scenario.world.millis() < 3 * leaseMs);
+
+    assertThat(answer).isInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.world.millis() - leasedAtMs).isGreaterThan(leaseMs);
+  }
+
+  @Test
   void everyPromiseHoldsUnderFaults() {
     Campaign campaign = Campaign.run(seed -> new Simulation(seed, LEASED), 1, 100, 2, _ -> {});
 

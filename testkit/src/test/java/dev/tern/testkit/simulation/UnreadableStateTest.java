@@ -42,6 +42,7 @@ final class UnreadableStateTest {
       @Update void sulk() { mood = -1; }
       @Update void dither() { mood = 7; }
       @Update void post(UpdateContext context) { context.send(BagRef.self().put()); }
+      @Update void postAndSulk(UpdateContext context) { context.send(BagRef.self().put()); mood = -1; }
       @Query long coins() { return pocket.coins().size(); }
       """;
 
@@ -91,6 +92,15 @@ final class UnreadableStateTest {
 
     deploy(kind);
     assertThat(coins()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theLettersOfSuchAnUpdateAreNeverSent(Instances kind) {
+    deploy(kind);
+    together(scenario.inWest, "post", "postAndSulk");
+
+    assertThat(coins()).isOne();
   }
 
   @Test
