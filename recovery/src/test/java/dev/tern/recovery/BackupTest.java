@@ -56,6 +56,18 @@ final class BackupTest {
   }
 
   @Test
+  void aShardThatIsNeverQuietIsBackedUp() {
+    CompletableFuture<Manifest> backup = begin();
+    long tag = 0;
+    while (!backup.isDone()) {
+      drill.confirm("west", append(++tag));
+      drill.world.runForMs(30);
+    }
+
+    assertThat(restored(backup).confirm("east", append(-1))).startsWith(0L, 1L).endsWith(-1L);
+  }
+
+  @Test
   void anActorThatMovesToARegionAlreadyReadIsFoundThere() {
     CompletableFuture<Manifest> backup = begin();
     drill.confirm("east", append(1).withMoveHere());

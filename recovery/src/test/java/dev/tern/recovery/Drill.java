@@ -63,6 +63,12 @@ final class Drill {
   /** While this is set, reads of an actor are held back. */
   @Nullable SlowRead slowRead;
 
+  /** While this is set, so are scans that would find an actor's record. */
+  @Nullable SlowRead slowScan;
+
+  /** While this is set, no host's commit reaches its store, or is answered. */
+  boolean commitsVanish;
+
   /** Which reads are held back, and those that have been. */
   record SlowRead(ActorId actor, List<Runnable> held) {}
 
@@ -199,6 +205,30 @@ final class Drill {
   private Store slow(Store real, Loop loop) {
     InvocationHandler handler =
         (_, method, arguments) -> {
+          if (method.getName().equals("commit") && commitsVanish) {
+            return null;
+          }
+          if (method.getName().equals("scan") && slowScan instanceof SlowRead slow) {
+            var done = (Consumer<Result<Store.Page>>) arguments[4];
+            Consumer<Consumer<Result<Store.Page>>> scan =
+                then ->
+                    real.scan(
+                        (Store.Mark) arguments[0],
+                        (byte[]) arguments[1],
+                        (byte[]) arguments[2],
+                        (int) arguments[3],
+                        then);
+            scan.accept(
+                found -> {
+                  if (found instanceof Result.Ok<Store.Page>(Store.Page page)
+                      && has(page, slow.actor())) {
+                    slow.held().add(() -> loop.execute(() -> scan.accept(done)));
+                  } else {
+                    done.accept(found);
+                  }
+                });
+            return null;
+          }
           if (method.getName().equals("read")
               && slowRead instanceof SlowRead(ActorId actor, List<Runnable> held)
               && arguments[1] instanceof byte[] key
@@ -211,6 +241,11 @@ final class Drill {
         };
     return (Store)
         Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
+  }
+
+  private static boolean has(Store.Page page, ActorId actor) {
+    byte[] key = Keys.image(Keys.Role.HOME, actor);
+    return page.entries().stream().anyMatch(entry -> Arrays.equals(entry.key(), key));
   }
 
   private SimRegion adopt(SimRegion region) {

@@ -7,9 +7,11 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,6 +118,69 @@ final class OneLifeTest {
     assertOneLife(drill, key, List.of(), "east", "south", "north");
   }
 
+  /** The pull names the heir as the first owner, and so hides that the trail passes a loss. */
+  @Test
+  void anActorThatAPullMakesTheHeirCreateOutranksTheHintsOfItsFormerLife() {
+    drill.rejoin("abroad");
+    drill.confirm("west", append("bo", 1));
+    drill.confirm("east", append("bo", 2));
+    drill.client("south").caller().call(look("bo").withMoveHere(), _ -> {});
+    awaitHandover();
+    drill.silence("west", "south");
+    drill.call("abroad", look("bo"));
+    loseWest();
+    drill.restore("north");
+
+    assertThat(drill.confirm("east", append("bo", 3).withMoveHere())).containsExactly(3L);
+    assertOneLife(drill, "bo", List.of(3L), "north", "south", "abroad", "east");
+  }
+
+  @Test
+  void anHeirThatCrashesWhileItCreatesAnOrphanCreatesItAgain() {
+    drill.confirm("west", append("bo", 1));
+    loseWest();
+    drill.restore("north");
+    drill.commitsVanish = true;
+    drill.call("north", look("bo"));
+    drill.region("north").nodes().forEach(SimNode::crash);
+    drill.commitsVanish = false;
+    drill.region("north").nodes().forEach(SimNode::start);
+    drill.world.runForMs(10_000);
+
+    assertOneLife(drill, "bo", List.of(), "north", "east", "south");
+  }
+
+  /** Had it arrived in between, neither survey would show the actor. */
+  @Test
+  void aHandoverBetweenSurvivorsIsSeenThoughItsReceiverIsSurveyedBeforeItsSender() {
+    ActorId actor = ActorId.of(SingleProbeType.INSTANCE.id(), "bo");
+    drill.confirm("south", append("bo", 1));
+    drill.world.runForMs(1000);
+    drill.client("north").caller().call(look("bo").withMoveHere(), _ -> {});
+    awaitHandover();
+    Links.Cut handoverHeld =
+        (from, to) ->
+            from.role() == SimProcess.Role.NODE
+                && from.region().equals("south")
+                && to.region().equals("north");
+    drill.cluster.links().add(handoverHeld);
+    loseWest();
+    List<Runnable> survey = new ArrayList<>();
+    drill.slowScan = new Drill.SlowRead(actor, survey);
+    CompletableFuture<Restore.Tally> restore = drill.beginRestore("east");
+    assertThat(drill.world.runUntil(() -> !survey.isEmpty(), 60_000)).isTrue();
+    drill.slowScan = null;
+
+    drill.world.runForMs(1000);
+    drill.cluster.links().remove(handoverHeld);
+    drill.world.runForMs(4000);
+    survey.forEach(Runnable::run);
+    drill.await(restore);
+    drill.world.runForMs(5000);
+
+    assertOneLife(drill, "bo", List.of(1L), "east", "north", "south");
+  }
+
   /** Were the first to end, actors would move and be created while the second still installs. */
   @Test
   void ofTwoRestoresIntoOneHeirOnlyTheLaterCanEnd() {
@@ -189,6 +254,13 @@ final class OneLifeTest {
     assertThatThrownBy(() -> small.backUp(folder)).hasMessageContaining("which regions there are");
   }
 
+  private void awaitHandover() {
+    assertThat(
+            drill.world.runUntil(
+                () -> drill.cluster.count(Stats.Event.HANDOVER_STARTED) == 1, 2000))
+        .isTrue();
+  }
+
   private void loseWest() {
     drill.world.runForMs(2000);
     drill.region("west").destroy();
@@ -202,6 +274,10 @@ final class OneLifeTest {
       expected.add(100L + expected.size());
       assertThat(in.confirm(region, append(key, expected.getLast()))).as(key).isEqualTo(expected);
     }
+  }
+
+  private static Request look(String key) {
+    return SingleProbeRef.Requests.look(key);
   }
 
   private static Request append(String key, long tag) {

@@ -1,0 +1,161 @@
+package dev.tern.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.store.Store;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.world.SimProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An idempotency key that is repeated after its first host has stopped with work in hand. */
+final class RepeatedKeyTest {
+  private static final long MINUTE_MS = 60_000;
+  private static final Request KEYED =
+      MultiProbeRef.Requests.append("m", 2, 0).withIdempotencyKey("once");
+
+  private long readLagMs;
+
+  private final Scenario scenario =
+      new Scenario(
+          new Wiring() {
+            @Override
+            public Store store(Store store, Loop loop) {
+              return new ForwardingStore(store) {
+                @Override
+                public void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
+                  long lagMs = readLagMs;
+                  super.read(mark, key, found -> loop.scheduleMs(lagMs, () -> done.accept(found)));
+                }
+              };
+            }
+          });
+
+  @Test
+  void aCallThatWasLoadingItsActorThroughALongPauseIsNotPassedOn() {
+    String key = scenario.inEast.caller().mintKey();
+    Request once = SingleProbeRef.Requests.append(key, 1, 0).withIdempotencyKey("once");
+    // The east's pings are then ahead of the read, so on waking it seems within reach.
+    readLagMs = 600;
+    scenario.inWest.caller().call(once, _ -> {});
+    scenario.world.runForMs(20);
+    scenario.west.nodes().getFirst().process().pause(40 * MINUTE_MS);
+    readLagMs = 0;
+    assertThat(version(scenario.call(scenario.inEast, once))).isEqualTo(1);
+
+    scenario.world.runForMs(41 * MINUTE_MS);
+
+    assertThat(version(scenario.call(scenario.inEast, SingleProbeRef.Requests.look(key))))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void aRepeatIsNotToldOfARejectionThatACrashThenTakesBack() {
+    useInBothRegions();
+    List<Answer> first = acceptAndCrash();
+    SimClient impatient = newClientInEast();
+    scenario.call(impatient, MultiProbeRef.Requests.look("m"));
+    cutEastFromItsStore();
+    List<Answer> told = new ArrayList<>();
+    String receipt = requireNonNull(((Answer.Tentative) first.getFirst()).receipt()).token();
+    impatient.caller().inquire(receipt, told::add);
+    assertThat(
+            scenario.world.runUntil(
+                () -> scenario.cluster.count(Stats.Event.UPDATE_LOST) == 1, 1000))
+        .isTrue();
+    impatient.caller().call(KEYED, told::add);
+    scenario.world.runForMs(2000);
+    impatient.process().kill();
+    restartEast();
+
+    confirmRepeat(newClientInEast());
+    assertThat(told).hasSize(2).noneMatch(Answer.Rejected.class::isInstance);
+  }
+
+  /** The first host's clock had run on unsaved, so the next one's starts from an earlier time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theFirstReceiptOfAKeyThatWasConfirmedOnItsRepeatNeverReadsAsLost(boolean busyAfterwards) {
+    useInBothRegions();
+    scenario.world.runForMs(25 * MINUTE_MS);
+    List<Answer> first = acceptAndCrash();
+    SimClient another = newClientInEast();
+    confirmRepeat(another);
+    assertThat(scenario.inquire(another, first)).isInstanceOf(Answer.Confirmed.class);
+
+    for (int minute = 0; minute < 60; minute++) {
+      scenario.world.runForMs(MINUTE_MS);
+      if (busyAfterwards) {
+        scenario.call(another, MultiProbeRef.Requests.append("m", 10 + minute, 0));
+      }
+      assertThat(scenario.inquire(another, first))
+          .isInstanceOfAny(Answer.Confirmed.class, Answer.Invalid.class);
+    }
+    assertThat(scenario.inquire(another, first)).isInstanceOf(Answer.Invalid.class);
+  }
+
+  private void useInBothRegions() {
+    scenario.call(scenario.inWest, MultiProbeRef.Requests.append("m", 1, 0));
+    scenario.world.runForMs(2000);
+    scenario.call(scenario.inEast, MultiProbeRef.Requests.look("m"));
+    scenario.world.runForMs(1000);
+  }
+
+  /** The east answers the keyed update and never journals it. Its client does not ask again. */
+  private List<Answer> acceptAndCrash() {
+    cutEastFromItsStore();
+    List<Answer> answers = scenario.call(scenario.inEast, KEYED);
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class);
+    scenario.inEast.process().kill();
+    restartEast();
+    return answers;
+  }
+
+  private void confirmRepeat(SimClient client) {
+    List<Answer> answers = scenario.call(client, KEYED);
+    scenario.world.runForMs(2000);
+    assertThat(version(answers)).isEqualTo(2);
+  }
+
+  private void cutEastFromItsStore() {
+    SimProcess doomed = scenario.east.nodes().getFirst().process();
+    scenario
+        .cluster
+        .links()
+        .add((from, to) -> from == doomed && to.role() == SimProcess.Role.STORE);
+  }
+
+  private void restartEast() {
+    SimNode node = scenario.east.nodes().getFirst();
+    node.crash();
+    node.start();
+    assertThat(scenario.cluster.awaitReady(10_000)).isTrue();
+  }
+
+  private SimClient newClientInEast() {
+    SimClient client = scenario.east.connect(CallerSettings.defaults());
+    scenario.world.runForMs(3000);
+    return client;
+  }
+
+  private static long version(List<Answer> answers) {
+    assertThat(answers).last().isInstanceOf(Answer.Confirmed.class);
+    return ((Answer.Confirmed) answers.getLast()).version();
+  }
+}
