@@ -143,7 +143,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same, of an heir that was cut off | It called a keyed update lost, not knowing that the name had joined again. The new region gave up waiting for the keys, and **applied** the repeat minutes later. | An heir reads the directory before it gives that verdict. | `RejoinTest` |
 | [the store's seeds](store-simulator.md) | An operator's word to accept a loss stayed in force for 30 s, so **a second loss in that time was accepted silently**. | The word is spent once the replica has caught up under a leader. | `StoreRegressionTest` |
 | the same | A replica that was running, but cut off, when a loss was accepted could win a later term with the log that had been given up. **Writes confirmed since the loss were lost.** | A replica that meets a term from after a loss passes the guard again. | `StoreRegressionTest` |
-| the same | Two disks came back from before their group had moved, and called back the node that it had left. With its empty replica they **served the old state**. | A node that knows the group to be elsewhere holds out for 30 s, in which the true member speaks. If that one stays away for longer, the loss goes unnoticed. | `StoreRegressionTest` |
+| the same | Two disks came back from before their group had moved, and called back the node that it had left. With its empty replica they **served the old state**. | A node notes an entry that was committed without it, and who the members were. It tells both to any replica that asks, and takes a replica only for one whose log reaches that entry. The first fix only held out for 30 s. | `StoreRegressionTest` |
 | the same | The fix of the mark, below, first **admitted a founder whose log damage had cut back to when it was alone**. A longer log had answered with no list of members, and was taken for one that had left. | The guard waits for that log's members, and weighs damage against the lower mark. | `GuardTest` |
 | the same | A node could not start if its note of where the groups are listed no members for one that it holds. | It asks the founders. | none but store seed 31588 |
 | the same | One disk from a region's former life made a sound node refuse its own disk, and advise emptying it. The node went by an old list of members. | Another store must serve, or be on more nodes than this one. | `AdoptionRulesTest` |

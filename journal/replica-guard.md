@@ -26,6 +26,16 @@ The best log may be on a node that is no member, such as a leader that has just 
 the mark is the best log among the members. That is safe if their log names the same members, because every entry since that change is committed on a
 majority of them. If it does not, they have lost entries, and the replica waits for an operator. [The store's seeds](store-simulator.md) found this.
 
+### A node that the group has left
+
+Two disks from before a change of members ask the node that left, and not the one that came. If it opened an empty replica for them, all the members that
+they know would have answered, and they would serve the old state. At first it ignored them for 30 s, which only made the loss rarer. It cannot ignore them
+for good, since its own disk may be the old one.
+
+The logs can settle it. Each plan names an entry that was committed under its members, and every node keeps that in its `layout` file. A node with no replica
+answers the guard with that entry and those members, as a replica that has left would. So the old disks wait for the true members, and if those are declared
+gone, for an operator to accept the loss. The node takes a replica only when it is called by a log that reaches the entry.
+
 ### Why the leader's word is not enough
 
 That was our first idea, and it would have let a replica rejoin while a third member is down. But the

@@ -291,19 +291,72 @@ final class StoreRegressionTest {
     play(
         3,
         (cluster, episodes) -> {
-          List<StoreMachine> stayers = List.copyOf(cluster.machines.subList(0, 2));
-          List<SimDisk> old = stayers.stream().map(it -> it.disk.copy()).toList();
-          StoreMachine leaver = cluster.machines.getLast();
-          StoreMachine newcomer = cluster.addMachine();
+          StoreMachine newcomer = moveAndRollBackThoseWhoStayed(cluster);
+          cluster.world.runForMs(120_000);
           newcomer.start();
-          leaver.ask(StoreNode::drain);
+
+          episodes.operator.heal();
+        });
+  }
+
+  @Test
+  void twoOldDisksFromBeforeAMoveGoOnAloneOnlyByAnAcceptedLoss() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine newcomer = moveAndRollBackThoseWhoStayed(cluster);
+          long destroyedNanos = cluster.world.nanos();
+          cluster.machines.remove(newcomer);
+          Runnable giveUp = () -> episodes.operator.declareGone(newcomer);
+          assertThat(episodes.operator.heals(40_000, giveUp)).isFalse();
+          assertThat(cluster.status()).contains("tern accept-loss");
+
+          cluster.history.accept(
+              new StoreHistory.AcceptedLoss(0, destroyedNanos, cluster.world.nanos()));
+          episodes.operator.heal(
+              () -> {
+                giveUp.run();
+                episodes.operator.acceptLoss();
+              });
+        });
+  }
+
+  /** Returns the one member that has every write, which is down. */
+  private static StoreMachine moveAndRollBackThoseWhoStayed(StoreCluster cluster) {
+    List<StoreMachine> stayers = List.copyOf(cluster.machines.subList(0, 2));
+    List<SimDisk> old = stayers.stream().map(it -> it.disk.copy()).toList();
+    StoreMachine leaver = cluster.machines.getLast();
+    StoreMachine newcomer = cluster.addMachine();
+    newcomer.start();
+    leaver.ask(StoreNode::drain);
+    cluster.world.runForMs(20_000);
+    assertThat(leaver.health()).isEmpty();
+    cluster.machines.forEach(machine -> machine.halt(machine == leaver));
+    stayers.forEach(machine -> machine.disk = old.get(stayers.indexOf(machine)));
+    Stream.concat(stayers.stream(), Stream.of(leaver)).forEach(StoreMachine::start);
+    return newcomer;
+  }
+
+  @Test
+  void aNodeWhoseOldDiskKnowsTheGroupElsewhereStillTakesTheReplicaThatItIsNeededFor() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine returner = cluster.machines.getLast();
+          StoreMachine standIn = cluster.addMachine();
+          standIn.start();
+          returner.ask(StoreNode::drain);
           cluster.world.runForMs(20_000);
-          assertThat(leaver.health()).isEmpty();
+          assertThat(returner.health()).isEmpty();
+          SimDisk old = returner.disk.copy();
+          returner.crash(false, 0);
+          standIn.ask(StoreNode::drain);
+          cluster.world.runForMs(20_000);
+          assertThat(standIn.health()).isEmpty();
           cluster.machines.forEach(machine -> machine.halt(false));
-          stayers.forEach(machine -> machine.disk = old.get(stayers.indexOf(machine)));
-          Stream.concat(stayers.stream(), Stream.of(leaver)).forEach(StoreMachine::start);
-          cluster.world.runForMs(10_000);
-          newcomer.start();
+          cluster.machines.remove(standIn);
+          returner.disk = old;
+          cluster.machines.forEach(StoreMachine::start);
 
           episodes.operator.heal();
         });

@@ -90,7 +90,11 @@ final class Admission {
     Set<Address> members = (roster().isKnown() ? roster() : guard.founders()).everyone();
     for (Address member : members) {
       if (!member.equals(wire.self())) {
-        wire.send(member, Envelope.Kind.NEEDED, 0, out -> out.writeList(members, Address::write));
+        wire.send(
+            member,
+            Envelope.Kind.NEEDED,
+            0,
+            out -> disk.end().write(out.writeList(members, Address::write)));
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.tern.store.raft.group;
 import dev.tern.core.Check;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Health.Phase;
+import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Standing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -326,6 +327,14 @@ final class GuardedReplica implements Replica, Run.Owner {
   @Override
   public long servingTerm() {
     return member() instanceof Member member ? member.engine.servingTerm() : 0;
+  }
+
+  @Override
+  public Position committed() {
+    long term = servingTerm();
+    return term != 0 && member() instanceof Member member
+        ? new Position(term, member.engine.appliedIndex())
+        : Position.NONE;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tern.store.raft.group;
 import dev.tern.core.Check;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.guard.Position;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -39,6 +40,9 @@ public interface Replica {
 
   /** The term in which this replica would now serve a barrier, or 0. Ask it on the loop. */
   long servingTerm();
+
+  /** The last entry that it has applied, while it serves as leader. Ask it on the loop. */
+  Position committed();
 
   /** Whether it has caught up since it last opened. Until then, nothing may be read from it. */
   boolean caughtUp();

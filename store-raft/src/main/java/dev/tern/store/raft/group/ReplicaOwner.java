@@ -1,7 +1,10 @@
 package dev.tern.store.raft.group;
 
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.Standing;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a node's replicas ask of whoever opens them. All is called on the loop. */
 public interface ReplicaOwner {
@@ -14,12 +17,24 @@ public interface ReplicaOwner {
         }
 
         @Override
-        public void needed(String group, List<Address> members) {}
+        public void needed(String group, List<Address> members, Position log) {}
+
+        @Override
+        public @Nullable Standing standingWithoutReplica(String group) {
+          return null;
+        }
       };
 
   /** Other nodes that may hold the group, whatever this node's disk says of its members. */
   List<Address> mayHold(String group);
 
-  /** A group that has no leader counts this node among its members, and it has no open replica. */
-  void needed(String group, List<Address> members);
+  /**
+   * A group that has no leader counts this node among its members, and it has no open replica.
+   *
+   * @param log where the log of the one who says so ends
+   */
+  void needed(String group, List<Address> members, Position log);
+
+  /** What to answer for a group that has no open replica here, if this node knows it elsewhere. */
+  @Nullable Standing standingWithoutReplica(String group);
 }

@@ -6,6 +6,8 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
+import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.Standing;
 import dev.tern.store.raft.group.jraft.RaftLibrary;
 import dev.tern.store.raft.group.log.Background;
 import java.util.HashMap;
@@ -96,7 +98,17 @@ public final class Replicas {
     if (group != null && !group.stopped().isDone()) {
       group.receive(envelope);
     } else if (envelope.kind() == Envelope.Kind.NEEDED) {
-      owner.needed(envelope.group(), envelope.body().readList(Address::read));
+      owner.needed(
+          envelope.group(),
+          envelope.body().readList(Address::read),
+          Position.read(envelope.body()));
+    } else if (envelope.kind() == Envelope.Kind.QUESTION
+        && owner.standingWithoutReplica(envelope.group()) instanceof Standing standing) {
+      envelope
+          .replyTo()
+          .send(
+              new Wire.Letter(
+                  envelope.group(), self, Envelope.Kind.ANSWER, envelope.id(), standing::write));
     }
   }
 }

@@ -26,7 +26,8 @@ record Wire(
     RaftLibrary raft,
     ReplicaOwner owner,
     DiskCounters counters) {
-  private record Letter(Wire wire, Kind kind, long id, Consumer<Output> body) implements Message {
+  record Letter(String group, Address sender, Kind kind, long id, Consumer<Output> body)
+      implements Message {
     @Override
     public Protocol protocol() {
       return Protocol.RAFT;
@@ -34,7 +35,7 @@ record Wire(
 
     @Override
     public String toString() {
-      return wire.settings.name() + " " + kind + " " + id;
+      return group + " " + kind + " " + id;
     }
 
     @Override
@@ -42,7 +43,7 @@ record Wire(
       Sealed.write(
           message,
           out -> {
-            wire.self.write(out.writeString(wire.settings.name()));
+            sender.write(out.writeString(group));
             body.accept(out.writeByte(kind.ordinal()).writeVarLong(id));
           });
     }
@@ -57,7 +58,7 @@ record Wire(
   }
 
   boolean send(Peer to, Kind kind, long id, Consumer<Output> body) {
-    return to.send(new Letter(this, kind, id, body));
+    return to.send(new Letter(settings.name(), self, kind, id, body));
   }
 
   /** A start for a series of ids, such that no reply meant for an earlier run can match. */

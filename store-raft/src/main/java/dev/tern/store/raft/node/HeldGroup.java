@@ -6,6 +6,7 @@ import dev.tern.store.raft.group.Machine;
 import dev.tern.store.raft.group.Outcome;
 import dev.tern.store.raft.group.Replica;
 import dev.tern.store.raft.group.Replicas;
+import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.machine.Rules;
 import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.wire.GroupView;
@@ -35,6 +36,11 @@ final class HeldGroup {
 
   /** While a change is under way, the members from before it. They are needed until it is done. */
   private @Nullable List<Address> changingFrom;
+
+  /**
+   * Its first view as leader with the present term and members. It is kept, so plans stay equal.
+   */
+  private @Nullable GroupView settled;
 
   HeldGroup(
       int group,
@@ -81,6 +87,18 @@ final class HeldGroup {
       leader = null;
     }
     List<Address> members = changingFrom == null ? replica.members() : changingFrom;
+    Position committed = replica.committed();
+    if (self.equals(leader) && committed.index() > 0) {
+      if (settled != null
+          && settled.term() == committed.term()
+          && settled.members().equals(members)) {
+        return settled;
+      }
+      if (changingFrom == null) {
+        settled = new GroupView(group, committed.term(), self, members, committed.index());
+        return settled;
+      }
+    }
     return new GroupView(group, replica.health().term(), leader, members);
   }
 
@@ -88,7 +106,7 @@ final class HeldGroup {
    * Carries out a plan, if this replica leads and the plan was made for the members that it has.
    */
   void carryOut(Plan plan, long nowMs) {
-    List<Address> members = replica.members();
+    List<Address> members = view().members();
     if (!replica.leads()
         || changingMembers()
         || !Set.copyOf(members).equals(Set.copyOf(plan.view().members()))) {

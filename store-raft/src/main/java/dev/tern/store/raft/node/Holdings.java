@@ -10,6 +10,9 @@ import dev.tern.store.raft.group.GroupSettings;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.group.ReplicaOwner;
 import dev.tern.store.raft.group.Replicas;
+import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.Roster;
+import dev.tern.store.raft.group.guard.Standing;
 import dev.tern.store.raft.identity.DiskIdentity;
 import dev.tern.store.raft.identity.FoundingDisk;
 import dev.tern.store.raft.identity.IdentityAgent;
@@ -50,9 +53,6 @@ public final class Holdings implements ReplicaOwner {
   /** A replica is given up only after this many fresh plans in a row, a second apart, say so. */
   private static final int PLANS_TO_GIVE_UP = 4;
 
-  /** Not for ever, since this node's own disk may be the old one. */
-  private static final long TRUST_IN_LAYOUT_MS = 30_000;
-
   private final Loop loop;
   private final StoreSettings settings;
   private final Address self;
@@ -70,7 +70,6 @@ public final class Holdings implements ReplicaOwner {
 
   private final Map<Integer, GroupView> known = new TreeMap<>();
   private final Map<Integer, Integer> plansAgainst = new HashMap<>();
-  private final Map<Integer, Long> elsewhereUntilMs = new HashMap<>();
   private final Set<Integer> closing = new HashSet<>();
   private boolean stopped;
 
@@ -117,7 +116,6 @@ public final class Holdings implements ReplicaOwner {
     for (Plan plan : folder.readLayout()) {
       known.replace(plan.group(), plan.view());
       informed = true;
-      noteWhere(plan);
     }
     for (int group : founders.keySet()) {
       if (folder.isForeign(group, identityOf(group))) {
@@ -215,10 +213,10 @@ public final class Holdings implements ReplicaOwner {
   }
 
   @Override
-  public void needed(String group, List<Address> members) {
+  public void needed(String group, List<Address> members, Position log) {
     if (numberOf(group).orElse(null) instanceof Integer number
         && members.contains(self)
-        && loop.millis() >= elsewhereUntilMs.getOrDefault(number, Long.MIN_VALUE)
+        && log.reaches(committedElsewhere(number))
         && !stopped
         && !held.containsKey(number)
         && !closing.contains(number)) {
@@ -231,15 +229,24 @@ public final class Holdings implements ReplicaOwner {
   }
 
   /**
-   * Old disks from before a group moved off this node would call it back, and with its empty
-   * replica they would be all the members that they know. So it gives the true ones time to speak.
+   * Old disks from before a group moved off this node take it for a member. With an empty replica
+   * here they would be all the members that they know, so it tells them of the true ones instead.
    */
-  private void noteWhere(Plan plan) {
-    if (plan.includes(self)) {
-      elsewhereUntilMs.remove(plan.group());
-    } else {
-      elsewhereUntilMs.put(plan.group(), loop.millis() + TRUST_IN_LAYOUT_MS);
-    }
+  @Override
+  public @Nullable Standing standingWithoutReplica(String group) {
+    int number = numberOf(group).orElse(-1);
+    Position at = committedElsewhere(number);
+    return at.equals(Position.NONE)
+        ? null
+        : Standing.withoutLog(at, Roster.of(hint(number).members()));
+  }
+
+  /** An entry that the group had committed when this node was no member, if it knows of one. */
+  private Position committedElsewhere(int group) {
+    GroupView view = known.get(group);
+    return view == null || view.committedIndex() == 0 || view.members().contains(self)
+        ? Position.NONE
+        : new Position(view.term(), view.committedIndex());
   }
 
   private Optional<Integer> numberOf(String group) {
@@ -286,7 +293,6 @@ public final class Holdings implements ReplicaOwner {
       moved |= !informed || !sameNodes(hint(plan.group()).members(), plan.view().members());
       informed = true;
       known.put(plan.group(), plan.view());
-      noteWhere(plan);
       follow(plan);
     }
     placed =

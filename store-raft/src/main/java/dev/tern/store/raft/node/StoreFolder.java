@@ -65,7 +65,7 @@ final class StoreFolder {
     WholeFolders.delete(of(group));
   }
 
-  /** Only hints, so a file that is missing or damaged counts as empty. */
+  /** A file that is missing or damaged counts as empty, as it would on an emptied disk. */
   List<Plan> readLayout() {
     if (!Files.exists(layout)) {
       return List.of();
@@ -89,6 +89,7 @@ final class StoreFolder {
     Folders.sync(
         Files.write(staged, new Output().writeBytes(body).writeInt(checksum(body)).toBytes()));
     Files.move(staged, layout, ATOMIC_MOVE);
+    Folders.sync(root);
   }
 
   private Path foundedMark(int group) {

@@ -8,10 +8,20 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What some node believes about a group. */
-public record GroupView(int group, long term, @Nullable Address leader, List<Address> members) {
+/**
+ * What some node believes about a group.
+ *
+ * @param committedIndex an entry of that term which was committed when these were the members, or 0
+ *     unless the view is a leader's
+ */
+public record GroupView(
+    int group, long term, @Nullable Address leader, List<Address> members, long committedIndex) {
   /** The directory's number, which no group of a region can have. */
   public static final int DIRECTORY = Limits.SHARDS;
+
+  public GroupView(int group, long term, @Nullable Address leader, List<Address> members) {
+    this(group, term, leader, members, 0);
+  }
 
   public static GroupView leaderless(int group, List<Address> members) {
     return new GroupView(group, 0, null, members);
@@ -29,12 +39,16 @@ public record GroupView(int group, long term, @Nullable Address leader, List<Add
 
   public static GroupView read(Input in) {
     return new GroupView(
-        in.readVarInt(), in.readVarLong(), readOptional(in), in.readList(Address::read));
+        in.readVarInt(),
+        in.readVarLong(),
+        readOptional(in),
+        in.readList(Address::read),
+        in.readVarLong());
   }
 
   public void write(Output out) {
     writeOptional(leader, out.writeVarLong(group).writeVarLong(term));
-    out.writeList(members, Address::write);
+    out.writeList(members, Address::write).writeVarLong(committedIndex);
   }
 
   static @Nullable Address readOptional(Input in) {

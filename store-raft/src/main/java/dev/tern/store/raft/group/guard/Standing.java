@@ -36,6 +36,21 @@ public record Standing(
     LEADING
   }
 
+  /** Of a node that holds no entries, but knows who the members were when one was committed. */
+  public static Standing withoutLog(Position committed, Roster roster) {
+    return new Standing(
+        Role.RETURNING,
+        committed.term(),
+        committed,
+        Position.NONE,
+        true,
+        roster,
+        List.of(),
+        false,
+        0,
+        false);
+  }
+
   public static Standing read(Input in) {
     return new Standing(
         in.readEnum(Role.values()),
