@@ -149,6 +149,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same | One disk from a region's former life made a sound node refuse its own disk, and advise emptying it. The node went by an old list of members. | Another store must serve, or be on more nodes than this one. | `AdoptionRulesTest` |
 | the same | A replica that crashed as it joined a group counted as an emptied member. With one more disk or node lost, the group waited for an operator to accept a loss that had not happened. | A replica that no log names when it is admitted notes that it is a newcomer. | `StoreRegressionTest` |
 | the same | A group never restarted if its best log was on a node that had just left it, since no member could reach that log. | The mark is the members' best log. If they never heard of the change, an operator must accept the loss. | `GuardTest`, `StoreRegressionTest` |
+| a review of the guard | A group stopped for good if a member that was being removed had the only copy of the last step of the change, and its vote was needed, as it always is when a lone replica moves. It could not stand, and would not vote for a shorter log. | It votes for any log that has the first step. | `StoreRegressionTest` |
 | the same | A lone founder that crashed just as group 0 left it never found the group again. | A replica that does not serve still names the members in its log. | `StoreRegressionTest` |
 | the same | A replica waited for ever for a member that was declared gone, if its own log had that member only as a former one, or not at all. | Every replica on the node is told. | `StoreRegressionTest` |
 | the same | A group's only replica was moved to even out load. If its new home crashed meanwhile, the group needed an operator. | It is not moved for that. | `RegionPlannerTest` |

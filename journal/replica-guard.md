@@ -26,6 +26,10 @@ The best log may be on a node that is no member, such as a leader that has just 
 the mark is the best log among the members. That is safe if their log names the same members, because every entry since that change is committed on a
 majority of them. If it does not, they have lost entries, and the replica waits for an operator. [The store's seeds](store-simulator.md) found this.
 
+The members may still need that node's vote, since their logs list the former members too. So a replica whose log ends the change that removes it votes for any log that has
+the step before, which is committed. Such a candidate also needs a majority of the new members, and they hold all that was committed since. Our first try halted the voter:
+JRaft applies the whole of a log that lists one member, even another node, and the new leader then overwrote its end. So a replica drops such an unapplied list when it opens.
+
 ### A node that the group has left
 
 Two disks from before a change of members ask the node that left, and not the one that came. If it opened an empty replica for them, all the members that

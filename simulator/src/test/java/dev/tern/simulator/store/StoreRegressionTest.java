@@ -1,7 +1,9 @@
 package dev.tern.simulator.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
 import dev.tern.simulator.disk.SimDisk;
@@ -18,13 +20,17 @@ import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.Mishaps;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the store's seeds have found, each played on purpose, under a few different timings. */
 final class StoreRegressionTest {
@@ -389,6 +395,83 @@ final class StoreRegressionTest {
           cluster.world.runForMs(500);
 
           assertThat(cluster.world.counters().getOrDefault(RETIRED, 0L)).isEqualTo(retired);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneMemberIsReplacedThoughOnlyItHasTheLastStepOfTheMove(boolean powerCut) {
+    run(
+        1,
+        cluster -> {
+          StoreEpisodes episodes = new StoreEpisodes(cluster);
+          episodes.operator.found(() -> {});
+          StoreMachine founder = cluster.machines.getFirst();
+          cluster.addMachine().start();
+          founder.ask(StoreNode::drain);
+          runToStep(cluster, founder, 2);
+          cluster.machines.forEach(episodes.nemesis::isolate);
+          cluster.world.runForMs(powerCut ? 20 : 5_000);
+          if (powerCut) {
+            cluster.machines.forEach(it -> it.crash(true, 100));
+          }
+          episodes.nemesis.calm();
+          long healedNanos = cluster.world.nanos();
+
+          episodes.operator.require(
+              "the group did not move",
+              () -> {},
+              () ->
+                  cluster.hasConfirmed(healedNanos)
+                      && !founder.health().containsKey(GroupView.nameOf(0)));
+        });
+  }
+
+  @Test
+  void aNodeStartsThoughItsLayoutListsNoMembersForAGroupThatItHolds() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine machine = cluster.machines.getFirst();
+          machine.halt(false);
+          List<Plan> plans = List.of(Plan.hint(GroupView.leaderless(0, List.of())));
+          byte[] body = new Output().writeList(plans, Plan::write).toBytes();
+          CRC32C checksum = new CRC32C();
+          checksum.update(body);
+          byte[] layout =
+              new Output().writeBytes(body).writeInt((int) checksum.getValue()).toBytes();
+          assertThatNoException()
+              .isThrownBy(() -> Files.write(machine.disk.mount().resolve("store/layout"), layout));
+          machine.disk.unmount();
+          machine.start();
+
+          episodes.operator.heal();
+        });
+  }
+
+  @Test
+  void aReplicaThatLearnsNoMembersIsOpenedAgainWithThoseOfThePlan() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          List<StoreMachine> followers = followers(cluster, leaderOfFirstGroup(cluster));
+          List<String> apart = followers.stream().map(it -> it.self.name()).toList();
+          StoreMachine emptied = followers.getFirst();
+          emptied.halt(false);
+          emptied.disk = new SimDisk();
+          Links.Cut cut =
+              (from, to) ->
+                  apart.containsAll(List.of(from.name(), to.name()))
+                      && !from.name().equals(to.name());
+          cluster.links.add(cut);
+          emptied.start();
+          cluster.world.runForMs(15_000);
+          cluster.links.remove(cut);
+
+          episodes.operator.heal();
+
+          assertThat(cluster.world.counters())
+              .containsKey("store: a replica that knew no member was reopened");
         });
   }
 

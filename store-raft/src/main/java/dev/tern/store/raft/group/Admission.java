@@ -192,7 +192,7 @@ final class Admission {
     return admitted != null
         && (isVoter() || mayElect)
         && log.reaches(admitted.mark())
-        && log.reaches(disk.end());
+        && log.reaches(disk.leastToVoteFor(wire.self()));
   }
 
   /** The members by the disk, or by the verdict while the disk names none. */

@@ -105,14 +105,18 @@ final class Callee {
   }
 
   void vote(Envelope envelope) {
-    RequestVoteRequest request = Protobufs.parse(RequestVoteRequest.parser(), envelope.body());
+    RequestVoteRequest asked = Protobufs.parse(RequestVoteRequest.parser(), envelope.body());
+    Position log = new Position(asked.getLastLogTerm(), asked.getLastLogIndex());
+    // Read first: if the log grows meanwhile, JRaft refuses.
+    Position enough = log.max(disk.end());
     // If this run helped to elect a leader past a loss, the next would find its own log outdated.
-    if (!elections.mayEnterTerm.test(request.getTerm())
-        || !admission.mayVoteFor(
-            new Position(request.getLastLogTerm(), request.getLastLogIndex()))) {
+    if (!elections.mayEnterTerm.test(asked.getTerm()) || !admission.mayVoteFor(log)) {
       refuse(wire, envelope, "this replica has not caught up, or the candidate has not");
       return;
     }
+    // JRaft would not let a replica that has been removed vote for a shorter log than its own.
+    RequestVoteRequest request =
+        asked.toBuilder().setLastLogTerm(enough.term()).setLastLogIndex(enough.index()).build();
     Reply reply = new Reply(wire, envelope);
     elections.step(
         envelope.sender(),

@@ -1,5 +1,6 @@
 package dev.tern.store.raft.group;
 
+import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Roster;
 import dev.tern.store.raft.group.log.Background;
@@ -74,6 +75,13 @@ final class Disk {
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
+    }
+    // JRaft applies the whole of a log that lists one member, even if that is another node, which
+    // may lack the end of it. Nothing from that list on counts on this replica.
+    if (roster().members().size() == 1
+        && !leastToVoteFor(wire.self()).reaches(end())
+        && machine.appliedIndex() < log.rosterIndex()) {
+      log.truncateSuffix(log.rosterIndex() - 1);
     }
   }
 
@@ -248,6 +256,21 @@ final class Disk {
     Snapshot newest = snapshot;
     Roster logged = log.rosterAfter(newest == null ? 0 : newest.position().index());
     return logged.isKnown() || newest == null ? logged : newest.roster();
+  }
+
+  /**
+   * The shortest log that may have a replica's vote. That is its own, unless its own ends a change
+   * that removes it. It cannot stand then, and a member that lacks the last step may need its vote.
+   * The first step is committed, and whoever has that also needs a majority of the new members, who
+   * hold all that was committed since.
+   */
+  Position leastToVoteFor(Address self) {
+    Snapshot newest = snapshot;
+    Position firstStep =
+        newest == null
+            ? log.beforeChangeEnded(Position.NONE, Roster.UNKNOWN)
+            : log.beforeChangeEnded(newest.position(), newest.roster());
+    return firstStep == null || roster().everyone().contains(self) ? end() : firstStep;
   }
 
   void close() throws IOException {

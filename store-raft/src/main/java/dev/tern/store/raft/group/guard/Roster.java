@@ -25,6 +25,10 @@ public record Roster(List<Address> members, List<Address> former) {
     return !members.isEmpty();
   }
 
+  public boolean isChanging() {
+    return !former.isEmpty();
+  }
+
   public Set<Address> everyone() {
     Set<Address> everyone = new LinkedHashSet<>(members);
     everyone.addAll(former);

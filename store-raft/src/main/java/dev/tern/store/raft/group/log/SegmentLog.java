@@ -165,6 +165,35 @@ public final class SegmentLog implements LogStorage, Closeable {
     return newest == null || newest.getKey() <= index ? Roster.UNKNOWN : newest.getValue().roster();
   }
 
+  /** Where the newest list of members is, or 0. */
+  public long rosterIndex() {
+    Map.Entry<Long, Listed> newest = rosters.lastEntry();
+    return newest == null ? 0 : newest.getKey();
+  }
+
+  /**
+   * Where a change of members stood just before the newest list ended it, or null if that list ends
+   * none.
+   *
+   * @param snapshot stands for every entry up to it
+   * @param ofSnapshot the members there
+   */
+  public @Nullable Position beforeChangeEnded(Position snapshot, Roster ofSnapshot) {
+    Map.Entry<Long, Listed> newest = rosters.lastEntry();
+    if (newest == null
+        || newest.getKey() <= snapshot.index()
+        || newest.getValue().roster().isChanging()) {
+      return null;
+    }
+    Map.Entry<Long, Listed> before = rosters.lowerEntry(newest.getKey());
+    if (before == null || before.getKey() <= snapshot.index()) {
+      return ofSnapshot.isChanging() ? snapshot : null;
+    }
+    return before.getValue().roster().isChanging()
+        ? new Position(before.getValue().term(), before.getKey())
+        : null;
+  }
+
   /** Bytes appended since the snapshot that the log was opened with. */
   public long writtenBytes() {
     return writtenBytes;
