@@ -62,6 +62,10 @@ public record Guard(Address self, Roster founders) {
     boolean rosterIsNewest =
         answers.values().stream()
             .anyMatch(it -> it.roster().isKnown() && it.log().reaches(longest));
+    // A leader that is removing itself may still commit what this replica has forgotten.
+    boolean stillGrowing =
+        answers.values().stream()
+            .anyMatch(it -> it.role() == Role.LEADING && it.log().reaches(longest));
     answers.keySet().retainAll(everyone);
     for (Standing answer : answers.values()) {
       term = Math.max(term, answer.term());
@@ -78,7 +82,7 @@ public record Guard(Address self, Roster founders) {
       loss = loss != null || led ? loss : damagedMajority(roster, answers, mark);
       Standing best =
           answers.values().stream().max(Comparator.comparing(Standing::log)).orElse(own);
-      if (!led && !best.log().reaches(mark) && best.roster().isKnown()) {
+      if (!led && !stillGrowing && !best.log().reaches(mark) && best.roster().isKnown()) {
         // The best log is on a node that is no member and cannot lead, so nobody could reach it.
         admit = new Verdict.Admit(admit.term(), best.log(), roster, true);
         if (!rosterIsNewest) {
@@ -93,13 +97,13 @@ public record Guard(Address self, Roster founders) {
         loss = loss != null ? loss : missedChange(roster, best.roster(), mark);
       }
       if (loss != null) {
-        return unlessAccepted(loss, admit, answers);
+        return unlessAccepted(loss, admit, answers, longest);
       }
       // If a disk here is old, one who is gone may have held entries and terms that nobody else
       // has.
       boolean mayLose =
           !led && !answers.keySet().containsAll(everyone) && !roster.meetsEveryMajority(remembers);
-      return mayLose ? afterLoss(admit, answers) : admit;
+      return mayLose ? afterLoss(admit, answers, longest) : admit;
     }
     boolean cannotHaveVoted = oldVotesExpired || !everyone.contains(self);
     if (led && cannotHaveVoted && roster.meetsEveryMajority(remembers)) {
@@ -183,20 +187,20 @@ public record Guard(Address self, Roster founders) {
 
   /** No word of an operator's puts an empty group in the place of data that may yet be salvaged. */
   private static Verdict unlessAccepted(
-      Verdict loss, Verdict.Admit admit, Map<Address, Standing> answers) {
+      Verdict loss, Verdict.Admit admit, Map<Address, Standing> answers, Position longest) {
     boolean nothingLeft =
         admit.mark().equals(Position.NONE)
             && answers.values().stream().anyMatch(it -> !it.lost().equals(Position.NONE));
     if (nothingLeft || answers.values().stream().noneMatch(Standing::lossAccepted)) {
       return loss;
     }
-    return afterLoss(admit, answers);
+    return afterLoss(admit, answers, longest);
   }
 
-  private static Verdict afterLoss(Verdict.Admit admit, Map<Address, Standing> answers) {
-    // Damage may have cut the logs back to before an earlier loss.
-    Position reached =
-        answers.values().stream().map(Standing::lost).reduce(admit.mark(), Position::max);
+  private static Verdict afterLoss(
+      Verdict.Admit admit, Map<Address, Standing> answers, Position longest) {
+    // The members' logs may be old, or cut back by damage, and so from before an earlier loss.
+    Position reached = answers.values().stream().map(Standing::lost).reduce(longest, Position::max);
     if (lossesBefore(reached.term()) >= Store.MAX_LOSSES) {
       return new Verdict.Wait(
           "this group has gone on without a member's disk %d times, which is the most that it can: put the disk back, or restore a backup"

@@ -222,6 +222,29 @@ class GuardTest {
   }
 
   @Test
+  void theMarkIsNotLoweredWhileTheNodeThatIsLeavingStillLeads() {
+    Roster after = Roster.of(List.of(A, B, D));
+    Standing joint = says(VOTING, 4, 80, new Roster(after.members(), THREE.members()));
+    Standing leaver = says(LEADING, 4, 85, after);
+
+    assertThat(guard.weigh(EMPTY, Map.of(B, joint, C, leaver, D, joint), false))
+        .isInstanceOfSatisfying(
+            Verdict.Admit.class, admit -> assertThat(admit.mark()).isEqualTo(leaver.log()));
+  }
+
+  @Test
+  void anAcceptedLossCountsAnEarlierOneThatOnlyAFormerMemberKnowsOf() {
+    Standing old = says(RETURNING, 4, 70, THREE);
+    Standing leaver =
+        Standing.withoutLog(new Position(1_000_000_002, 90), Roster.of(List.of(A, B, D)));
+
+    assertThat(guard.weigh(accepting(old), Map.of(B, old, C, leaver, D, EMPTY), false))
+        .isInstanceOfSatisfying(
+            Verdict.Admit.class,
+            admit -> assertThat(Guard.lossesBefore(admit.term())).isEqualTo(2));
+  }
+
+  @Test
   void aLongerLogOfUnknownMembersIsNotTakenForOneThatHasLeft() {
     Standing lone = says(RETURNING, 1, 2, Roster.of(List.of(A)));
 
