@@ -145,7 +145,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same | A replica that was running, but cut off, when a loss was accepted could win a later term with the log that had been given up. **Writes confirmed since the loss were lost.** | A replica that meets a term from after a loss passes the guard again. | `StoreRegressionTest` |
 | the same | Two disks came back from before their group had moved, and called back the node that it had left. With its empty replica they **served the old state**. | A node notes an entry that was committed without it, and who the members were. It tells both to any replica that asks, and takes a replica only for one whose log reaches that entry. The first fix only held out for 30 s. | `StoreRegressionTest` |
 | the same | The fix of the mark, below, first **admitted a founder whose log damage had cut back to when it was alone**. A longer log had answered with no list of members, and was taken for one that had left. | The guard waits for that log's members, and weighs damage against the lower mark. | `GuardTest` |
-| the same | A node could not start if its note of where the groups are listed no members for one that it holds. | It asks the founders. | none but store seed 31588 |
+| the same | A node could not start if its note of where the groups are listed no members for one that it holds. The list came from a leader of the directory that made a plan after its replica had closed, and that plan also told every member to retire. | The node asks the founders, and only a leader makes the plan. | `StoreRegressionTest`, and a check in `DirectoryPlanner` |
 | the same | One disk from a region's former life made a sound node refuse its own disk, and advise emptying it. The node went by an old list of members. | Another store must serve, or be on more nodes than this one. | `AdoptionRulesTest` |
 | the same | A replica that crashed as it joined a group counted as an emptied member. With one more disk or node lost, the group waited for an operator to accept a loss that had not happened. | A replica that no log names when it is admitted notes that it is a newcomer. | `StoreRegressionTest` |
 | the same | A group never restarted if its best log was on a node that had just left it, since no member could reach that log. | The mark is the members' best log. If they never heard of the change, an operator must accept the loss. | `GuardTest`, `StoreRegressionTest` |

@@ -32,7 +32,8 @@ with no port of their own.
 A confirmed write on two disks of three cannot survive the silent loss of both, so faults at random would only produce false alarms. A seed is a
 series of *episodes* instead. Each begins with a whole store, so it is known how many copies it can destroy, while crashes, pauses and cuts
 overlap freely. Where data really is destroyed, the store must give no answer that shows it until the operator has accepted the loss, and
-only the writes that were on the destroyed disks alone are then excused.
+only the writes confirmed since the surviving disk was last seen to have everything are then excused. They are excused in every group, though on more than three
+machines some groups may have lost just one disk.
 
 We first assumed that every replica has a write 1.5 s after it was confirmed, and that three replicas under one leader are three members.
 Both gave false alarms. The seeds now wait until the logs have the write, and until the store has looked whole for a second.

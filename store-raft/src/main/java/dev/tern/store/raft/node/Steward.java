@@ -191,6 +191,7 @@ public final class Steward {
     HeldGroup group = holdings.get(DIRECTORY);
     if (result instanceof Result.Ok<Topology>(Topology topology)
         && group != null
+        && group.replica().leads() // If it has closed since it asked, it names no members.
         && directoryPlanner != null) {
       GroupView view = group.view();
       Plan plan =

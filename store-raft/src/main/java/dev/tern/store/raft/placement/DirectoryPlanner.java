@@ -40,6 +40,7 @@ public final class DirectoryPlanner {
 
   /** The members that the directory should have next. */
   public List<Address> plan(List<Address> members, Topology topology, long nowMs) {
+    Check.that(!members.isEmpty(), "a plan is made for a directory with no members");
     offers.values().removeIf(heard -> nowMs - heard.atMs() > FRESH_MS);
     // A name's last incarnation is the one that counts.
     topology.regions().forEach(region -> standings.put(region.name(), region.standing()));
