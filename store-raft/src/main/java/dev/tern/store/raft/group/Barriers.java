@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -24,8 +25,8 @@ final class Barriers {
   private record Waiting(long round, long term, long index, Consumer<Outcome> callback) {}
 
   private final Wire wire;
-  private final Engine engine;
-  private final Applier applier;
+  private final LongSupplier servingTerm;
+  private final LongPredicate hasApplied;
   private final Supplier<Roster> roster;
   private final LongSupplier announcedCommit;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
@@ -36,13 +37,13 @@ final class Barriers {
 
   Barriers(
       Wire wire,
-      Engine engine,
-      Applier applier,
+      LongSupplier servingTerm,
+      LongPredicate hasApplied,
       Supplier<Roster> roster,
       LongSupplier announcedCommit) {
     this.wire = wire;
-    this.engine = engine;
-    this.applier = applier;
+    this.servingTerm = servingTerm;
+    this.hasApplied = hasApplied;
     this.roster = roster;
     this.announcedCommit = announcedCommit;
     sentRound = wire.freshId();
@@ -113,13 +114,13 @@ final class Barriers {
     Roster members = roster.get();
     for (Waiting first = waiting.peek(); first != null; first = waiting.peek()) {
       long round = first.round();
-      if (first.term() != engine.servingTerm()) {
+      if (first.term() != servingTerm.getAsLong()) {
         waiting
             .remove()
             .callback()
             .accept(new Outcome.Refused("this replica no longer leads", null));
       } else if (members.hasMajority(member -> confirmedRounds.getOrDefault(member, 0L) >= round)
-          && (applier.appliedIndex() >= first.index() || engine.appliedIndex() >= first.index())) {
+          && hasApplied.test(first.index())) {
         waiting.remove().callback().accept(Leadership.DONE);
       } else {
         return;

@@ -71,7 +71,9 @@ final class Member {
     callee = new Callee(wire, disk, engine.node, admission, elections);
     leadership = new Leadership(wire, disk, engine);
     proposals = new Proposals(wire.loop(), engine.node, elections::leader);
-    barriers = new Barriers(wire, engine, applier, leadership::roster, this::announcedCommit);
+    barriers =
+        new Barriers(
+            wire, engine::servingTerm, this::hasApplied, leadership::roster, this::announcedCommit);
     calls = new Calls(wire, disk, patience, barriers, onFailure::accept);
     beat = new Beat(wire.loop(), wire.settings().batchGapUs() * 1000L, this::flush);
     schedule =
@@ -110,6 +112,10 @@ final class Member {
             member, Kind.STILL_LEADING, 0, out -> out.writeVarLong(term).writeVarLong(comingBytes));
       }
     }
+  }
+
+  private boolean hasApplied(long index) {
+    return applier.appliedIndex() >= index || engine.appliedIndex() >= index;
   }
 
   private long announcedCommit() {

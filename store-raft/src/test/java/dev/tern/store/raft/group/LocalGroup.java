@@ -3,6 +3,7 @@ package dev.tern.store.raft.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -38,6 +40,10 @@ final class LocalGroup implements AutoCloseable {
 
   boolean guarded = true;
   UnaryOperator<GroupSettings> tuning = settings -> settings;
+
+  /** Sees each message, with the node that it is for, and says whether it arrives. */
+  volatile BiPredicate<Node, Envelope> arrives = (_, _) -> true;
+
   private final Path root;
   private final String cluster = UUID.randomUUID().toString();
   private final Set<Link> cuts = ConcurrentHashMap.newKeySet();
@@ -280,6 +286,12 @@ final class LocalGroup implements AutoCloseable {
       return outcome.orTimeout(60, TimeUnit.SECONDS);
     }
 
+    /** Sends a message in this node's name, of which its replica knows nothing. */
+    void forge(Node to, Envelope.Kind kind, long id, Consumer<Output> body) {
+      endpoint.execute(
+          () -> endpoint.peer(to.address).send(new Wire.Letter("test", address, kind, id, body)));
+    }
+
     void tell(Consumer<Replica> action) {
       endpoint.execute(() -> action.accept(replica));
     }
@@ -301,7 +313,9 @@ final class LocalGroup implements AutoCloseable {
             protocol,
             (from, message) -> {
               Input copy = new Input(message.array(), message.position(), message.remaining());
-              if (!cuts.contains(new Link(Envelope.read(from, copy).sender(), address))) {
+              Envelope envelope = Envelope.read(from, copy);
+              if (!cuts.contains(new Link(envelope.sender(), address))
+                  && arrives.test(Node.this, envelope)) {
                 receiver.receive(from, message);
               }
             });

@@ -2,12 +2,16 @@ package dev.tern.store.raft.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.LocalGroup.Node;
+import dev.tern.store.raft.group.jraft.Names;
 import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -88,6 +92,47 @@ class ReturningReplicaTest {
       assertLeaderless(group, "declare it gone");
       left.getFirst().tell(replica -> replica.declareGone(gone.address));
       group.assertNothingLost(left);
+    }
+  }
+
+  /** The candidate may have been promised this vote before the disk was lost. */
+  @Test
+  void aReplicaThatHasNotCaughtUpRefusesItsVoteToALogThatLacksConfirmedEntries()
+      throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node leader = group.start();
+      Node emptied = group.others(leader).getFirst();
+      Node candidate = group.others(leader).getLast();
+      group.write(20);
+      emptied.vanish();
+      emptied.folder.wipe();
+      long id = 77;
+      CompletableFuture<Kind> reply = new CompletableFuture<>();
+      group.arrives =
+          (to, envelope) -> {
+            if (to == candidate && envelope.id() == id) {
+              reply.complete(envelope.kind());
+            }
+            return to != emptied || envelope.kind() != Kind.APPEND;
+          };
+      emptied.start();
+      group.await(() -> emptied.replica.health().phase() == Health.Phase.CATCHING_UP);
+      long term = emptied.replica.health().term();
+      RequestVoteRequest request =
+          RequestVoteRequest.newBuilder()
+              .setGroupId("test")
+              .setServerId(Names.peer(candidate.address).toString())
+              .setPeerId(Names.peer(emptied.address).toString())
+              .setTerm(term + 1)
+              .setLastLogTerm(1)
+              .setLastLogIndex(1)
+              .setPreVote(false)
+              .build();
+
+      candidate.forge(emptied, Kind.VOTE, id, out -> Protobufs.write(request, out));
+
+      group.await(reply::isDone);
+      assertThat(reply).isCompletedWithValue(Kind.ERROR);
     }
   }
 

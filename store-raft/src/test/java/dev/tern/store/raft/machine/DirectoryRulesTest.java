@@ -1,0 +1,62 @@
+package dev.tern.store.raft.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.directory.Topology;
+import dev.tern.store.raft.table.BlockCache;
+import dev.tern.store.raft.table.Compaction;
+import dev.tern.store.raft.table.FoldedTables;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectoryRulesTest {
+  @TempDir Path folder;
+  private BlockCache cache;
+  private TableMachine machine;
+
+  @BeforeEach
+  void open() throws IOException {
+    cache = new BlockCache(1 << 20, folder);
+    machine =
+        new TableMachine(
+            folder,
+            new DirectoryRules(),
+            it -> new FoldedTables(it, cache, 1 << 20, Compaction.LEVELED));
+  }
+
+  @AfterEach
+  void close() {
+    machine.close();
+    cache.close();
+  }
+
+  @Test
+  void onlyATopologyThatWasMadeFromTheStandingOneIsInstalled() throws IOException {
+    Topology first = Topology.EMPTY.with(region(1, "eu"));
+    Topology rival = Topology.EMPTY.with(region(1, "us"));
+    Topology second = first.with(region(2, "us"));
+
+    assertThat(propose(1, first)).isEqualTo(first);
+    assertThat(propose(2, rival)).isEqualTo(first);
+    assertThat(propose(3, second.with(region(3, "as")))).isEqualTo(first);
+    assertThat(propose(4, second)).isEqualTo(second);
+    assertThat(propose(5, first)).isEqualTo(second);
+  }
+
+  private Topology propose(long index, Topology next) throws IOException {
+    Output entry = new Output();
+    DirectoryRequests.addTopology(entry, next);
+    return Topology.read(new Input(machine.apply(index, 1, new Input(entry.toBytes()))));
+  }
+
+  private static Topology.Region region(int id, String name) {
+    return new Topology.Region(id, name, Topology.Standing.ACTIVE, 0, List.of());
+  }
+}
