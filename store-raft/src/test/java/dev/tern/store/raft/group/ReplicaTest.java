@@ -3,16 +3,21 @@ package dev.tern.store.raft.group;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.tern.api.spi.Input;
 import dev.tern.store.raft.group.LocalGroup.Node;
+import dev.tern.store.raft.group.jraft.Names;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class ReplicaTest {
@@ -196,6 +201,45 @@ class ReplicaTest {
         List.of("com.alipay.remoting.rpc.RpcServer", "com.caucho.hessian.io.Hessian2Input")) {
       assertThatThrownBy(() -> Class.forName(name)).isInstanceOf(ClassNotFoundException.class);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneMemberIsReplacedThoughOnlyItHasTheLastStepOfTheMove(boolean restart) {
+    try (LocalGroup group = new LocalGroup(root, 1)) {
+      Node leaver = group.start();
+      group.write(5);
+      Node heir = group.addNode();
+      heir.start();
+      AtomicBoolean withheld = new AtomicBoolean();
+      group.arrives =
+          (_, envelope) -> {
+            withheld.compareAndSet(false, endsAChange(envelope));
+            return !withheld.get();
+          };
+      group.await(
+          () ->
+              leaver.ask((it, done) -> it.changeMembers(List.of(heir.address), done)).join()
+                  instanceof Outcome.InDoubt);
+      assertThat(withheld).isTrue();
+      if (restart) {
+        group.cutPower();
+        group.nodes.forEach(Node::start);
+      }
+      group.arrives = (_, _) -> true;
+
+      group.assertNothingLost(List.of(heir));
+    }
+  }
+
+  private static boolean endsAChange(Envelope envelope) {
+    return envelope.kind() == Envelope.Kind.APPEND
+        && Protobufs.parse(AppendEntriesRequest.parser(), envelope.body()).getEntriesList().stream()
+            .anyMatch(
+                it ->
+                    it.getPeersCount() > 0
+                        && it.getOldPeersCount() == 0
+                        && !it.getPeers(0).equals(Names.peer(envelope.sender()).toString()));
   }
 
   static void change(LocalGroup group, List<Node> members) {
