@@ -319,6 +319,7 @@ final class StoreEpisodes {
     drain.run();
     addNode();
     nemesis.calm();
+    drained[0] = false; // A restart since then has ended the draining.
     operator.require(leaving + " was not drained", drain, () -> drained[0]);
     leaving.halt(false);
     cluster.machines.remove(leaving);
