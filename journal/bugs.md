@@ -76,7 +76,7 @@ Unless it says otherwise, each has a test that failed before its fix. A seed rep
 | review | A snapshot is saved while entries are applied, so its tables can be ahead of it. With the log damaged and a loss accepted, new entries took those indexes, and that replica alone skipped them: a fork. | A replica whose log lacks those entries opens with its snapshot moved up to them. | `DamagedDiskTest` |
 | review | A block at the end of a log that the disk would not read was taken for a torn write, and cut off for good. | It is damage, and the file is set aside. | `UnreadableSectorTest` |
 | `DamagedDiskTest`, under load | The scrubber "mended" a snapshot that JRaft was deleting, and advised replacing a sound disk. | A snapshot that has been replaced is not mended. | `DamagedDiskTest` |
-| store seed 500071 | A leader that was removing itself crashed with the last entry, and another member was lost. The rest needed its vote, which their shorter logs could not get. | They fetch that entry from it first. | `GuardTest` |
+| store seed 500071 | A leader that was removing itself crashed with the last entry, and another member was lost. The rest needed its vote, which their shorter logs could not get. | It votes for a log that lacks only its removal. Fetching the entry from it, the first fix, left the group stuck unless the others had restarted too. | `StoreRegressionTest` |
 | store seed 2024480 | A node deleted its replica of the directory just after it had become a member, on plans from before that. One more lost disk left the group waiting for an operator. | No replica is retired while a leader speaks to it. | `StoreRegressionTest` |
 | looking for the siblings of A5 | Damage to a log's last batch was taken for a torn write, and dropped in silence. Tables that were ahead of a damaged log were deleted. A table that rotted before its first snapshot was saved as sound, and the log that could rebuild it was dropped. | The log notes how far it is synced, such tables are set aside, and a snapshot verifies its new files. | `DamagedDiskTest`, `SegmentLogTest` |
 

@@ -427,6 +427,33 @@ final class StoreRegressionTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void aGroupThatLostAMemberGetsTheVoteOfTheLeaderThatWasRemovingItself(int restarted) {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine leader = leaderOfFirstGroup(cluster);
+          List<StoreMachine> followers = followers(cluster, leader);
+          StoreMachine newcomer = cluster.addMachine();
+          newcomer.start();
+          leader.ask(StoreNode::drain);
+          runToStep(cluster, leader, 2);
+          episodes.nemesis.isolate(leader);
+          StoreMachine lost = followers.getLast();
+          lost.halt(true);
+          cluster.machines.remove(lost);
+          cluster.world.runForMs(20);
+          Stream.of(leader, newcomer, followers.getFirst())
+              .limit(restarted)
+              .forEach(it -> it.crash(true, 100));
+          cluster.world.runForMs(5_000);
+          cluster.addMachine().start();
+
+          episodes.operator.heal(() -> episodes.operator.declareGone(lost));
+        });
+  }
+
   @Test
   void aNodeStartsThoughItsLayoutListsNoMembersForAGroupThatItHolds() {
     play(

@@ -88,11 +88,6 @@ public record Guard(Address self, Roster founders) {
         if (!rosterIsNewest) {
           return new Verdict.Wait("waiting for the node that holds " + mark + " to open its disk");
         }
-        if (!best.roster().hasMajority(answers::containsKey)) {
-          // No member could win without that node's vote, which a shorter log does not get.
-          return new Verdict.Mend(
-              "fetching up to " + mark + " from a node that has left the group", best.roster());
-        }
         loss = loss != null ? loss : damagedMajority(roster, answers, best.log());
         loss = loss != null ? loss : missedChange(roster, best.roster(), mark);
       }

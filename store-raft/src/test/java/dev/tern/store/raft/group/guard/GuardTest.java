@@ -266,19 +266,6 @@ class GuardTest {
         false);
   }
 
-  @Test
-  void membersFetchTheLastEntryOfALeaverWhoseVoteTheyWouldNeed() {
-    Roster after = Roster.of(List.of(A, B, D));
-    Roster both = new Roster(after.members(), THREE.members());
-    Position end = new Position(4, 80);
-    Standing joint =
-        new Standing(RETURNING, 4, end, Position.NONE, false, both, List.of(B), false, 0, false);
-
-    assertThat(guard.weigh(joint, Map.of(C, says(RETURNING, 4, 81, after), D, joint), false))
-        .isInstanceOfSatisfying(
-            Verdict.Mend.class, mend -> assertThat(mend.roster().everyone()).contains(C));
-  }
-
   private static Standing accepting(Standing it) {
     return new Standing(
         it.role(),
