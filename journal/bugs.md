@@ -159,12 +159,12 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 
 ## Known, and not fixed
 
+[The limits](../docs/limits.md) list the cases in which an old disk goes unnoticed. None of those below loses data or gives a wrong answer.
+
 - **A node that has just restarted can answer late.** On 2-core machines with five minutes of data, 2,660 answers of 1.7 million
   took over 2 s, the worst 3.7 s, all in the first seconds after a region resumed. None was wrong. We have no profile of it.
-None of these loses data or gives a wrong answer.
-
 - A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks. Its status says
   so, and it goes on once both have the type (`UpgradeTest`).
-- A letter that can never be delivered, such as one to a minted key of a region that does not exist, is retried for
+- A letter whose receiver stays out of reach is retried for
   ever, and keeps its sender awake. It cannot be rejected, for an earlier attempt may have got through.
 - Letters that keep multiplying around a ring of actors stall once each holds 8 MiB.
