@@ -51,7 +51,8 @@ can make it younger than any piece. Without a young clock a record still answers
 
 A receipt's time is never far ahead of the clock that was last saved, so after a long lull a fresh receipt looks old. A shard therefore remembers its
 lulls, and counts a receipt from one as issued at its end. But a crash sets the clock back, so a receipt of the epoch before can bear the same time, and its
-key may have been repeated and confirmed before the lull. Such a receipt gets no allowance.
+key may have been repeated and confirmed before the lull. Such a receipt gets no allowance. To tell the two apart, each epoch that writes raises the cap on
+receipts by at least a second. Going by the clock alone left a lost update in doubt in 2 of 1,200 seeds.
 
 ## The seeds
 

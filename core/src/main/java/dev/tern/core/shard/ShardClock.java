@@ -15,6 +15,7 @@ public final class ShardClock {
   private final Loop loop;
   private long originMs;
   private long confirmedS;
+  private long receiptCapS;
 
   ShardClock(Loop loop) {
     this.loop = loop;
@@ -28,7 +29,7 @@ public final class ShardClock {
     return loop.millis() - originMs;
   }
 
-  /** Whether a receipt that was issued now would have to bear an earlier time. */
+  /** Whether a crash now could set the clock back by more than the slack. */
   public boolean pastSlack() {
     return nowS() - confirmedS > SLACK_S;
   }
@@ -46,15 +47,16 @@ public final class ShardClock {
    * would seem recent there long after its outcome had been forgotten.
    */
   public long receiptTimeS(long issuedAtS) {
-    return Math.min(issuedAtS, confirmedS + SLACK_S);
+    return Math.min(issuedAtS, receiptCapS);
   }
 
-  void startAt(long storedS) {
-    confirmedS = storedS;
+  void startAt(long storedS, long capS) {
+    confirmed(storedS, capS);
     originMs = loop.millis() - 1000 * storedS;
   }
 
-  void confirmed(long savedS) {
+  void confirmed(long savedS, long capS) {
+    receiptCapS = capS;
     confirmedS = savedS;
   }
 }

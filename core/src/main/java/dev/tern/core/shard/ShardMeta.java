@@ -15,6 +15,9 @@ public final class ShardMeta {
   /** A shorter lull leaves a receipt recent for the 15 minutes that are promised. */
   private static final int LONG_LULL_S = 180;
 
+  /** Short of the slack, so that epochs which write in the same second can each raise the cap. */
+  private static final int LEAST_CAP_AHEAD_S = ShardClock.SLACK_S - 10;
+
   /**
    * A time in which the shard wrote nothing. No update that was written before it has a receipt of
    * a later time than {@code lastReceiptS}.
@@ -27,7 +30,9 @@ public final class ShardMeta {
    * @param heir once the shard is sealed, the region that gets all it holds; otherwise 0
    * @param topologyVersion the least that a host must know of to open the shard
    * @param estateFetched whether it has the outcomes of its region's previous incarnation
-   * @param epochStartS the clock at the start of the last epoch that wrote anything
+   * @param receiptCapS the latest time that a receipt may bear until the next save. Each epoch that
+   *     writes raises it, so that its receipts can be told from those of the epochs before.
+   * @param earlierCapS what that was for those earlier epochs
    * @param lulls the long ones that ended within the time that outcomes are kept, oldest first
    * @param restoreWindow opened by the latest restore that the shard took part in
    */
@@ -37,11 +42,13 @@ public final class ShardMeta {
       int heir,
       long topologyVersion,
       boolean estateFetched,
-      long epochStartS,
+      long receiptCapS,
+      long earlierCapS,
       List<Lull> lulls,
       RestoreWindow restoreWindow) {
     static final Stored FRESH =
-        new Stored(1, false, 0, 0, false, 0, List.of(), RestoreWindow.UNKNOWN);
+        new Stored(
+            1, false, 0, 0, false, 1 + LEAST_CAP_AHEAD_S, 0, List.of(), RestoreWindow.UNKNOWN);
 
     static Stored read(Input in) {
       return new Stored(
@@ -50,6 +57,7 @@ public final class ShardMeta {
           in.readVarInt(),
           in.readVarLong(),
           in.readBoolean(),
+          in.readVarLong(),
           in.readVarLong(),
           in.readList(it -> new Lull(it.readVarLong(), it.readVarLong())),
           RestoreWindow.read(in));
@@ -62,7 +70,8 @@ public final class ShardMeta {
           .writeVarLong(heir)
           .writeVarLong(topologyVersion)
           .writeBoolean(estateFetched)
-          .writeVarLong(epochStartS)
+          .writeVarLong(receiptCapS)
+          .writeVarLong(earlierCapS)
           .writeList(lulls, (it, to) -> to.writeVarLong(it.lastReceiptS()).writeVarLong(it.toS()))
           .writeRaw(restoreWindow.toBytes())
           .toBytes();
@@ -72,7 +81,7 @@ public final class ShardMeta {
   private final Shard shard;
   private final ShardClock clock;
   private Stored stored = Stored.FRESH;
-  private long epochStartS;
+  private boolean savedInEpoch;
 
   ShardMeta(Shard shard, ShardClock clock) {
     this.shard = shard;
@@ -136,8 +145,7 @@ public final class ShardMeta {
 
   void restore(Stored found) {
     stored = found;
-    epochStartS = found.clockS();
-    clock.startAt(found.clockS());
+    clock.startAt(found.clockS(), found.receiptCapS());
   }
 
   int heir() {
@@ -152,8 +160,7 @@ public final class ShardMeta {
 
   /** Says that a batch with writes is about to be sealed. */
   void joinBatch() {
-    // An epoch that writes must say so, and save a later clock than it began with: see lullsUntil.
-    saveClockIfAheadS(stored.clockS() == epochStartS ? -1 : CLOCK_SAVE_S - 1);
+    saveClockIfAheadS(savedInEpoch ? CLOCK_SAVE_S - 1 : -1);
   }
 
   private void save(boolean hasMemories, int heir, long topologyVersion) {
@@ -165,8 +172,7 @@ public final class ShardMeta {
     lulls.removeIf(it -> nowS - it.toS() > Outcomes.KEPT_S);
     if (nowS - stored.clockS() > LONG_LULL_S) {
       // An update that one epoch answered and lost may have been repeated to the next.
-      long lastReceiptS =
-          Math.max(stored.clockS() + CLOCK_SAVE_S, stored.epochStartS() + ShardClock.SLACK_S);
+      long lastReceiptS = Math.max(stored.clockS() + CLOCK_SAVE_S, stored.earlierCapS());
       lulls.add(new Lull(lastReceiptS, nowS));
     }
     return List.copyOf(lulls);
@@ -179,6 +185,8 @@ public final class ShardMeta {
       boolean estateFetched,
       RestoreWindow window) {
     long nowS = clock.nowS();
+    long earlierCapS = savedInEpoch ? stored.earlierCapS() : stored.receiptCapS();
+    long capS = Math.clamp(earlierCapS + 1, nowS + LEAST_CAP_AHEAD_S, nowS + ShardClock.SLACK_S);
     Stored next =
         new Stored(
             nowS,
@@ -186,11 +194,13 @@ public final class ShardMeta {
             heir,
             topologyVersion,
             estateFetched,
-            epochStartS,
+            capS,
+            earlierCapS,
             lullsUntil(nowS),
             window);
+    savedInEpoch = true;
     stored = next;
     shard.put(Keys.META, next.toBytes());
-    shard.afterCommit(() -> clock.confirmed(next.clockS()));
+    shard.afterCommit(() -> clock.confirmed(next.clockS(), capS));
   }
 }
