@@ -141,6 +141,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading the lulls | A confirmed update was called **lost** once its record had expired. Its first host had answered and died, the next had applied its repeat at an earlier time on the clock, and the receipt then seemed to date from the lull that followed. | A lull counts only for receipts later than any that an earlier epoch can have issued. | `ReceiptRecordTest` |
 | asking a region that had left | It called a keyed update **lost** that its heir had applied, or would apply if it were repeated. The heir already had its keys, and never heard of that verdict. | A sealed shard leaves that verdict to the heir. | `RejoinTest` |
 | the same, of an heir that was cut off | It called a keyed update lost, not knowing that the name had joined again. The new region gave up waiting for the keys, and **applied** the repeat minutes later. | An heir reads the directory before it gives that verdict. | `RejoinTest` |
+| receipts seed 1331 | A client that had waited 44 minutes, through a rejoin, was given its verdict with **a later update's version**. Only the range of confirmed numbers was left. | A range answers only for a verdict that its client has taken. | `EstateTest` |
 | [the store's seeds](store-simulator.md) | An operator's word to accept a loss stayed in force for 30 s, so **a second loss in that time was accepted silently**. | The word is spent once the replica has caught up under a leader. | `StoreRegressionTest` |
 | the same | A replica that was running, but cut off, when a loss was accepted could win a later term with the log that had been given up. **Writes confirmed since the loss were lost.** | A replica that meets a term from after a loss passes the guard again. | `StoreRegressionTest` |
 | the same | Two disks came back from before their group had moved, and called back the node that it had left. With its empty replica they **served the old state**. | A node notes an entry that was committed without it, and who the members were. It tells both to any replica that asks, and takes a replica only for one whose log reaches that entry. The first fix only held out for 30 s. | `StoreRegressionTest` |

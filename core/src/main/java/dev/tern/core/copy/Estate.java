@@ -304,7 +304,11 @@ public final class Estate {
    */
   private static @Nullable Answer recorded(Account account, long number, @Nullable Runs archived) {
     Answer verdict = account.verdictOn(number, archived);
-    return verdict instanceof Answer.InDoubt ? FORGOTTEN : verdict;
+    // A range has no exact version, so it will not do for a client that has yet to take its
+    // verdict.
+    boolean taken = number < account.floor() && number >= account.forgottenBelow();
+    boolean inexact = verdict != null && account.holding(number, archived) == null;
+    return verdict instanceof Answer.InDoubt || (inexact && !taken) ? FORGOTTEN : verdict;
   }
 
   private static byte[] carriedBy(Memory memory) {
