@@ -120,7 +120,27 @@ public final class Restore {
       }
     }
     requireTakenIn(source, topology);
-    newestFirst.forEach(other -> requireTakenIn(source, other.manifest().topology()));
+    for (Source other : newestFirst) {
+      requireTakenIn(source, other.manifest().topology());
+      requireOneCluster(source, other);
+    }
+  }
+
+  /**
+   * A new cluster does not know the tokens of the regions whose ids it holds, so the backups must
+   * vouch for each other. Where one has only a former region, {@link #requireTakenIn} decides.
+   */
+  private static void requireOneCluster(Source one, Source other) {
+    for (Topology.Region mine : one.manifest().topology().regions()) {
+      if (other.manifest().topology().region(mine.id()) instanceof Topology.Region theirs
+          && !mine.former()
+          && !theirs.former()
+          && mine.token() != theirs.token()) {
+        throw new RecoveryFailed(
+            "%s and %s are backups of different clusters, which may have given the same keys to different actors. Leave one out."
+                .formatted(one.folder().path(), other.folder().path()));
+      }
+    }
   }
 
   /**

@@ -290,6 +290,25 @@ final class RestoreTest {
   }
 
   @Test
+  void aNewClusterRefusesTheBackupsOfTwoClustersTogetherThoughTheyHaveOneName() {
+    Drill other = new Drill(2, "tern", 0, "east", "west");
+    drill.confirm("west", single("ana", 1));
+    other.confirm("west", single("ana", 7));
+    other.confirm("west", single("ana", 8));
+    other.confirm("west", single("bo", 9));
+    BackupFolder ours = drill.backUp(folder.resolve("ours"));
+    BackupFolder theirs = other.backUp(folder.resolve("theirs"));
+    Drill next = new Drill(3, "tern-2", 3, "east");
+
+    assertThatThrownBy(() -> next.restore("east", ours, theirs))
+        .hasMessageContainingAll("ours", "theirs", "different clusters");
+
+    next.restore("east", ours);
+    assertThat(next.confirm("east", single("ana", 2))).containsExactly(1L, 2L);
+    assertThat(next.confirm("east", single("bo", 2))).containsExactly(2L);
+  }
+
+  @Test
   void whatCouldDoHarmIsRefused() throws IOException {
     BackupFolder backup = drill.backUp(folder, "west");
     assertThatThrownBy(() -> drill.backUp(folder)).hasMessageContaining("not empty");
