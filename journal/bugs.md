@@ -157,6 +157,8 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same | A group's only replica was moved to even out load. If its new home crashed meanwhile, the group needed an operator. | It is not moved for that. | `RegionPlannerTest` |
 | the bench, on a machine with other ephemeral ports | It took the ephemeral range to begin at 32,768. An outgoing connection could get a node's port while the node was down, and the failure to start was called `UNSAFE`. | The range is read from the kernel, by the audit too. A run that loses a port is `VOID`. | `PortsTest`, for the range |
 | seed 122 | A leave was not done after a minute. The store gave pages of one entry, tasks had left some hundreds of records, and each page cost a trip to the heir. | Short pages are joined before they go to another region, in a leave, a handover or a rejoin. | `RejoinTest` |
+| reading the warning about new components | During an upgrade, an old node that made a record anew **lost the component** that the new build had filled. It also dropped one from an update's arguments. | The old build [runs no such update](schemas.md#going-back-and-merely-restarting), which waits for the new one. | `NewComponentTest` |
+| reading `Restore` | A new cluster took the backups of two unrelated clusters in one restore. | The backups' region tokens must agree with each other. | `RestoreTest` |
 
 ## Known, and not fixed
 

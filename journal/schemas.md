@@ -36,7 +36,16 @@ next new schema is still judged against the latest.
 
 At first every unknown field counted as carried. A review showed that this holds only for the actor's own. A field within a record stays with
 the object that it was read for, and an earlier build that changes the record makes a new one: a confirmed 1 came back as 0. So going back may not
-lack such a field. An old node can still do this during an upgrade, which is why a component should be released before the code that fills it.
+lack such a field. An old node could still do this during an upgrade, and at first the documents only warned of it.
+
+Now an owner whose build lacks a field below the actor's own level runs no update on that state (`LiveState.unwritable`). It takes the paths that
+an unreadable state already had, except that queries and repeats are answered. Refusing only the updates after which a field was not written back
+would let more through. But it needs an encoding after each update, and cannot tell a record that was rebuilt from one that was rightly removed.
+A field that the build has dropped does not count, or the actor would wait for ever. Copies still run updates, as nothing that they compute is saved.
+The price is that an actor which moves from a new node to an old one takes no updates until that node is upgraded, even if the field is still zero.
+
+Arguments lost components in the same way: a new build's letter with a sword of 7 runes was confirmed by an old one as a sword of none. Such an update
+now waits as one of an unknown method does. Tasks and clients on an old build still drop a component of a record that they pass on.
 
 An earlier build that could not read newer data is refused. Taken alone, that rule would keep a region from restarting in the middle
 of an upgrade, if another region had just widened a number. So a node's data folder remembers its last build, and a restart

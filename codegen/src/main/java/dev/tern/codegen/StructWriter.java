@@ -10,6 +10,7 @@ import com.palantir.javapoet.MethodSpec;
 import com.palantir.javapoet.ParameterizedTypeName;
 import com.palantir.javapoet.TypeName;
 import com.palantir.javapoet.TypeSpec;
+import dev.tern.api.Dropped;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.Codec;
@@ -154,7 +155,10 @@ final class StructWriter {
           .endControlFlow();
     }
     method
-        .addStatement("default -> unknown = $T.skip(tag, in, unknown)", UnknownFields.class)
+        .addStatement(
+            "default -> unknown = $T.skip(tag, $L, in, unknown)",
+            UnknownFields.class,
+            tagIsDropped())
         .endControlFlow()
         .endControlFlow();
     if (!struct.isRecord()) {
@@ -173,6 +177,17 @@ final class StructWriter {
         .addStatement("throw $T.declined($S, objection)", Structs.class, name.simpleName())
         .endControlFlow()
         .build();
+  }
+
+  private CodeBlock tagIsDropped() {
+    List<String> dropped = StoredNames.droppedBy(struct.element());
+    if (dropped.isEmpty() || dropped.contains(Dropped.EVERYTHING)) {
+      return CodeBlock.of("$L", !dropped.isEmpty());
+    }
+    return dropped.stream()
+        .distinct()
+        .map(each -> CodeBlock.of("$T.idIn(tag) == $L", Field.class, Field.idOf(each)))
+        .collect(CodeBlock.joining("$W|| "));
   }
 
   private CodeBlock get(Member member) {

@@ -23,6 +23,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.api.spi.codec.Names;
 import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.UnknownFields;
 import dev.tern.codegen.ActorModel.Method;
 import dev.tern.codegen.ActorModel.Parameter;
 import java.util.ArrayList;
@@ -230,6 +231,9 @@ final class TypeWriter {
       arguments.add(local);
     }
     dispatch.addStatement("arguments.expectEnd()");
+    if (method.kind() == ActorMethod.Kind.UPDATE && !method.parameters().isEmpty()) {
+      dispatch.addStatement("$T.requireNoNewer(arguments)", UnknownFields.class);
+    }
     return CodeBlock.join(arguments, ", ");
   }
 

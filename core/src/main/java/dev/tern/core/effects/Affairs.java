@@ -190,14 +190,14 @@ public final class Affairs {
       return;
     }
     boolean unsaved = mailbag.takeReplies() || rung;
-    Answer.Refused unreadable =
-        rung || timers.anyDue() || !letterbox.isEmpty() ? seat.live().unreadable() : null;
-    if (unreadable != null) {
-      letterbox.refuseAll(unreadable);
+    Answer.Refused unwritable =
+        rung || timers.anyDue() || !letterbox.isEmpty() ? seat.live().unwritable() : null;
+    if (unwritable != null) {
+      letterbox.refuseAll(unwritable);
       timers.clear();
     }
     if (rung) {
-      fireReminders(unreadable == null ? FIRINGS_A_TURN : 0);
+      fireReminders(unwritable == null ? FIRINGS_A_TURN : 0);
     }
     for (int left = FIRINGS_A_TURN; left > 0 && timers.anyDue() && !shard.batchFull(); left--) {
       shard.site().stats().add(Stats.Event.TIMER_FIRED);

@@ -368,7 +368,11 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       Answer earlier = update.id().named() ? null : clientele.recall(update.id());
       Integer twin = earlier == null ? ran.putIfAbsent(update.id(), index) : null;
       if (earlier == null && twin == null) {
-        return checkingSize ? live().applyAndEncode(update) : live().apply(update);
+        LiveState running = live();
+        if (running.unwritable() instanceof Answer.Refused refusal) {
+          return refusal;
+        }
+        return checkingSize ? running.applyAndEncode(update) : running.apply(update);
       }
       shard.site().stats().add(Stats.Event.CALL_REPEATED);
       return earlier != null

@@ -24,7 +24,9 @@ final class Ruling {
     this.batch = batch;
   }
 
-  /** Whether an update was rejected because this build lacks its method. */
+  /**
+   * Whether an update was rejected because this build lacks its method, or a field of an argument.
+   */
   boolean metUnknownMethod() {
     return metUnknownMethod;
   }
@@ -51,7 +53,10 @@ final class Ruling {
         metUnknownMethod |= live.lacks(update);
         yield new Answer.Rejected(it.reason(), false);
       }
-      case Answer.Refused it -> new Answer.Rejected(it.reason(), false);
+      case Answer.Refused it -> {
+        metUnknownMethod |= it.equals(LiveState.NEWER_ARGUMENT);
+        yield new Answer.Rejected(it.reason(), false);
+      }
       case Answer rejected -> rejected;
     };
   }

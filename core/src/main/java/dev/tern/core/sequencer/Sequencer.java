@@ -185,7 +185,7 @@ public final class Sequencer {
 
   /** Orders a batch from each region in turn, then lets the loop's other actors run. */
   private void slice() {
-    if (retired || stint != null || seat.live().unreadable() != null) {
+    if (retired || stint != null || seat.live().unwritable() != null) {
       return;
     }
     long endNanos = shard.site().loop().nanos() + SLICE_NANOS;

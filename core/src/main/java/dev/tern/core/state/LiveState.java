@@ -6,6 +6,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.codec.UnknownFields;
@@ -32,6 +33,11 @@ public final class LiveState {
       new Answer.Invalid(
           Answer.Flaw.TOO_LARGE,
           "the result passes " + Limits.RESULT_BYTES + " bytes; return less");
+
+  public static final Answer NEWER_ARGUMENT =
+      new Answer.Refused(
+          Answer.Cause.STORE_UNAVAILABLE,
+          "this node's build lacks a field of an argument; try again once every node has the caller's build");
 
   private static final Logger LOG = LoggerFactory.getLogger(LiveState.class);
   private static final int MAX_REASON_CHARS = 1000;
@@ -164,6 +170,25 @@ public final class LiveState {
       LOG.error(reason);
       return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, reason);
     }
+  }
+
+  /**
+   * Null if the owner may run updates; otherwise why they must wait for another build. One that
+   * made a record anew would lose any component of it that this build lacks.
+   */
+  public Answer.@Nullable Refused unwritable() {
+    Answer.Refused unreadable = unreadable();
+    if (unreadable != null
+        || deleted
+        || unknownFields == null
+        || !unknownFields.hasNewerWithin(actor())) {
+      return unreadable;
+    }
+    String reason =
+        "this node's build lacks a field of a record or class within %s '%s', which an update could lose; try again once every node has the newer build"
+            .formatted(type.name(), id.key());
+    LOG.warn(reason);
+    return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, reason);
   }
 
   /** Answers {@code Confirmed}, as if this state were; or {@code Rejected} or {@code Invalid}. */
@@ -336,6 +361,8 @@ public final class LiveState {
       } else {
         type.invoke(target, turn.method(), turn.arguments(), context, scratch);
       }
+    } catch (NewerArgument _) {
+      return NEWER_ARGUMENT;
     } catch (Malformed e) {
       return new Answer.Invalid(
           Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());

@@ -1,6 +1,7 @@
 package dev.tern.api.spi.codec;
 
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.Output;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
@@ -8,13 +9,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The fields of one decoded state that this build does not declare, so that it can write back what
  * another build stored. They stay with the very object that they were read for. A value that the
- * actor makes anew has none.
+ * actor makes anew has none, so only the fields of the actor itself are sure to be written back.
+ *
+ * <p>An unknown field that this build has not dropped is called <i>newer</i>: a later build uses
+ * it.
  */
 public final class UnknownFields {
   /** The unknown fields of one struct, as they were encoded. */
   public static final class Remainder {
     private final Output bytes = new Output(32);
     private int count;
+    private boolean newer;
 
     int count() {
       return count;
@@ -27,24 +32,41 @@ public final class UnknownFields {
 
   private final IdentityHashMap<Object, Remainder> remainders = new IdentityHashMap<>();
 
+  private int structsWithNewerFields;
+
   private UnknownFields() {}
 
   /** Passes over a field whose tag has been read, and adds it to the struct's earlier ones. */
-  public static Remainder skip(int tag, Input in, @Nullable Remainder earlier) {
+  public static Remainder skip(int tag, boolean dropped, Input in, @Nullable Remainder earlier) {
     Remainder remainder = earlier == null ? new Remainder() : earlier;
     int start = in.position();
     Field.skip(tag, in);
     remainder.bytes.writeInt(tag).writeRaw(in.array(), start, in.position() - start);
     remainder.count++;
+    remainder.newer |= !dropped;
     return remainder;
   }
 
   /** Notes with the input what was passed over in reading a struct, and returns the struct. */
   public static <T> T attach(T struct, @Nullable Remainder remainder, Input in) {
     if (remainder != null) {
-      keptWith(in).remainders.put(struct, remainder);
+      UnknownFields all = keptWith(in);
+      all.remainders.put(struct, remainder);
+      all.structsWithNewerFields += remainder.newer ? 1 : 0;
     }
     return struct;
+  }
+
+  /** Throws {@link NewerArgument} if the arguments that were read had a newer field. */
+  public static void requireNoNewer(Input arguments) {
+    if (arguments.unknownFields() instanceof UnknownFields all && all.structsWithNewerFields > 0) {
+      throw new NewerArgument();
+    }
+  }
+
+  /** Whether a record or class within this actor had a newer field. */
+  public boolean hasNewerWithin(Object actor) {
+    return structsWithNewerFields > (of(actor) instanceof Remainder own && own.newer ? 1 : 0);
   }
 
   static UnknownFields keptWith(Input in) {

@@ -1,0 +1,228 @@
+package dev.tern.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Instances;
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** While two builds run, the older never loses a component that the newer gave to a record. */
+final class NewComponentTest {
+  private static final String SHARED =
+      """
+      @Update void sharpenLater(UpdateContext context) {
+        context.remind("later", Duration.ofSeconds(30), KnightRef.self().sharpen());
+      }
+      @Update void sharpenAna(UpdateContext context) { context.send(KnightRef.to("ana").sharpen()); }
+      @Update void wield(Sword given) { sword = given; }
+      @Query long edge() { return sword.edge(); }
+      """;
+  private static final String OLDER =
+      SHARED
+          + """
+          record Sword(long edge) {}
+          Sword sword = new Sword(0);
+          @Update void sharpen() { sword = new Sword(sword.edge() + 1); }
+          """;
+  private static final String NEWER =
+      SHARED
+          + """
+          record Sword(long edge, long runes) {}
+          Sword sword = new Sword(0, 0);
+          @Update void sharpen() { sword = new Sword(sword.edge() + 1, sword.runes()); }
+          @Update void carve() { sword = new Sword(sword.edge(), sword.runes() + 1); }
+          @Update void armAna(UpdateContext context) { context.send(KnightRef.to("ana").wield(new Sword(5, 7))); }
+          @Query long runes() { return sword.runes(); }
+          """;
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private Instances kind = Instances.SINGLE;
+
+  @AfterEach
+  void noShardHasCrashed() {
+    assertThat(scenario.cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+  }
+
+  @Test
+  void anOlderHostRefusesUpdatesButAnswersQueriesAndRepeats() {
+    Request keyed = request("ana", "sharpen").withIdempotencyKey("once");
+    deploy(scenario.west, NEWER);
+    call(scenario.inWest, keyed);
+    carveAndMeetAnOlderHost();
+
+    Answer meanwhile = call(scenario.inWest, request("ana", "sharpen")).getLast();
+    assertThat(call(scenario.inWest, keyed).getLast()).isInstanceOf(Answer.Confirmed.class);
+    long edgeMeanwhile = read("edge");
+    deploy(scenario.west, NEWER);
+
+    assertThat(read("runes")).isEqualTo(1);
+    assertThat(edgeMeanwhile).isEqualTo(1);
+    assertRefused(meanwhile);
+    call(scenario.inWest, request("ana", "sharpen"));
+    assertThat(read("edge")).isEqualTo(2);
+  }
+
+  @Test
+  void tentativeUpdatesWaitForTheSequencerToBeUpgraded() {
+    kind = Instances.MULTI;
+    carveAndMeetAnOlderHost();
+
+    List<List<Answer>> calls =
+        List.of(
+            call(scenario.inWest, request("ana", "sharpen")),
+            call(scenario.inEast, request("ana", "sharpen")));
+    assertThat(read("edge")).isNotNegative();
+    deploy(scenario.west, NEWER);
+
+    assertThat(read("runes")).isEqualTo(1);
+    assertThat(read("edge")).isEqualTo(2);
+    for (List<Answer> answers : calls) {
+      assertThat(answers.getFirst()).isInstanceOf(Answer.Tentative.class);
+      assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void lettersAndRemindersWaitToo(Instances instances) {
+    kind = instances;
+    deploy(scenario.west, NEWER);
+    deploy(scenario.east, NEWER);
+    call(scenario.inWest, request("ana", "carve"));
+    call(scenario.inWest, request("ana", "sharpenLater"));
+    deploy(scenario.west, OLDER);
+
+    call(scenario.inEast, request("bo", "sharpenAna"));
+    scenario.world.runForMs(60_000);
+    deploy(scenario.west, NEWER);
+    scenario.world.runForMs(60_000);
+
+    assertThat(read("runes")).isEqualTo(1);
+    assertThat(read("edge")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aComponentThatWasDroppedHoldsUpNothing(Instances instances) {
+    kind = instances;
+    deploy(scenario.west, NEWER);
+    call(scenario.inWest, request("ana", "carve"));
+    deploy(scenario.west, OLDER.replace("record Sword", "@Dropped(\"runes\") record Sword"));
+
+    call(scenario.inWest, request("ana", "sharpen"));
+    assertThat(read("edge")).isEqualTo(1);
+    call(scenario.inWest, wield());
+    assertThat(read("edge")).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLetterThatBringsTheComponentWaits(Instances instances) {
+    kind = instances;
+    createOnAnOlderHost();
+
+    call(scenario.inEast, request("bo", "armAna"));
+    deploy(scenario.west, NEWER);
+    scenario.world.runForMs(60_000);
+
+    assertThat(read("runes")).isEqualTo(7);
+  }
+
+  @Test
+  void aTentativeUpdateThatBringsItWaits() {
+    kind = Instances.MULTI;
+    createOnAnOlderHost();
+
+    List<Answer> answers = call(scenario.inEast, wield());
+    deploy(scenario.west, NEWER);
+
+    assertThat(read("runes")).isEqualTo(7);
+    assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallThatBringsItToAnOlderHostIsRefused(Instances instances) {
+    kind = instances;
+    createOnAnOlderHost();
+
+    assertRefused(call(scenario.inWest, wield()).getLast());
+    assertThat(read("edge")).isEqualTo(1);
+  }
+
+  private static void assertRefused(Answer answer) {
+    assertThat(answer)
+        .isInstanceOfSatisfying(
+            Answer.Refused.class, it -> assertThat(it.reason()).contains("build lacks a field"));
+  }
+
+  private void carveAndMeetAnOlderHost() {
+    deploy(scenario.west, NEWER);
+    deploy(scenario.east, NEWER);
+    assertThat(call(scenario.inWest, request("ana", "carve")).getLast())
+        .isInstanceOf(Answer.Confirmed.class);
+    deploy(scenario.west, OLDER);
+  }
+
+  private void createOnAnOlderHost() {
+    deploy(scenario.west, OLDER);
+    assertThat(call(scenario.inWest, request("ana", "sharpen")).getLast())
+        .isInstanceOf(Answer.Confirmed.class);
+    deploy(scenario.east, NEWER);
+  }
+
+  private void deploy(SimRegion region, String source) {
+    scenario.cluster.deployUnchecked(new Catalog(List.of(type(source))));
+    region.nodes().forEach(SimNode::crash);
+    region.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(15_000);
+  }
+
+  private ActorType<?> type(String source) {
+    return CompiledActors.type("Knight", kind, source);
+  }
+
+  private Request request(String key, String method) {
+    return CompiledActors.request(type(NEWER), key, method, new Output());
+  }
+
+  /** A state with a sword's fields is encoded as that sword is. */
+  private Request wield() {
+    Output sword = new Output();
+    writeInitialState(
+        CompiledActors.type("Blade", Instances.SINGLE, "long edge = 5; long runes = 7;"), sword);
+    return CompiledActors.request(type(NEWER), "ana", "wield", sword);
+  }
+
+  private static <A> void writeInitialState(ActorType<A> type, Output out) {
+    type.writeState(type.create(), out);
+  }
+
+  private List<Answer> call(SimClient client, Request request) {
+    List<Answer> answers = scenario.call(client, request);
+    scenario.world.runForMs(3000);
+    return answers;
+  }
+
+  private long read(String query) {
+    Answer answer = call(scenario.inWest, request("ana", query).withView(View.LATEST)).getLast();
+    assertThat(answer).isInstanceOf(Answer.Confirmed.class);
+    return new Input(requireNonNull(((Answer.Confirmed) answer).result())).readLong();
+  }
+}
