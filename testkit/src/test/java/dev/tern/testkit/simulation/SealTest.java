@@ -22,11 +22,11 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.Links;
-import dev.tern.testkit.world.ReadBehavior;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,11 +120,11 @@ final class SealTest {
             .start(new RegionShape("south", 1, 1, 1, 1 << 20))
             .connect(CallerSettings.defaults());
     scenario.world.runForMs(10_000);
+    // Each outcome holds the log so far. Together they are too many to travel with the actor.
+    List<Long> tags = LongStream.range(0, 700).map(i -> Long.MAX_VALUE - i).boxed().toList();
     List<Request> keyed =
-        List.of(append("s", 1).withIdempotencyKey("a"), append("s", 2).withIdempotencyKey("b"));
+        tags.stream().map(tag -> append("s", tag).withIdempotencyKey("key-" + tag)).toList();
     keyed.forEach(update -> log(scenario.inWest, update));
-    // One key to a page, so that all but the last travel ahead of the handover.
-    scenario.cluster.links().setReadBehavior(new ReadBehavior(0, 1));
     scenario.world.runForMs(1000);
     scenario.inEast.caller().call(SingleProbeRef.Requests.look("s").withMoveHere(), _ -> {});
     assertThat(
@@ -140,7 +140,7 @@ final class SealTest {
     scenario.world.runForMs(10_000);
 
     keyed.forEach(repeat -> log(inSouth, repeat));
-    assertThat(log(inSouth, append("s", 3))).containsExactly(1L, 2L, 3L);
+    assertThat(log(inSouth, SingleProbeRef.Requests.look("s"))).isEqualTo(tags);
   }
 
   private void emptyWithoutLeaving(SimRegion region, String heir) {
