@@ -152,6 +152,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same | A group never restarted if its best log was on a node that had just left it, since no member could reach that log. | The mark is the members' best log. If they never heard of the change, an operator must accept the loss. | `GuardTest`, `StoreRegressionTest` |
 | a review of the guard | A group stopped for good if a member that was being removed had the only copy of the last step of the change, and its vote was needed, as it always is when a lone replica moves. It could not stand, and would not vote for a shorter log. | It votes for any log that has the first step. | `StoreRegressionTest` |
 | the same review | The mark was lowered even while the node that was leaving still led, and so could commit an entry that the returning replica had acknowledged and forgotten. And an accepted loss did not count an earlier one that only such a node knew of, so **epochs could have been granted twice**. | The mark stays while its holder leads, and the term moves past the longest log. | `GuardTest` |
+| a review of that vote | A lone replica that was moving voted for its heir's shorter log, and restarted. It applied uncommitted entries, which the heir overwrote, so it halted, and the group could commit nothing. | It gives no such vote. It reopens without the last step, and stands itself. | `StoreRegressionTest` |
 | the same | A lone founder that crashed just as group 0 left it never found the group again. | A replica that does not serve still names the members in its log. | `StoreRegressionTest` |
 | the same | A replica waited for ever for a member that was declared gone, if its own log had that member only as a former one, or not at all. | Every replica on the node is told. | `StoreRegressionTest` |
 | the same | A group's only replica was moved to even out load. If its new home crashed meanwhile, the group needed an operator. | It is not moved for that. | `RegionPlannerTest` |

@@ -29,6 +29,8 @@ majority of them. If it does not, they have lost entries, and the replica waits 
 The members may still need that node's vote, since their logs list the former members too. So a replica whose log ends the change that removes it votes for any log that has
 the step before, which is committed. Such a candidate also needs a majority of the new members, and they hold all that was committed since. Our first try halted the voter:
 JRaft applies the whole of a log that lists one member, even another node, and the new leader then overwrote its end. So a replica drops such an unapplied list when it opens.
+That was not enough, because JRaft does the same with a joint list whose new half is one member. So a replica that leaves its group to one other node votes for no shorter log.
+If that node canvasses without the last step, the replica reopens, which drops the step, and stands itself.
 
 ### A node that the group has left
 

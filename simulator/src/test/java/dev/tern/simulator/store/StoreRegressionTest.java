@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -427,6 +428,48 @@ final class StoreRegressionTest {
         });
   }
 
+  @Test
+  void aLoneMemberThatRestartsDuringItsHeirsElectionAppliesNothingThatTheHeirLacks() {
+    run(
+        1,
+        cluster -> {
+          StoreEpisodes episodes = new StoreEpisodes(cluster);
+          episodes.operator.found(() -> {});
+          String group = GroupView.nameOf(0);
+          StoreMachine founder = cluster.machines.getFirst();
+          StoreMachine heir = cluster.addMachine();
+          heir.diskNanos = 200 * World.MS;
+          heir.start();
+          founder.ask(StoreNode::drain);
+          runToStep(cluster, founder, 1);
+          cluster.world.runForMs(3);
+          cluster.links.add(oneWay(founder, heir));
+          runToStep(cluster, founder, 1);
+          episodes.nemesis.isolate(founder);
+          heir.crash(true, 100);
+          cluster.world.runForMs(5_000);
+          long term = founder.health().get(group).term();
+          cluster.links.remove(oneWay(founder, heir));
+          episodes.nemesis.calm();
+          heir.diskNanos = 200 * World.MS;
+          BooleanSupplier electing = () -> founder.health().get(group).term() > term;
+          assertThat(cluster.world.runUntil(electing, 30_000)).isTrue();
+          cluster.links.add(oneWay(heir, founder));
+          cluster.world.runForMs(100);
+          founder.crash(false, 100);
+          cluster.world.runForMs(2_000);
+          cluster.links.remove(oneWay(heir, founder));
+          episodes.nemesis.calm();
+          founder.ask(StoreNode::drain);
+          long healedNanos = cluster.world.nanos();
+
+          episodes.operator.require(
+              "the group did not move",
+              () -> {},
+              () -> cluster.hasConfirmed(healedNanos) && !founder.health().containsKey(group));
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void aGroupThatLostAMemberGetsTheVoteOfTheLeaderThatWasRemovingItself(int restarted) {
@@ -500,6 +543,16 @@ final class StoreRegressionTest {
           assertThat(cluster.world.counters())
               .containsKey("store: a replica that knew no member was reopened");
         });
+  }
+
+  private static Links.Cut oneWay(StoreMachine sender, StoreMachine receiver) {
+    record OneWay(String sender, String receiver) implements Links.Cut {
+      @Override
+      public boolean blocks(SimProcess from, SimProcess to) {
+        return from.name().equals(sender) && to.name().equals(receiver);
+      }
+    }
+    return new OneWay(sender.self.name(), receiver.self.name());
   }
 
   /** Runs until a leader appends the joint list of members (1), or the new one alone (2). */

@@ -78,9 +78,7 @@ final class Disk {
     }
     // JRaft applies the whole of a log that lists one member, even if that is another node, which
     // may lack the end of it. Nothing from that list on counts on this replica.
-    if (roster().members().size() == 1
-        && !leastToVoteFor(wire.self()).reaches(end())
-        && machine.appliedIndex() < log.rosterIndex()) {
+    if (isLeftToOne(wire.self()) && machine.appliedIndex() < log.rosterIndex()) {
       log.truncateSuffix(log.rosterIndex() - 1);
     }
   }
@@ -265,12 +263,24 @@ final class Disk {
    * hold all that was committed since.
    */
   Position leastToVoteFor(Address self) {
+    return beforeRemoval(self) instanceof Position step && !isLeftToOne(self) ? step : end();
+  }
+
+  /**
+   * Whether the log ends a change that leaves the group to one other node. Such a replica votes for
+   * no shorter log, since after a restart it would apply the entries that the winner overwrites.
+   */
+  boolean isLeftToOne(Address self) {
+    return roster().members().size() == 1 && beforeRemoval(self) != null;
+  }
+
+  private @Nullable Position beforeRemoval(Address self) {
     Snapshot newest = snapshot;
     Position firstStep =
         newest == null
             ? log.beforeChangeEnded(Position.NONE, Roster.UNKNOWN)
             : log.beforeChangeEnded(newest.position(), newest.roster());
-    return firstStep == null || roster().everyone().contains(self) ? end() : firstStep;
+    return roster().everyone().contains(self) ? null : firstStep;
   }
 
   void close() throws IOException {

@@ -177,6 +177,15 @@ final class Run {
     boolean supports =
         canvassing && member != null && member.elections.supports(question.sender(), log);
     wire.send(question.replyTo(), Kind.ANSWER, question.id(), standing(disk, supports)::write);
+    if (canvassing
+        && member != null
+        && member.elections.leader() == null
+        && disk.isLeftToOne(wire.self())
+        && Math.max(log.index(), member.engine.appliedIndex()) < disk.log.rosterIndex()
+        && !log.reaches(disk.end())) {
+      // Neither can win. The next run drops the last step of the move, and may then stand.
+      fail(new IOException("the last step of a move did not reach the new member"));
+    }
   }
 
   private void turnAway(Envelope envelope) {
