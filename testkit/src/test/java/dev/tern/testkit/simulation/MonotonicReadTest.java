@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
-import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,8 +23,8 @@ final class MonotonicReadTest {
 
   @BeforeEach
   void theEastHasTheSequencerAndTheWestACopy() {
-    settled(scenario.inEast, append(1));
-    settled(scenario.inWest, MultiProbeRef.Requests.look("m"));
+    scenario.settled(scenario.inEast, append(1));
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.look("m"));
   }
 
   @Test
@@ -39,11 +36,11 @@ final class MonotonicReadTest {
     world.runUntil(() -> told[0] == 150, 5000);
     cutOffAndRestartWest();
 
-    assertThat(version(settled(scenario.inWest, CONFIRMED))).isEqualTo(150);
-    assertThat(version(settled(scenario.newClientInWest(), CONFIRMED))).isEqualTo(150);
+    assertThat(version(scenario.settled(scenario.inWest, CONFIRMED))).isEqualTo(150);
+    assertThat(version(scenario.settled(scenario.newClientInWest(), CONFIRMED))).isEqualTo(150);
     scenario.heal();
-    assertThat(version(settled(scenario.inWest, append(151)))).isEqualTo(151);
-    assertThat(log()).hasSize(151).doesNotHaveDuplicates();
+    assertThat(version(scenario.settled(scenario.inWest, append(151)))).isEqualTo(151);
+    assertThat(scenario.latestLog("m")).hasSize(151).doesNotHaveDuplicates();
   }
 
   @Test
@@ -55,7 +52,7 @@ final class MonotonicReadTest {
     }
     cutOffAndRestartWest();
 
-    assertThat(version(settled(scenario.newClientInWest(), CONFIRMED))).isEqualTo(2);
+    assertThat(version(scenario.settled(scenario.newClientInWest(), CONFIRMED))).isEqualTo(2);
   }
 
   @Test
@@ -65,7 +62,8 @@ final class MonotonicReadTest {
     Answer latest = scenario.call(scenario.inWest, CONFIRMED.withView(View.LATEST)).getFirst();
 
     assertThat(version(latest)).isEqualTo(2);
-    assertThat(version(settled(scenario.inWest, CONFIRMED.withView(View.TENTATIVE)))).isEqualTo(2);
+    assertThat(version(scenario.settled(scenario.inWest, CONFIRMED.withView(View.TENTATIVE))))
+        .isEqualTo(2);
   }
 
   @Test
@@ -98,18 +96,6 @@ final class MonotonicReadTest {
 
   private static long version(Answer answer) {
     return answer instanceof Answer.Confirmed it ? it.version() : -1;
-  }
-
-  private List<Long> log() {
-    Answer latest =
-        settled(scenario.inEast, MultiProbeRef.Requests.look("m").withView(View.LATEST));
-    return Objects.requireNonNull(Recorder.sight(latest)).log();
-  }
-
-  private Answer settled(SimClient client, Request request) {
-    List<Answer> answers = scenario.call(client, request);
-    world.runForMs(2000);
-    return answers.getLast();
   }
 
   private static Request append(long tag) {

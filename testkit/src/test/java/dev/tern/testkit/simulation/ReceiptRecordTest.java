@@ -2,7 +2,6 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
@@ -16,7 +15,6 @@ import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,8 +25,8 @@ final class ReceiptRecordTest {
 
   @BeforeEach
   void theEastHasTheSequencerAndTheWestACopy() {
-    settled(scenario.inEast, append(1));
-    settled(scenario.inWest, MultiProbeRef.Requests.look("m"));
+    scenario.settled(scenario.inEast, append(1));
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.look("m"));
   }
 
   @Test
@@ -46,7 +44,7 @@ final class ReceiptRecordTest {
     assertThat(scenario.inquire(asker, applied)).isInstanceOf(Answer.Confirmed.class);
     assertThat(scenario.inquire(asker, lost)).isInstanceOf(Answer.Rejected.class);
     assertThat(scenario.inquire(asker, later)).isInstanceOf(Answer.Confirmed.class);
-    assertThat(log()).containsExactly(1L, 2L, 4L);
+    assertThat(scenario.latestLog("m")).containsExactly(1L, 2L, 4L);
   }
 
   @Test
@@ -72,7 +70,7 @@ final class ReceiptRecordTest {
     assertThat(lost).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.InDoubt.class);
     assertThat(scenario.inquire(asker, lost)).isInstanceOf(Answer.Rejected.class);
     assertThat(Recorder.sight(scenario.inquire(asker, first))).isNotNull();
-    assertThat(log()).containsExactly(1L, 2L);
+    assertThat(scenario.latestLog("m")).containsExactly(1L, 2L);
   }
 
   @Test
@@ -83,8 +81,8 @@ final class ReceiptRecordTest {
       calls.add(scenario.call(scenario.inWest, update));
       world.runForMs(20);
     }
-    settled(scenario.inWest, append(1000));
-    settled(scenario.inWest, append(1001));
+    scenario.settled(scenario.inWest, append(1000));
+    scenario.settled(scenario.inWest, append(1001));
     assertAlternating(scenario.inWest, calls);
 
     scenario.west.nodes().getFirst().requestLeave("east");
@@ -100,8 +98,8 @@ final class ReceiptRecordTest {
     Links.Cut away = (from, to) -> from == client || to == client;
     scenario.cluster.links().add(away);
     world.runForMs(45 * 60_000);
-    settled(scenario.inEast, append(3));
-    settled(scenario.newClientInWest(), append(4));
+    scenario.settled(scenario.inEast, append(3));
+    scenario.settled(scenario.newClientInWest(), append(4));
     scenario.cluster.links().remove(away);
     cutOffStore();
     List<Answer> fresh = scenario.call(scenario.inWest, append(5));
@@ -140,7 +138,7 @@ final class ReceiptRecordTest {
     // The next epoch's clock starts from before the receipt's time.
     restartWest();
     SimClient again = scenario.newClientInWest();
-    assertThat(settled(again, keyed)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.settled(again, keyed)).isInstanceOf(Answer.Confirmed.class);
 
     for (int minutes = 0; minutes < 60; minutes += 5) {
       world.runForMs(5 * 60_000);
@@ -176,18 +174,6 @@ final class ReceiptRecordTest {
     scenario.west.nodes().forEach(SimNode::crash);
     scenario.west.nodes().forEach(SimNode::start);
     world.runForMs(5000);
-  }
-
-  private List<Long> log() {
-    Answer latest =
-        settled(scenario.inEast, MultiProbeRef.Requests.look("m").withView(View.LATEST));
-    return Objects.requireNonNull(Recorder.sight(latest)).log();
-  }
-
-  private Answer settled(SimClient client, Request request) {
-    List<Answer> answers = scenario.call(client, request);
-    world.runForMs(2000);
-    return answers.getLast();
   }
 
   private static Request append(long tag) {

@@ -2,7 +2,6 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
@@ -25,7 +24,6 @@ import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,8 +34,8 @@ final class RejoinTest {
 
   @BeforeEach
   void theEastHasTheSequencerAndTheWestACopy() {
-    settled(scenario.inEast, append(1));
-    settled(scenario.inWest, MultiProbeRef.Requests.look("m"));
+    scenario.settled(scenario.inEast, append(1));
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.look("m"));
   }
 
   @Test
@@ -55,7 +53,7 @@ final class RejoinTest {
     assertThat(declined.getLast())
         .isInstanceOfSatisfying(Answer.Rejected.class, it -> assertThat(it.lost()).isFalse());
     assertThat(version(keyed.getLast())).isEqualTo(3);
-    assertThat(version(settled(scenario.inWest, append(5)))).isEqualTo(4);
+    assertThat(version(scenario.settled(scenario.inWest, append(5)))).isEqualTo(4);
   }
 
   @Test
@@ -72,7 +70,7 @@ final class RejoinTest {
     world.runForMs(70_000);
 
     assertThat(answers).hasExactlyElementsOfTypes(Answer.InDoubt.class);
-    assertThat(log()).containsExactly(1L, 2L);
+    assertThat(scenario.latestLog("m")).containsExactly(1L, 2L);
   }
 
   @Test
@@ -80,9 +78,9 @@ final class RejoinTest {
     SimRegion north = join("north");
     Request paid = append(2).withIdempotencyKey("paid");
     Request tooEarly = append(3).withIdempotencyKey("early").withIfVersion(3);
-    settled(scenario.inWest, paid);
-    settled(scenario.inWest, tooEarly);
-    settled(scenario.inEast, append(4));
+    scenario.settled(scenario.inWest, paid);
+    scenario.settled(scenario.inWest, tooEarly);
+    scenario.settled(scenario.inEast, append(4));
     List<SimRegion> knowing = new ArrayList<>();
 
     leave(scenario.west, "north");
@@ -96,10 +94,10 @@ final class RejoinTest {
 
     for (SimRegion region : knowing) {
       SimClient client = connect(region);
-      assertThat(version(settled(client, paid))).isEqualTo(2);
-      assertThat(settled(client, tooEarly)).isInstanceOf(Answer.Rejected.class);
+      assertThat(version(scenario.settled(client, paid))).isEqualTo(2);
+      assertThat(scenario.settled(client, tooEarly)).isInstanceOf(Answer.Rejected.class);
     }
-    assertThat(log()).containsExactly(1L, 2L, 4L);
+    assertThat(scenario.latestLog("m")).containsExactly(1L, 2L, 4L);
   }
 
   @Test
@@ -109,9 +107,9 @@ final class RejoinTest {
     leave(scenario.west, "east");
 
     assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Rejected.class);
-    assertThat(settled(scenario.inEast, keyed)).isInstanceOf(Answer.Rejected.class);
-    assertThat(settled(connect(join("west")), keyed)).isInstanceOf(Answer.Rejected.class);
-    assertThat(log()).containsExactly(1L);
+    assertThat(scenario.settled(scenario.inEast, keyed)).isInstanceOf(Answer.Rejected.class);
+    assertThat(scenario.settled(connect(join("west")), keyed)).isInstanceOf(Answer.Rejected.class);
+    assertThat(scenario.latestLog("m")).containsExactly(1L);
   }
 
   @Test
@@ -121,7 +119,7 @@ final class RejoinTest {
     leave(scenario.west, "east");
     SimClient again = connect(join("west"));
 
-    assertThat(version(settled(again, keyed))).isEqualTo(2);
+    assertThat(version(scenario.settled(again, keyed))).isEqualTo(2);
     assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Invalid.class);
     assertThat(version(scenario.inquire(again, lost))).isEqualTo(2);
   }
@@ -134,7 +132,7 @@ final class RejoinTest {
     scenario.west.nodes().getFirst().requestLeave("east");
     assertThat(world.runUntil(() -> scenario.west.is(Standing.LEFT), 60_000)).isTrue();
 
-    assertThat(version(settled(scenario.inEast, keyed))).isEqualTo(2);
+    assertThat(version(scenario.settled(scenario.inEast, keyed))).isEqualTo(2);
     assertThat(scenario.inquire(asker, lost)).isInstanceOf(Answer.Refused.class);
     assertThat(version(scenario.inquire(scenario.inEast, lost))).isEqualTo(2);
   }
@@ -155,7 +153,7 @@ final class RejoinTest {
 
     assertThat(scenario.inquire(inNorth, lost)).isInstanceOf(Answer.Refused.class);
     world.runForMs(9 * 60_000);
-    assertThat(version(settled(again, keyed))).isEqualTo(2);
+    assertThat(version(scenario.settled(again, keyed))).isEqualTo(2);
   }
 
   @Test
@@ -163,19 +161,19 @@ final class RejoinTest {
     join("north");
     join("south");
     Request paid = append(2).withIdempotencyKey("paid");
-    settled(scenario.inWest, paid);
+    scenario.settled(scenario.inWest, paid);
     leave(scenario.west, "north");
     Links.Cut noHeir = (from, to) -> from.region().equals("west") && to.region().equals("north");
     scenario.cluster.links().add(noHeir);
     SimRegion again = join("west");
     SimClient client = connect(again);
 
-    assertThat(settled(client, paid)).isInstanceOf(Answer.Refused.class);
+    assertThat(scenario.settled(client, paid)).isInstanceOf(Answer.Refused.class);
     assertThat(again.nodes()).noneMatch(SimNode::ready);
-    assertThat(version(settled(client, append(3)))).isEqualTo(3);
+    assertThat(version(scenario.settled(client, append(3)))).isEqualTo(3);
     scenario.cluster.links().remove(noHeir);
     assertThat(scenario.cluster.awaitReady(10_000)).isTrue();
-    assertThat(version(settled(connect(again), paid))).isEqualTo(2);
+    assertThat(version(scenario.settled(connect(again), paid))).isEqualTo(2);
   }
 
   @Test
@@ -222,10 +220,10 @@ final class RejoinTest {
     Request keyed = append(2).withIdempotencyKey("new");
 
     world.runForMs(15 * 60_000);
-    assertThat(settled(client, keyed)).isInstanceOf(Answer.Refused.class);
+    assertThat(scenario.settled(client, keyed)).isInstanceOf(Answer.Refused.class);
     world.runForMs(6 * 60_000);
     assertThat(again.nodes()).allMatch(SimNode::ready);
-    assertThat(version(settled(client, keyed))).isEqualTo(2);
+    assertThat(version(scenario.settled(client, keyed))).isEqualTo(2);
   }
 
   private List<Answer> loseWithItsClient(Request update) {
@@ -272,18 +270,6 @@ final class RejoinTest {
   private static long version(Answer answer) {
     assertThat(answer).isInstanceOf(Answer.Confirmed.class);
     return ((Answer.Confirmed) answer).version();
-  }
-
-  private List<Long> log() {
-    Answer latest =
-        settled(scenario.inEast, MultiProbeRef.Requests.look("m").withView(View.LATEST));
-    return Objects.requireNonNull(Recorder.sight(latest)).log();
-  }
-
-  private Answer settled(SimClient client, Request request) {
-    List<Answer> answers = scenario.call(client, request);
-    world.runForMs(2000);
-    return answers.getLast();
   }
 
   private static Request append(long tag) {

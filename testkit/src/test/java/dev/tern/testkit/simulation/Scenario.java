@@ -2,6 +2,7 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
@@ -12,6 +13,7 @@ import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -46,6 +48,19 @@ final class Scenario {
     client.caller().call(request, answers::add);
     world.runUntil(() -> !answers.isEmpty(), 2000);
     return answers;
+  }
+
+  /** A call's last answer, once there has been time for its verdict. */
+  Answer settled(SimClient client, Request request) {
+    List<Answer> answers = call(client, request);
+    world.runForMs(2000);
+    return answers.getLast();
+  }
+
+  /** The confirmed order of a multi-instance probe, as the east reads it. */
+  List<Long> latestLog(String key) {
+    Answer latest = settled(inEast, MultiProbeRef.Requests.look(key).withView(View.LATEST));
+    return Objects.requireNonNull(Recorder.sight(latest)).log();
   }
 
   /** Asks after the receipt in the first of a call's answers. */
