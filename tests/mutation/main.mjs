@@ -70,18 +70,24 @@ async function compile(bug, work) {
   return run(jdk('javac'), [...flags, ...java], { cwd: tree });
 }
 
+const SEED_FAILED = /^Seed (\d+) FAILED.*\n *(.*)\n/m;
+
+function simulate(classpath, seed, seeds) {
+  const range = ['--seed', seed, '--seeds', seeds, '--threads', String(THREADS_A_BUG)];
+  return run(jdk('java'), ['-Xmx4g', '-cp', classpath, 'dev.tern.cli.Main', 'sim', ...range], {
+    until: SEED_FAILED,
+    limitMs: SEEDS_LIMIT_MS,
+  });
+}
+
 async function trySeeds(work) {
-  const failure = /^Seed (\d+) FAILED.*\n +(.*)\n/m;
-  const { ok, output } = await run(
-    jdk('java'),
-    ['-Xmx4g', '-cp', `${join(work, 'classes')}:${options.classpath}`, 'dev.tern.cli.Main', 'sim']
-      .concat(['--seed', options.seed, '--seeds', options.seeds, '--threads', String(THREADS_A_BUG)]),
-    { until: failure, limitMs: SEEDS_LIMIT_MS },
-  );
-  const found = output.match(failure);
-  if (found) return `seed ${found[1]}: ${found[2].slice(0, 100)}`;
-  if (!ok) throw new Error(`the simulator ended without a verdict:\n${output.slice(-1000)}`);
-  return undefined;
+  const { ok, output } = await simulate(`${join(work, 'classes')}:${options.classpath}`, options.seed, options.seeds);
+  if (ok) return undefined;
+  const [, seed, reason] = output.match(SEED_FAILED) ?? [];
+  if (!seed) throw new Error(`the simulator ended without a verdict:\n${output.slice(-1000)}`);
+  const unpatched = await simulate(options.classpath, seed, '1');
+  if (!unpatched.ok) throw new Error(`seed ${seed} fails without the bug too; mend that first`);
+  return `seed ${seed}: ${reason.slice(0, 100)}`;
 }
 
 async function tryTest(bug, work) {
