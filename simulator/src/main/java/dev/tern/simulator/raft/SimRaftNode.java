@@ -26,6 +26,7 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.google.protobuf.Message;
 import dev.tern.store.raft.group.jraft.CourierOptions;
 import dev.tern.store.raft.group.jraft.RaftNode;
+import dev.tern.testkit.invariant.Violation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -182,7 +183,15 @@ final class SimRaftNode implements RaftNode {
       machine.tell(it -> it.onStartFollowing(change));
     }
     if (!sender.equals(leaderName)) {
-      library.world().count("raft: two leaders in one term");
+      String both = "%s and %s both led term %d".formatted(leaderName, sender, senderTerm);
+      // In a turn of its own, for a replica would take it for a failure of its disk.
+      library
+          .world()
+          .after(
+              0,
+              () -> {
+                throw new Violation("OneLeaderPerTerm", both);
+              });
       stepDown(senderTerm + 1);
     }
     return term == senderTerm;

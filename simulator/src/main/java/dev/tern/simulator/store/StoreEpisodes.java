@@ -85,9 +85,14 @@ final class StoreEpisodes {
   }
 
   void play(Episode episode) {
+    disks.copyAll();
+    if (episode == Episode.ROT_BESIDE_AN_EMPTY_DISK
+        && cluster.shape.scrubIntervalMs() > SCRUB_WAIT_MS) {
+      operator.heal();
+      return; // Earlier episodes may have left damage that only a scrub would have mended.
+    }
     world.count("store episode: " + episode);
     world.trace(() -> "EPISODE " + episode);
-    disks.copyAll();
     switch (episode) {
       case STORM -> storm();
       case OLD_DISK -> spoilOne(disks::rollBack);
@@ -200,9 +205,6 @@ final class StoreEpisodes {
 
   /** A log rots under a running node. Later no snapshot is whole, and no operator may be needed. */
   private void rotAllButOne() {
-    if (cluster.shape.scrubIntervalMs() > SCRUB_WAIT_MS) {
-      return; // Earlier episodes may have left damage that only a scrub would have mended.
-    }
     disks.rot(cluster.any(cluster.machines), ".log");
     world.runForMs(SCRUB_WAIT_MS);
     operator.heal();
