@@ -164,6 +164,28 @@ final class StoreRegressionTest {
         });
   }
 
+  /** Else one more damaged disk would look like two, and the group would wait for an operator. */
+  @Test
+  void damageThatWasMadeGoodDoesNotComeBackAfterAPowerCut() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine victim = followers(cluster, leaderOfFirstGroup(cluster)).getFirst();
+          cluster.world.runForMs(2_000);
+          victim.halt(false);
+          victim.disk.files().keySet().stream()
+              .filter(path -> path.endsWith(".log"))
+              .forEach(path -> victim.disk.flip(path, 0));
+          victim.start();
+          episodes.operator.heal();
+          assertThat(cluster.world.counters()).containsKey("store: damaged data was set aside");
+
+          victim.halt(true);
+
+          assertThat(victim.disk.files().keySet()).noneMatch(path -> path.contains("/damaged/"));
+        });
+  }
+
   @Test
   void aLoneFounderGrowsOnlyOntoANodeThatItsConfigurationNames() {
     run(

@@ -76,6 +76,7 @@ final class Damage {
       }
     }
     Folders.delete(folder);
+    Folders.sync(replica); // Or a power cut would make this disk count as damaged again.
     lost = Position.NONE;
   }
 
