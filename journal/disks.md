@@ -34,6 +34,11 @@ It is computed in the pass that already took each new file's checksum. CPU time 
 We had guessed that the compiler would make the loop over bytes as fast. The parity of that file is 557,064 bytes. It is not fsynced, since
 it can be made again: after a power cut the newest files may be without it until the first scrub, a minute after the start.
 
+Parity can fail too, and at first the whole replica was then set aside. Seed 3620 did that to a group's last copy, whose tables and log were sound.
+Now the replica first tries to take a new snapshot of its own tables, before JRaft starts, since JRaft takes none unless an entry was applied since
+the last. Tables that are behind the old snapshot are brought up to it from the log, and every file is verified, because the tables share most of theirs with the
+snapshot. The old manifest must be readable, for it says where the log carries on from.
+
 ## Scrubbing
 
 The scrubber reads with `O_DIRECT`. Through the page cache it would check memory and not the disk, and push out what callers need. It rests

@@ -35,6 +35,7 @@ final class StoreLog implements AutoCloseable {
               Map.entry("Setting damaged data aside", "store: damaged data was set aside"),
               Map.entry("is ahead of its log", "store: a snapshot was ahead of its log"),
               Map.entry("Rebuilding the machine", "store: a machine was rebuilt"),
+              Map.entry("took its snapshot anew", "store: a damaged snapshot was taken anew"),
               Map.entry("has been mended", "store: a snapshot was mended in place"),
               Map.entry(
                   "accepted while this replica ran", "store: a running replica learned of a loss"),

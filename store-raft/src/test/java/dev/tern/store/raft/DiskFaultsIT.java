@@ -60,8 +60,35 @@ class DiskFaultsIT {
   }
 
   @Test
+  void aLastSurvivorWhoseTablesAreSoundReplacesASnapshotThatIsBeyondRepair() throws IOException {
+    Owner owner = fillUntilSnapshotsAreNeeded();
+    Node survivor = founders.getFirst();
+    founders.forEach(rig::stop);
+    for (Path file : filesUnder(replica(survivor).resolve("snapshots"))) {
+      if (file.getFileName().toString().startsWith("MANIFEST-")) {
+        Files.delete(file); // The tables have their own copy of this one.
+      }
+    }
+    rig.wipe(founders.get(1));
+    rig.wipe(founders.get(2));
+    founders.forEach(rig::restart);
+
+    rig.eventually(
+        "three serving",
+        () -> {
+          for (Node node : founders) {
+            var _ = rig.store(node).acceptLoss();
+          }
+          return rig.serving(GROUP).size() == 3;
+        });
+
+    assertThat(disk(survivor).rebuilds()).isPositive();
+    founders.forEach(node -> owner.verify(rig.callerBeside(node)));
+  }
+
+  @Test
   void whenBothSurvivorsAreBeyondRepairNoAdviceEmptiesTheGroupOrDeletesThem() throws IOException {
-    fill();
+    fillUntilSnapshotsAreNeeded();
     List<Node> survivors = founders.subList(0, 2);
     for (Node node : survivors) {
       Path file = largestSavedFile(node);
@@ -150,6 +177,19 @@ class DiskFaultsIT {
     owner.write(100, 50_000);
     // For the snapshots that are still due.
     LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(3));
+    return owner;
+  }
+
+  /** While a log still begins at the first entry, a replica can be made from that alone. */
+  private Owner fillUntilSnapshotsAreNeeded() throws IOException {
+    Owner owner = fill();
+    for (Node node : founders) {
+      while (filesUnder(replica(node).resolve("log")).stream()
+          .anyMatch(file -> file.getFileName().toString().matches("0+1-.*"))) {
+        owner.write(10, 50_000);
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(3));
+      }
+    }
     return owner;
   }
 

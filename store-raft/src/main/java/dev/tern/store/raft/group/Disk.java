@@ -42,7 +42,6 @@ final class Disk {
   final Machine machine;
   private final GroupSettings settings;
   private final Background background;
-  private final Consumer<IOException> onFailure;
   private final Path logFolder;
   private final Path machineFolder;
   private volatile @Nullable Snapshot snapshot;
@@ -51,7 +50,6 @@ final class Disk {
       throws IOException {
     settings = wire.settings();
     background = wire.background();
-    this.onFailure = onFailure;
     Path folder = Folders.create(settings.folder());
     snapshots = folder.resolve(SNAPSHOTS);
     logFolder = folder.resolve(LOG_FOLDER);
@@ -59,11 +57,11 @@ final class Disk {
     ballot = new Ballot(folder, background, onFailure);
     damage = new Damage(folder);
     repair = new SnapshotRepair(folder, wire.counters());
-    if (doubt == Doubt.OUTGROWN || !readSnapshot(doubt == Doubt.MACHINE)) {
+    if (doubt == Doubt.OUTGROWN || !readSnapshot(opener, doubt == Doubt.MACHINE)) {
       setEverythingAside();
     }
     Folders.create(snapshots);
-    log = openLog(snapshotPosition());
+    log = openLog(snapshotPosition(), onFailure);
     try {
       machine = openMachine(opener, doubt != Doubt.NONE);
     } catch (IOException | RuntimeException e) {
@@ -102,17 +100,34 @@ final class Disk {
     }
   }
 
-  private boolean readSnapshot(boolean everyByte) throws IOException {
+  private boolean readSnapshot(Machine.Opener opener, boolean everyByte) throws IOException {
     try {
       long index = Snapshot.newestIndex(snapshots);
-      if (index > 0 && everyByte) {
-        repair.verify(Snapshot.folder(snapshots, index));
-      }
-      snapshot = index == 0 ? null : repair.read(Snapshot.folder(snapshots, index));
+      Path folder = Snapshot.folder(snapshots, index);
+      snapshot =
+          index == 0 ? null : everyByte ? verifyOrRenew(folder, opener) : repair.read(folder);
       return true;
     } catch (Corrupt e) {
       LOG.warn("Group {} must be copied afresh: {}", settings.name(), e.getMessage());
       return false;
+    }
+  }
+
+  /** A replica whose machine and log are sound needs no old snapshot, for it can take a new one. */
+  private Snapshot verifyOrRenew(Path folder, Machine.Opener opener) throws IOException {
+    Snapshot saved = repair.read(folder);
+    try {
+      repair.verify(folder);
+      return saved;
+    } catch (Corrupt found) {
+      try (SegmentLog entries = openLog(saved.position(), _ -> {});
+          Machine tables = opener.open(Folders.create(machineFolder))) {
+        Snapshot renewed = new SnapshotRenewal(snapshots, repair, entries, tables).replace(saved);
+        LOG.warn("Group {} took its snapshot anew, as {}", settings.name(), found.getMessage());
+        return renewed;
+      } catch (IOException e) {
+        throw new Corrupt(found.getMessage() + ", and no new one can be taken: " + e, e);
+      }
     }
   }
 
@@ -129,7 +144,7 @@ final class Disk {
     Folders.sync(settings.folder());
   }
 
-  private SegmentLog openLog(Position after) throws IOException {
+  private SegmentLog openLog(Position after, Consumer<IOException> onFailure) throws IOException {
     int segmentBytes = Math.clamp(settings.snapshotLogBytes() / 16, 4096, MAX_SEGMENT_BYTES);
     return new SegmentLog(logFolder, after, segmentBytes, background, damage::admit, onFailure);
   }

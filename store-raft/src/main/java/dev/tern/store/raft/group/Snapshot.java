@@ -165,7 +165,7 @@ record Snapshot(SnapshotMeta meta, Map<String, Integer> checksums, long bytes, l
     return later;
   }
 
-  private void writeManifest(Path folder, SnapshotRepair repair) throws IOException {
+  void writeManifest(Path folder, SnapshotRepair repair) throws IOException {
     byte[] manifest = Sealed.write(new Output(), this::write).toBytes();
     Folders.sync(Files.write(manifest(folder), manifest));
     repair.protectManifest(this, manifest);

@@ -71,6 +71,47 @@ class DamagedDiskTest {
     assertThat(KeptData.folders(root)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastSurvivorReplacesASnapshotThatIsBeyondRepair(boolean machineIsBehindIt)
+      throws IOException {
+    group.tuning = settings -> settings.withSnapshotLogBytes(64 << 10);
+    group.start();
+    Node survivor = node(0);
+    group.await(
+        () -> {
+          group.write(20);
+          return hasSnapshot(survivor);
+        });
+    group.cutPower();
+    group.tuning = settings -> settings;
+    group.start(); // So that the machine ends in a later term than the snapshot.
+    group.assertNothingLost(group.nodes);
+    group.cutPower();
+    Files.write(survivor.folder.snapshot().resolve(LEDGER), new byte[20_000]);
+    if (machineIsBehindIt) {
+      Folders.delete(survivor.folder.path().resolve("machine"));
+    }
+    survivor.start();
+    group.await(() -> survivor.replica.health().phase() == Health.Phase.ASKING);
+    survivor.tell(replica -> replica.reportCorrupt("its snapshot could not be sent"));
+    group.await(() -> disk(survivor).rebuilds() == 1);
+    for (Node other : group.others(survivor)) {
+      other.folder.wipe();
+      other.start();
+    }
+
+    group.await(
+        () -> {
+          group.nodes.forEach(node -> node.tell(replica -> replica.acceptLoss(1000)));
+          return group.nodes.stream().allMatch(node -> node.replica.caughtUp());
+        });
+
+    group.assertNothingLost(group.nodes);
+    survivor.ledger.verify(survivor.folder.snapshot().resolve(LEDGER));
+    assertThat(KeptData.folders(root)).isEmpty();
+  }
+
   @Test
   void flippedBitsInTheLastEntriesOfTwoLogsAreNotTakenForTornWrites() throws IOException {
     group.start();
