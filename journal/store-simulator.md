@@ -38,6 +38,10 @@ machines some groups may have lost just one disk.
 We first assumed that every replica has a write 1.5 s after it was confirmed, and that three replicas under one leader are three members.
 Both gave false alarms. The seeds now wait until the logs have the write, and until the store has looked whole for a second.
 
+We also assumed that an old copy of a disk is of the present store. In seed 5001760 it was not: the founder had lost its disk before anybody heard
+of its store, and had founded another. The node rightly refused the copy, and no operator came. In the episode of one old disk, the operator now replaces a disk
+that is refused and is of another store, and no other (`LostFoundingTest`). The episode of two bad disks can draw such a copy too, and its operator does not yet compare ids.
+
 ## What it found
 
 On the code from before identities, 153 of the first 300 seeds failed, most of them in the episodes of A1 to A4 and B7, and a few for a mistake in the seeds themselves. On the mended code they found

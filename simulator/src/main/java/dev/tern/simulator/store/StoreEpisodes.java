@@ -2,6 +2,7 @@ package dev.tern.simulator.store;
 
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreNode;
+import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
@@ -95,7 +96,10 @@ final class StoreEpisodes {
     world.trace(() -> "EPISODE " + episode);
     switch (episode) {
       case STORM -> storm();
-      case OLD_DISK -> spoilOne(disks::rollBack);
+      case OLD_DISK -> {
+        rollBackOne(disks::rollBack);
+        return;
+      }
       case EMPTY_DISK -> emptyOne();
       case DAMAGED_DISK -> {
         spoilOne(disks::damage);
@@ -148,6 +152,16 @@ final class StoreEpisodes {
     victim.start();
     cluster.runMs(500, 4_000);
     startInAnyOrder();
+  }
+
+  /**
+   * An old disk must catch up with no help. But a copy taken during the founding may be of a store
+   * that was lost with its founder's disk, and founded again. That copy must be refused.
+   */
+  void rollBackOne(Consumer<StoreMachine> rollBack) {
+    StoreIdentity present = operator.presentStore();
+    spoilOne(rollBack);
+    operator.heal(() -> operator.replaceRefusedDisksOutside(present));
   }
 
   /** A node that is set up afresh may have only the configuration that the region began with. */

@@ -11,6 +11,7 @@ import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.identity.IdentityMismatch;
+import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.node.StorePlatform;
 import dev.tern.store.raft.node.Workers;
@@ -61,6 +62,7 @@ final class StoreMachine {
   private @Nullable SimProcess process;
   private @Nullable Running running;
   private @Nullable String refusal;
+  private @Nullable StoreIdentity storeAtStart;
 
   StoreMachine(StoreCluster cluster, StoreSettings.Node self, int groups) {
     this.cluster = cluster;
@@ -108,6 +110,7 @@ final class StoreMachine {
             new FileStorage());
     Network network = cluster.internet.bind(started, self.address());
     StoreNode node = StoreNode.start(root.resolve("store"), loop, network, settings, platform);
+    storeAtStart = node.identity().store();
     Loop hostLoop = started.newLoop();
     Address host = self.address().withEndpoint(0);
     StoreAdapters adapters =
@@ -227,6 +230,16 @@ final class StoreMachine {
 
   boolean isReady() {
     return running != null && running.node().ready();
+  }
+
+  /** The store that the node belongs to, or null if it is down or its disk is blank. */
+  @Nullable StoreIdentity store() {
+    return running == null ? null : running.node().identity().store();
+  }
+
+  /** Whether the disk already belonged to some other store when the node last started on it. */
+  boolean startedOutside(StoreIdentity store) {
+    return storeAtStart != null && !storeAtStart.equals(store);
   }
 
   /** Whether the node has refused to run since this was last asked. */

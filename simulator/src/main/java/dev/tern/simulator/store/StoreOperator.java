@@ -6,10 +6,12 @@ import dev.tern.core.port.Result;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreAdapters;
 import dev.tern.store.raft.StoreNode;
+import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.world.World;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -137,14 +139,30 @@ final class StoreOperator {
 
   /** Does as a node says that cannot run on its disk: moves the data away, and starts it again. */
   void replaceRefusedDisks() {
+    cluster.machines.forEach(this::replaceIfRefused);
+  }
+
+  /** The region's store. Ask while it is whole. */
+  StoreIdentity presentStore() {
+    return Objects.requireNonNull(cluster.machines.getFirst().store());
+  }
+
+  /** Compares the ids first, and so gives no help to a node that refuses a disk of this store. */
+  void replaceRefusedDisksOutside(StoreIdentity present) {
     for (StoreMachine machine : cluster.machines) {
-      if (machine.takeRefusal()) {
-        world.count("store: an operator replaced a refused disk");
-        machine.halt(false);
-        cluster.shelf.add(machine.disk);
-        machine.disk = new SimDisk();
-        machine.start();
+      if (machine.startedOutside(present)) {
+        replaceIfRefused(machine);
       }
+    }
+  }
+
+  private void replaceIfRefused(StoreMachine machine) {
+    if (machine.takeRefusal()) {
+      world.count("store: an operator replaced a refused disk");
+      machine.halt(false);
+      cluster.shelf.add(machine.disk);
+      machine.disk = new SimDisk();
+      machine.start();
     }
   }
 
