@@ -64,5 +64,6 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [The simulator](simulator.md)
 - [The store in the simulator](store-simulator.md)
 - [What the seeds did not see, and checks in the code](blind-spots.md)
+- [Testing the tests with planted bugs](planted-bugs.md)
 - [The local cluster: faults that are real enough to trust](local-cluster.md)
 - [Checking every answer at two million calls a second](checker.md)
