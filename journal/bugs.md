@@ -79,7 +79,7 @@ Unless it says otherwise, each has a test that failed before its fix. A seed rep
 | store seed 500071 | A leader that was removing itself crashed with the last entry, and another member was lost. The rest needed its vote, which their shorter logs could not get. | It votes for a log that lacks only its removal. Fetching the entry from it, the first fix, left the group stuck unless the others had restarted too. | `StoreRegressionTest` |
 | store seed 2024480 | A node deleted its replica of the directory just after it had become a member, on plans from before that. One more lost disk left the group waiting for an operator. | No replica is retired while a leader speaks to it. | `StoreRegressionTest` |
 | looking for the siblings of A5 | Damage to a log's last batch was taken for a torn write, and dropped in silence. Tables that were ahead of a damaged log were deleted. A table that rotted before its first snapshot was saved as sound, and the log that could rebuild it was dropped. | The log notes how far it is synced, such tables are set aside, and a snapshot verifies its new files. | `DamagedDiskTest`, `SegmentLogTest` |
-| store seed 3620 | The last survivor's snapshot had rotted beyond its parity, so it was set aside whole, with sound tables and a sound log. The group stayed stuck though a full copy existed. | [It takes a new snapshot](disks.md) of its own tables. | `DamagedDiskTest`, `DiskFaultsIT` |
+| store seeds 3620, 6152104 and 6153596 | The last survivor's snapshot had rotted beyond its parity, so it was set aside whole, with sound tables and a sound log. The group stayed stuck though a full copy existed. | [It takes a new snapshot](disks.md) of its own tables. | `DamagedDiskTest`, `DiskFaultsIT` |
 | store seed 4060923 | A power cut brought back damaged data that a replica had deleted after catching up. With one other disk damaged the group counted two, and waited for an operator. | The deletion is synced. | `StoreRegressionTest` |
 
 Two ways in which a slow HTTP client could exhaust a node's heap are in [security.md](security.md#one-clients-share).
