@@ -162,6 +162,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | seed 122 | A leave was not done after a minute. The store gave pages of one entry, tasks had left some hundreds of records, and each page cost a trip to the heir. | Short pages are joined before they go to another region, in a leave, a handover or a rejoin. | `RejoinTest` |
 | reading the warning about new components | During an upgrade, an old node that made a record anew **lost the component** that the new build had filled. It also dropped one from an update's arguments. | The old build [runs no such update](schemas.md#going-back-and-merely-restarting), which waits for the new one. | `NewComponentTest` |
 | reading `Restore` | A new cluster took the backups of two unrelated clusters in one restore. | The backups' region tokens must agree with each other. | `RestoreTest` |
+| store seed 6156282, on d34b641 | A lone founder came back empty after its group had grown, and both other logs were damaged. It salvaged the group's first entries, which name it alone, and they reached its log just after the guard had checked its disk. JRaft elected it, and **the group forked**. | The disk is checked again just before JRaft starts, when no salvage can be under way. | `StoreRegressionTest` |
 
 ## Known, and not fixed
 

@@ -84,7 +84,7 @@ final class DiskFaults {
   }
 
   /** Without the zeros with which a log's file is filled beforehand. */
-  private static int usedBytes(byte[] file) {
+  static int usedBytes(byte[] file) {
     int length = file.length;
     while (length > 0 && file[length - 1] == 0) {
       length--;

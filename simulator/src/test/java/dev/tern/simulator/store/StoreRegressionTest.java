@@ -81,6 +81,41 @@ final class StoreRegressionTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {600, 800, 1_000, 1_500})
+  void anEmptiedFounderDoesNotLeadAloneOnWhatItSalvagedAsItWasAdmitted(int diskMs) {
+    play(
+        1,
+        (cluster, episodes) -> {
+          cluster.quiet = true;
+          cluster.world.runForMs(3_000);
+          episodes.operator.awaitReplication();
+          cluster.machines.forEach(it -> it.halt(false));
+          StoreMachine founder = cluster.machines.getFirst();
+          founder.disk = new SimDisk();
+          // One log breaks off while the founder is the only member, and the other near its end.
+          for (StoreMachine other : followers(cluster, founder)) {
+            String log =
+                other.disk.files().keySet().stream()
+                    .filter(it -> it.contains(GroupView.nameOf(0)) && it.endsWith(".log"))
+                    .sorted()
+                    .findFirst()
+                    .orElseThrow();
+            int usedBytes = DiskFaults.usedBytes(other.disk.files().get(log));
+            other.disk.flip(log, 8 * (other == cluster.machines.get(1) ? 300 : usedBytes - 300));
+          }
+          cluster.quiet = false;
+          for (StoreMachine machine : cluster.machines) {
+            machine.start();
+            machine.diskNanos = diskMs * World.MS;
+          }
+          cluster.world.runForMs(30_000);
+          cluster.machines.forEach(StoreMachine::calmDisk);
+
+          episodes.operator.heal();
+        });
+  }
+
   @Test
   void aMemberThatWasDeclaredGoneBesideAnOldDiskKeepsWhatOnlyItHeld() {
     play(

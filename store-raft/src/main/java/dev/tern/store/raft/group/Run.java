@@ -97,16 +97,8 @@ final class Run {
     if (!(opened instanceof Opened(Disk disk, Admission admission))) {
       return;
     }
-    if (disk.roster().isOnly(wire.self()) && !verdict.roster().isOnly(wire.self())) {
-      // JRaft would believe the disk, and elect itself.
-      owner.failed(
-          this, new Corrupt("the disk is from when the group had one member"), Disk.Doubt.OUTGROWN);
-      return;
-    }
-    if (!disk.end().equals(Position.NONE) && Guard.predatesLoss(disk.end(), verdict.mark())) {
-      // Its machine may have applied entries that the group has given up.
-      owner.failed(
-          this, new Corrupt("the disk is from before a loss was accepted"), Disk.Doubt.OUTGROWN);
+    if (outgrown(disk, verdict) instanceof Corrupt cause) {
+      owner.failed(this, cause, Disk.Doubt.OUTGROWN);
       return;
     }
     if (Guard.predatesLoss(verdict.mark(), new Position(verdict.term(), 0))) {
@@ -123,6 +115,11 @@ final class Run {
     starting = admitted;
     then(
         () -> {
+          // Entries that were salvaged just before the verdict may have reached the log only now.
+          if (outgrown(disk, verdict) instanceof Corrupt cause) {
+            onLoop(() -> owner.failed(this, cause, Disk.Doubt.OUTGROWN));
+            return;
+          }
           admitted.start();
           onLoop(
               () -> {
@@ -131,6 +128,19 @@ final class Run {
                 admitted.tick();
               });
         });
+  }
+
+  /** Why JRaft must not start on this disk, or null if it may. */
+  private @Nullable Corrupt outgrown(Disk disk, Verdict.Admit verdict) {
+    if (disk.roster().isOnly(wire.self()) && !verdict.roster().isOnly(wire.self())) {
+      // JRaft would believe the disk, and elect itself.
+      return new Corrupt("the disk is from when the group had one member");
+    }
+    if (!disk.end().equals(Position.NONE) && Guard.predatesLoss(disk.end(), verdict.mark())) {
+      // Its machine may have applied entries that the group has given up.
+      return new Corrupt("the disk is from before a loss was accepted");
+    }
+    return null;
   }
 
   /** The running member, once there is one. */
