@@ -73,6 +73,7 @@ Unless it says otherwise, each has a test that failed before its fix. A seed rep
 | the same (B10) | One failed fold made every later snapshot fail. | The next to need the fold tries it again. | `TablesTest` |
 | store seed 1673 | Damage had cut every log back to before an earlier accepted loss, so accepting the next did not move the term on. An epoch was granted twice, and what was set aside did not count as a last copy. | The term moves past the damaged logs too. | `GuardTest` |
 | store seed 2106 | A follower whose damaged log was cut back to its snapshot never caught up, and on JRaft itself it could stop on a failed check. The leader had stepped back past that snapshot, and the follower refused every entry that it no longer had. | The follower takes what its snapshot covers as matching. | `DamagedDiskTest`, `JRaftInternalsTest` |
+| store seed 6158345 | A follower never caught up. The leader had missed one of its replies, and offered it a snapshot from before what it had applied. JRaft fetches such a snapshot and then refuses it, every time. | The follower answers that it has the snapshot already. | `ReplicaTest` |
 | review | A snapshot is saved while entries are applied, so its tables can be ahead of it. With the log damaged and a loss accepted, new entries took those indexes, and that replica alone skipped them: a fork. | A replica whose log lacks those entries opens with its snapshot moved up to them. | `DamagedDiskTest` |
 | review | A block at the end of a log that the disk would not read was taken for a torn write, and cut off for good. | It is damage, and the file is set aside. | `UnreadableSectorTest` |
 | `DamagedDiskTest`, under load | The scrubber "mended" a snapshot that JRaft was deleting, and advised replacing a sound disk. | A snapshot that has been replaced is not mended. | `DamagedDiskTest` |

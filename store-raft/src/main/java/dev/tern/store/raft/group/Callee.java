@@ -1,6 +1,7 @@
 package dev.tern.store.raft.group;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.RpcContext;
@@ -145,7 +146,22 @@ final class Callee {
       return; // A repeat, and the install is still under way.
     }
     install = new Reply(wire, envelope);
-    wire.background().execute(job(install, done -> node.handleInstallSnapshot(request, done)));
+    wire.background()
+        .execute(job(install, done -> node.handleInstallSnapshot(unlessApplied(request), done)));
+  }
+
+  /**
+   * A leader that has missed replies may offer a snapshot from before what this replica has
+   * applied. JRaft would fetch it and refuse it, for as long as the leader offers it. So it is made
+   * to look like one that JRaft already has, and the leader carries on with the entries after it.
+   */
+  private InstallSnapshotRequest unlessApplied(InstallSnapshotRequest request) {
+    SnapshotMeta offered = request.getMeta();
+    if (offered.getLastIncludedIndex() >= node.getLastAppliedLogIndex()
+        || offered.getLastIncludedTerm() > disk.end().term()) {
+      return request;
+    }
+    return request.toBuilder().setMeta(offered.toBuilder().setLastIncludedIndex(0)).build();
   }
 
   void getFile(Envelope envelope) {

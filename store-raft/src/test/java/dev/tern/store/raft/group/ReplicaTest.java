@@ -3,7 +3,10 @@ package dev.tern.store.raft.group;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import dev.tern.api.spi.Input;
 import dev.tern.store.raft.group.LocalGroup.Node;
 import dev.tern.store.raft.group.jraft.Names;
@@ -138,6 +141,44 @@ class ReplicaTest {
       group.nodes.forEach(Node::vanish);
       group.start();
       group.assertNothingLost(group.nodes);
+    }
+  }
+
+  @Test
+  void aFollowerSkipsASnapshotFromBeforeWhatItHasApplied() {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      group.start();
+      group.write(50);
+      group.assertNothingLost(group.nodes);
+      Node leader = group.awaitLeader(group.nodes);
+      Node follower = group.others(leader).getFirst();
+      long term = leader.replica.health().term();
+      InstallSnapshotRequest offer =
+          InstallSnapshotRequest.newBuilder()
+              .setGroupId("test")
+              .setServerId(Names.peer(leader.address).toString())
+              .setPeerId(Names.peer(follower.address).toString())
+              .setTerm(term)
+              .setMeta(SnapshotMeta.newBuilder().setLastIncludedIndex(20).setLastIncludedTerm(term))
+              .setUri("remote://" + Names.peer(leader.address).getEndpoint() + "/1")
+              .build();
+      CompletableFuture<Boolean> taken = new CompletableFuture<>();
+      group.arrives =
+          (to, reply) -> {
+            if (to == leader && reply.id() == 77) {
+              taken.complete(
+                  reply.kind() == Envelope.Kind.RESPONSE
+                      && Protobufs.parse(InstallSnapshotResponse.parser(), reply.body())
+                          .getSuccess());
+            }
+            return true;
+          };
+      leader.forge(
+          follower, Envelope.Kind.INSTALL_SNAPSHOT, 77, out -> Protobufs.write(offer, out));
+      group.await(taken::isDone);
+      assertThat(taken).isCompletedWithValue(true);
+      group.assertNothingLost(group.nodes);
+      assertThat(follower.ledger.loads()).isZero();
     }
   }
 
