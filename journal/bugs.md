@@ -153,6 +153,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same | One disk from a region's former life made a sound node refuse its own disk, and advise emptying it. The node went by an old list of members. | Another store must serve, or be on more nodes than this one. | `AdoptionRulesTest` |
 | the same | A replica that crashed as it joined a group counted as an emptied member. With one more disk or node lost, the group waited for an operator to accept a loss that had not happened. | A replica that no log names when it is admitted notes that it is a newcomer. | `StoreRegressionTest` |
 | the same | A group never restarted if its best log was on a node that had just left it, since no member could reach that log. | The mark is the members' best log. If they never heard of the change, an operator must accept the loss. | `GuardTest`, `StoreRegressionTest` |
+| store seed 6158930 | A node that was stopping had closed one replica, and answered the guard as if it had none, by a plan from before it joined. Another member came back with an old disk just then, and **a confirmed write was lost**. | Only a node with no replica on its disk gives that answer. | `StoreRegressionTest` |
 | a review of the guard | A group stopped for good if a member that was being removed had the only copy of the last step of the change, and its vote was needed, as it always is when a lone replica moves. It could not stand, and would not vote for a shorter log. | It votes for any log that has the first step. | `StoreRegressionTest` |
 | the same review | The mark was lowered even while the node that was leaving still led, and so could commit an entry that the returning replica had acknowledged and forgotten. And an accepted loss did not count an earlier one that only such a node knew of, so **epochs could have been granted twice**. | The mark stays while its holder leads, and the term moves past the longest log. | `GuardTest` |
 | a review of that vote | A lone replica that was moving voted for its heir's shorter log, and restarted. It applied uncommitted entries, which the heir overwrote, so it halted, and the group could commit nothing. | It gives no such vote. It reopens without the last step, and stands itself. | `StoreRegressionTest` |

@@ -41,6 +41,7 @@ for good, since its own disk may be the old one.
 The logs can settle it. Each plan names an entry that was committed under its members, and every node keeps that in its `layout` file. A node with no replica
 answers the guard with that entry and those members, as a replica that has left would. So the old disks wait for the true members, and if those are declared
 gone, for an operator to accept the loss. The node takes a replica only when it is called by a log that reaches the entry.
+A replica that is merely closed, as when its node is stopping, stays silent: the node may have joined since the last plan that it saw.
 
 ### Why the leader's word is not enough
 

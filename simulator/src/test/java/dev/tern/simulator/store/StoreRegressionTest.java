@@ -427,6 +427,43 @@ final class StoreRegressionTest {
   }
 
   @Test
+  void aStoppingMemberWithAPlanFromBeforeItJoinedDoesNotHideItsLogFromAnOldDisk() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine leader = leaderOfFirstGroup(cluster);
+          StoreMachine stopping = followers(cluster, leader).getFirst();
+          StoreMachine lagging = followers(cluster, leader).getLast();
+          Address leaderAt = leader.self.address();
+          List<Address> before = List.of(leaderAt, lagging.self.address());
+          Plan late = new Plan(new GroupView(0, 1, leaderAt, before, 1), true, before, null);
+          SimProcess relay =
+              new SimProcess(cluster.world, leaderAt.region(), "relay", SimProcess.Role.NODE);
+          Network network =
+              cluster.internet.bind(relay, new Address(leaderAt.region(), "relay", 7000, 0));
+          SimDisk old = leader.disk.copy();
+          Links.Cut lag = episodes.nemesis.isolate(lagging);
+          cluster.world.runForMs(4_000);
+
+          leader.ask(
+              node ->
+                  new StampedNetwork(network, node.identity()::store, _ -> {})
+                      .peer(stopping.self.address())
+                      .send(new Layout(1, List.of(late))));
+          cluster.world.runForMs(20);
+          stopping.ask(StoreNode::stop);
+          leader.halt(false);
+          leader.disk = old;
+          cluster.links.remove(lag);
+          leader.start();
+          cluster.world.runForMs(5_000);
+          stopping.crash(false, 100);
+
+          episodes.operator.heal();
+        });
+  }
+
+  @Test
   void aMemberThatHearsFromItsLeaderIsNotRetiredByPlansFromBeforeItJoined() {
     play(
         3,

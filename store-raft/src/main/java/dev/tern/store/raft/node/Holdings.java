@@ -71,6 +71,10 @@ public final class Holdings implements ReplicaOwner {
   private final Map<Integer, GroupView> known = new TreeMap<>();
   private final Map<Integer, Integer> plansAgainst = new HashMap<>();
   private final Set<Integer> closing = new HashSet<>();
+
+  /** The groups that have a replica on this disk, whether it is open or not. */
+  private final Set<Integer> onDisk = new HashSet<>();
+
   private boolean stopped;
 
   /** Whether {@link #known} is more than the founding that a new disk has been told of. */
@@ -230,11 +234,15 @@ public final class Holdings implements ReplicaOwner {
 
   /**
    * Old disks from before a group moved off this node take it for a member. With an empty replica
-   * here they would be all the members that they know, so it tells them of the true ones instead.
+   * here they would be all the members that they know, so it tells them of the true ones instead. A
+   * replica that is only closed is silent: its log may go far beyond the last plan seen here.
    */
   @Override
   public @Nullable Standing standingWithoutReplica(String group) {
     int number = numberOf(group).orElse(-1);
+    if (onDisk.contains(number)) {
+      return null;
+    }
     Position at = committedElsewhere(number);
     return at.equals(Position.NONE)
         ? null
@@ -378,6 +386,7 @@ public final class Holdings implements ReplicaOwner {
         group == DIRECTORY ? sized.wideArea() : sized.withBatchGapUs(settings.batchGapUs());
     HeldGroup opened = new HeldGroup(group, self, rules, memory.storage(group), replicas, paced);
     held.put(group, opened);
+    onDisk.add(group);
     opened
         .replica()
         .onChange(
@@ -403,6 +412,7 @@ public final class Holdings implements ReplicaOwner {
                 "delete the replica of " + GroupView.nameOf(number),
                 () -> folder.retire(number, term));
             needed.remove(number);
+            loop.execute(() -> onDisk.remove(number));
           }
           loop.execute(() -> closing.remove(number));
         };
