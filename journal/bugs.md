@@ -177,3 +177,8 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 - A letter whose receiver stays out of reach is retried for
   ever, and keeps its sender awake. It cannot be rejected, for an earlier attempt may have got through.
 - Letters that keep multiplying around a ring of actors stall once each holds 8 MiB.
+- **The advice to accept a loss can come too early.** The status gives it while a salvage is still making progress, and also when an emptied
+  founder's neighbours both have logs that break off within the entries of its days alone. Nothing is lost or deleted unless an operator
+  follows it, but doing so can give up entries that might have been salvaged. When no copy at all is left, the status advises it although it is refused.
+- One unanswered append can stall a follower's feed for 15 s while its heartbeats succeed.
+- An old build that meets a record with a component which it lacks logs a warning for each update that it refuses.
