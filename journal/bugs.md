@@ -165,6 +165,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading the warning about new components | During an upgrade, an old node that made a record anew **lost the component** that the new build had filled. It also dropped one from an update's arguments. | The old build [runs no such update](schemas.md#going-back-and-merely-restarting), which waits for the new one. | `NewComponentTest` |
 | reading `Restore` | A new cluster took the backups of two unrelated clusters in one restore. | The backups' region tokens must agree with each other. | `RestoreTest` |
 | store seed 6156282, on d34b641 | A lone founder came back empty after its group had grown, and both other logs were damaged. It salvaged the group's first entries, which name it alone, and they reached its log just after the guard had checked its disk. JRaft elected it, and **the group forked**. | The disk is checked again just before JRaft starts, when no salvage can be under way. | `StoreRegressionTest` |
+| store seed 7068394, on f19276f0 | A group had grown from two members to three. One disk came back old and another damaged, both from before the growth, while the third was down. The old one passed for the sound half of two, and **confirmed entries were lost**, although the damaged one knew that it had held more. | Sound disks that have restarted must be a majority before what damage took is given up. | `GuardTest` |
 
 ## Known, and not fixed
 

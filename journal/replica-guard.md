@@ -86,6 +86,7 @@ What is cut out is kept under `damaged/` until the replica has caught up, with h
 gone. If the damaged and the empty are a majority, and no log reaches that far, nobody is elected.
 The replicas then mend their logs from each other's remains, which works unless the same
 entry is damaged everywhere. Only an operator can accept the loss.
+The same holds if they are exactly half and the others have restarted, since a sound disk of two may be from before the group grew.
 
 Mending first ran before the listening above. A founder that had discarded its one-member past
 salvaged it again, over and over.

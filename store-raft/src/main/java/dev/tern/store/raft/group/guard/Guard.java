@@ -153,7 +153,8 @@ public record Guard(Address self, Roster founders) {
 
   /**
    * While the damaged and the empty are a minority, every committed entry is on a sound disk. Once
-   * they are not, an entry that only a damaged disk remembers may have been committed.
+   * they are not, an entry that only a damaged disk remembers may have been committed. Half will
+   * not do if they have restarted: a lone sound disk of two may be from before the group grew.
    */
   private static @Nullable Verdict damagedMajority(
       Roster roster, Map<Address, Standing> answers, Position mark) {
@@ -162,7 +163,9 @@ public record Guard(Address self, Roster founders) {
             answers.containsKey(one)
                 && answers.get(one).lost().equals(Position.NONE)
                 && !answers.get(one).emptied();
-    if (roster.meetsEveryMajority(sound)) {
+    Predicate<Address> caughtUp =
+        one -> answers.get(one) instanceof Standing it && it.role() != Role.RETURNING;
+    if (roster.hasMajority(sound) || roster.meetsEveryMajority(sound.and(caughtUp))) {
       return null;
     }
     for (Address member : roster.everyone()) {

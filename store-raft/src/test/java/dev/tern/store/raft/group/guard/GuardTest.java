@@ -115,6 +115,22 @@ class GuardTest {
   }
 
   @Test
+  void oneRestartedDiskOfTwoDoesNotVouchForWhatTheOtherLostToDamage() {
+    Roster two = Roster.of(List.of(A, B));
+    Standing old = says(RETURNING, 1, 63, two);
+    Standing damaged =
+        new Standing(
+            RETURNING, 1, old.log(), new Position(1, 76), false, two, List.of(), false, 0, false);
+
+    assertThat(guard.weigh(old, Map.of(B, damaged), true)).isInstanceOf(Verdict.Mend.class);
+    assertThat(guard.weigh(damaged, Map.of(B, old), true)).isInstanceOf(Verdict.Mend.class);
+    assertThat(guard.weigh(damaged, Map.of(B, says(RETURNING, 1, 76, two)), true))
+        .isInstanceOf(Verdict.Admit.class);
+    assertThat(guard.weigh(damaged, Map.of(B, says(VOTING, 1, 63, two)), true))
+        .isInstanceOf(Verdict.Admit.class);
+  }
+
+  @Test
   void anEmptyMajorityWaitsForAnOperatorEvenIfTheThirdMemberThinksThatItLeads() {
     for (Standing third :
         List.of(says(RETURNING, 4, 80, THREE), says(LEADING, 4, 80, THREE), FOUNDER)) {
