@@ -37,6 +37,8 @@ machines some groups may have lost just one disk.
 
 We first assumed that every replica has a write 1.5 s after it was confirmed, and that three replicas under one leader are three members.
 Both gave false alarms. The seeds now wait until the logs have the write, and until the store has looked whole for a second.
+That wait first took its target from the replicas' health, which is up to a tick old. In seed 8065889 a write was confirmed 9 ms before an episode, and the laggard's feed
+had stalled. The write was neither awaited nor excused, so its accepted loss passed for a fork. The target now comes from the logs themselves.
 
 We also assumed that an old copy of a disk is of the present store. In seed 5001760 it was not: the founder had lost its disk before anybody heard
 of its store, and had founded another. The node rightly refused the copy, and no operator came. In the episode of one old disk, the operator now replaces a disk

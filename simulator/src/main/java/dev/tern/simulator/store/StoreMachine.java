@@ -20,7 +20,9 @@ import dev.tern.testkit.world.World;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,7 @@ final class StoreMachine {
   private final StoreCluster cluster;
   private final World world;
   private @Nullable SimProcess process;
+  private final Map<String, LongSupplier> logEnds = new TreeMap<>();
   private @Nullable Running running;
   private @Nullable String refusal;
   private @Nullable StoreIdentity storeAtStart;
@@ -104,7 +107,8 @@ final class StoreMachine {
                 loop,
                 threads,
                 root.getFileSystem(),
-                () -> cluster.onDelicateStep.accept(this)),
+                () -> cluster.onDelicateStep.accept(this),
+                logEnds),
             threads,
             new Workers(threads.memoryThread(), threads.diskThread()),
             new FileStorage());
@@ -173,6 +177,7 @@ final class StoreMachine {
     }
     process = null;
     running = null;
+    logEnds.clear();
   }
 
   /** Ends the process, which stays down until it is started. */
@@ -251,6 +256,11 @@ final class StoreMachine {
 
   Map<String, Health> health() {
     return running == null ? Map.of() : running.node().health();
+  }
+
+  /** Where a group's log ends at this instant, or 0 if it is closed. Its health is a tick old. */
+  long logEnd(String group) {
+    return logEnds.getOrDefault(group, () -> 0).getAsLong();
   }
 
   String status() {

@@ -195,6 +195,9 @@ final class StoreOperator {
   /** Waits until every replica has all that any replica of its group has now. */
   void awaitReplication() {
     Map<String, Long> ends = cluster.logEnds(Math::max);
+    for (StoreMachine machine : cluster.machines) {
+      ends.replaceAll((group, reported) -> Math.max(reported, machine.logEnd(group)));
+    }
     require(
         "a replica did not catch up",
         () -> {},

@@ -51,6 +51,36 @@ final class StoreRegressionTest {
   }
 
   @Test
+  void theWaitForReplicationCoversAnEntryThatNoHealthShowsYet() {
+    String group = GroupView.nameOf(0);
+    play(
+        3,
+        (cluster, episodes) -> {
+          cluster.quiet = true;
+          cluster.world.runForMs(3_000);
+          StoreMachine lagging =
+              cluster.machines.stream()
+                  .filter(
+                      it ->
+                          it.health().values().stream()
+                              .noneMatch(h -> h.phase() == Health.Phase.LEADING))
+                  .findFirst()
+                  .orElseThrow();
+          long end = lagging.logEnd(group);
+          Links.Cut cut = episodes.nemesis.isolate(lagging);
+          cluster.quiet = false;
+          BooleanSupplier grown =
+              () -> cluster.machines.stream().anyMatch(it -> it.logEnd(group) > end);
+          assertThat(cluster.world.runUntil(grown, 10_000)).isTrue();
+          cluster.world.after(2_000 * World.MS, () -> cluster.links.remove(cut));
+
+          episodes.operator.awaitReplication();
+
+          assertThat(lagging.logEnd(group)).isGreaterThan(end);
+        });
+  }
+
+  @Test
   void aMemberThatRanThroughAnAcceptedLossSetsItsLogAside() {
     play(
         3,
