@@ -166,10 +166,11 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `Restore` | A new cluster took the backups of two unrelated clusters in one restore. | The backups' region tokens must agree with each other. | `RestoreTest` |
 | store seed 6156282, on d34b641 | A lone founder came back empty after its group had grown, and both other logs were damaged. It salvaged the group's first entries, which name it alone, and they reached its log just after the guard had checked its disk. JRaft elected it, and **the group forked**. | The disk is checked again just before JRaft starts, when no salvage can be under way. | `StoreRegressionTest` |
 | store seed 7068394, on f19276f0 | A group had grown from two members to three. One disk came back old and another damaged, both from before the growth, while the third was down. The old one passed for the sound half of two, and **confirmed entries were lost**, although the damaged one knew that it had held more. | Sound disks that have restarted must be a majority before what damage took is given up. | `GuardTest` |
+| store seed 8071913, on 7a708b64 | Two disks were emptied just after a move, and the loss was accepted. The survivor was admitted, but the member that had left won with a shorter log. The survivor's log was overwritten while its machine kept the entries that were given up, and **the group forked** when it came to lead. | A replica ends its run when a leader has an entry from after a loss in the place of one of its own from before it. The next run sets the disk aside. | `StoreRegressionTest` |
 
 ## Known, and not fixed
 
-[The limits](../docs/limits.md) list the cases in which an old disk goes unnoticed. None of those below loses data or gives a wrong answer.
+[The limits](../docs/limits.md) list the cases in which an old disk goes unnoticed. None of those below loses data or gives a wrong answer, unless an operator accepts a loss.
 
 - **A node that has just restarted can answer late.** On 2-core machines with five minutes of data, 2,660 answers of 1.7 million
   took over 2 s, the worst 3.7 s, all in the first seconds after a region resumed. None was wrong. We have no profile of it.
@@ -181,5 +182,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 - **The advice to accept a loss can come too early.** The status gives it while a salvage is still making progress, and also when an emptied
   founder's neighbours both have logs that break off within the entries of its days alone. Nothing is lost or deleted unless an operator
   follows it, but doing so can give up entries that might have been salvaged. When no copy at all is left, the status advises it although it is refused.
+- **An accepted loss can give up more than it must** (store seed 8071913, on 7a708b64). If the emptied members hear from a node that the group has just left,
+  while the survivor is silent, they go on from that node's shorter log. The survivor's replica is then set aside and kept, but the group does not use it.
 - One unanswered append can stall a follower's feed for 15 s while its heartbeats succeed.
 - An old build that meets a record with a component which it lacks logs a warning for each update that it refuses.

@@ -10,6 +10,7 @@ import dev.tern.simulator.disk.SimDisk;
 import dev.tern.simulator.store.StoreEpisodes.Episode;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.guard.Guard;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.store.raft.identity.StampedNetwork;
 import dev.tern.store.raft.wire.GroupView;
@@ -109,6 +110,57 @@ final class StoreRegressionTest {
 
           assertThat(cluster.world.counters()).containsKey("store: damaged data was set aside");
         });
+  }
+
+  @Test
+  void aMemberThatWasAdmittedPastALossSetsItsLogAsideIfAShorterOneWins() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine emptied = cluster.machines.get(0);
+          StoreMachine living = cluster.machines.get(1);
+          StoreMachine lagging = cluster.machines.get(2);
+          Links.Cut lag = episodes.nemesis.isolate(lagging);
+          cluster.world.runForMs(4_000);
+          emptied.halt(false);
+          living.halt(false);
+          emptied.disk = new SimDisk();
+          emptied.start();
+          living.start();
+          cluster.world.runForMs(3_000);
+          // The survivor is admitted, but cut off before it can win a vote.
+          long usualNanos = emptied.diskNanos;
+          emptied.diskNanos = 1_000 * World.MS;
+          for (int ms = 0; !hasPassedALoss(living); ms++) {
+            assertThat(ms).isLessThan(10_000);
+            episodes.operator.declareGone(lagging);
+            living.ask(StoreNode::acceptLoss);
+            cluster.world.runForMs(1);
+          }
+          episodes.nemesis.isolate(living);
+          emptied.halt(false);
+          emptied.diskNanos = usualNanos;
+          emptied.disk = new SimDisk();
+          cluster.links.remove(lag);
+          emptied.start();
+          long nowNanos = cluster.world.nanos();
+          cluster.history.accept(new StoreHistory.AcceptedLoss(0, nowNanos, nowNanos));
+          episodes.operator.require(
+              "the two did not go on",
+              () -> {
+                episodes.operator.declareGone(living);
+                List.of(emptied, lagging).forEach(it -> it.ask(StoreNode::acceptLoss));
+              },
+              emptied::isReady);
+
+          episodes.operator.heal(episodes.operator::acceptLoss);
+
+          assertThat(cluster.world.counters()).containsKey("store: damaged data was set aside");
+        });
+  }
+
+  private static boolean hasPassedALoss(StoreMachine machine) {
+    return machine.health().values().stream().anyMatch(it -> Guard.lossesBefore(it.term()) > 0);
   }
 
   @ParameterizedTest

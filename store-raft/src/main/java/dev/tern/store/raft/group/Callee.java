@@ -16,6 +16,7 @@ import com.google.protobuf.Message;
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.port.Peer;
 import dev.tern.store.raft.group.Envelope.Kind;
+import dev.tern.store.raft.group.guard.Guard;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.jraft.RaftNode;
 import java.util.List;
@@ -38,17 +39,25 @@ final class Callee {
   private final RaftNode node;
   private final Admission admission;
   private final Elections elections;
+  private final Runnable onOutdated;
   private @Nullable Reply install;
   private volatile long nextChunkNanos;
   private long nextCommitMs = Long.MIN_VALUE;
 
-  Callee(Wire wire, Disk disk, RaftNode node, Admission admission, Elections elections) {
+  Callee(
+      Wire wire,
+      Disk disk,
+      RaftNode node,
+      Admission admission,
+      Elections elections,
+      Runnable onOutdated) {
     this.wire = wire;
     this.disk = disk;
     ballot = disk.ballot;
     this.node = node;
     this.admission = admission;
     this.elections = elections;
+    this.onOutdated = onOutdated;
     nextChunkNanos = wire.loop().nanos();
   }
 
@@ -66,6 +75,12 @@ final class Callee {
       }
       unclaimedBytes -= entry.getDataLen();
     }
+    long prevIndex = request.getPrevLogIndex();
+    int overlap = Math.clamp(disk.end().index() - prevIndex, 0, request.getEntriesCount());
+    long term = overlap == 0 ? request.getPrevLogTerm() : request.getEntries(overlap - 1).getTerm();
+    if (endIfGivenUp(envelope, new Position(term, prevIndex + overlap))) {
+      return;
+    }
     if (disk.snapshot() instanceof Snapshot snapshot
         && request.getPrevLogIndex() < snapshot.position().index()) {
       request = after(snapshot.position(), request);
@@ -81,6 +96,21 @@ final class Callee {
       reply.send(response);
     }
     elections.heardLeader(envelope.sender(), request.getTerm());
+  }
+
+  /**
+   * Ends the run if the leader has an entry from after an accepted loss where this disk has one
+   * from before it. The machine may have applied that one, and would skip the leader's. The next
+   * run sets the disk aside.
+   */
+  private boolean endIfGivenUp(Envelope request, Position ofLeader) {
+    Position end = disk.end();
+    if (ofLeader.index() > end.index() || !Guard.predatesLoss(end, ofLeader)) {
+      return false;
+    }
+    refuse(wire, request, "this replica holds entries that were given up");
+    onOutdated.run();
+    return true;
   }
 
   /**
@@ -144,6 +174,11 @@ final class Callee {
         Protobufs.parse(InstallSnapshotRequest.parser(), envelope.body());
     if (install != null && install.id == envelope.id() && !install.sent) {
       return; // A repeat, and the install is still under way.
+    }
+    SnapshotMeta offered = request.getMeta();
+    if (endIfGivenUp(
+        envelope, new Position(offered.getLastIncludedTerm(), offered.getLastIncludedIndex()))) {
+      return;
     }
     install = new Reply(wire, envelope);
     wire.background()

@@ -68,7 +68,7 @@ final class Member {
     elections =
         new Elections(
             wire, disk, engine, admission, patience, !verdict.leaderless(), this::mayEnter);
-    callee = new Callee(wire, disk, engine.node, admission, elections);
+    callee = new Callee(wire, disk, engine.node, admission, elections, this::outdate);
     leadership = new Leadership(wire, disk, engine);
     proposals = new Proposals(wire.loop(), engine.node, elections::leader);
     barriers =
@@ -141,10 +141,14 @@ final class Member {
    */
   private boolean mayEnter(long term) {
     if (!outdated && Guard.lossesBefore(term) > Guard.lossesBefore(verdict.term())) {
-      outdated = true;
-      onOutdated.run();
+      outdate();
     }
     return !outdated;
+  }
+
+  private void outdate() {
+    outdated = true;
+    onOutdated.run();
   }
 
   void receive(Envelope envelope) {
