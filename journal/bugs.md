@@ -167,6 +167,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | store seed 6156282, on d34b641 | A lone founder came back empty after its group had grown, and both other logs were damaged. It salvaged the group's first entries, which name it alone, and they reached its log just after the guard had checked its disk. JRaft elected it, and **the group forked**. | The disk is checked again just before JRaft starts, when no salvage can be under way. | `StoreRegressionTest` |
 | store seed 7068394, on f19276f0 | A group had grown from two members to three. One disk came back old and another damaged, both from before the growth, while the third was down. The old one passed for the sound half of two, and **confirmed entries were lost**, although the damaged one knew that it had held more. | Sound disks that have restarted must be a majority before what damage took is given up. | `GuardTest` |
 | store seed 8071913, on 7a708b64 | Two disks were emptied just after a move, and the loss was accepted. The survivor was admitted, but the member that had left won with a shorter log. The survivor's log was overwritten while its machine kept the entries that were given up, and **the group forked** when it came to lead. | A replica ends its run when a leader has an entry from after a loss in the place of one of its own from before it. The next run sets the disk aside. | `StoreRegressionTest` |
+| seed 10012608, the one failure in 100,000 on 7ae3d1bd | A host was isolated while a shard left it and came back. It saw the shard as still its own, could not reach the store, and on its peers' word answered from the old epoch: a confirmed view at version 84 after the region had given 94. | Peers do not vouch for the epochs of a host that missed assignments while it was away. Only the store does. | `TouchTest` for the rule; only that seed for the whole |
 
 ## Known, and not fixed
 

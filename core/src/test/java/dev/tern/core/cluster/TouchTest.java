@@ -1,0 +1,51 @@
+package dev.tern.core.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.BusyLoop;
+import org.junit.jupiter.api.Test;
+
+final class TouchTest {
+  private final BusyLoop loop = new BusyLoop();
+  private final WakingClock clock = new WakingClock(loop);
+  private final Touch touch = new Touch(loop, clock);
+
+  @Test
+  void peersVouchForAHostThatWasAwayAndMissedNothing() {
+    passMs(2000);
+    hearFromPeers(5);
+
+    assertThat(touch.doubtedAtMs()).isEqualTo(Long.MIN_VALUE);
+  }
+
+  @Test
+  void onlyTheStoreVouchesForAHostThatMissedAssignmentsWhileAway() {
+    passMs(2000);
+    hearFromPeers(1);
+    long backAtMs = loop.millis();
+    touch.missedAssignments();
+    hearFromPeers(5);
+
+    assertThat(touch.doubtedAtMs()).isEqualTo(backAtMs);
+  }
+
+  @Test
+  void aNumberThatIsSkippedWhileInTouchCastsNoDoubt() {
+    hearFromPeers(5);
+    touch.missedAssignments();
+
+    assertThat(touch.doubtedAtMs()).isEqualTo(Long.MIN_VALUE);
+  }
+
+  private void hearFromPeers(int heartbeats) {
+    for (int i = 0; i < heartbeats; i++) {
+      passMs(Pace.HEARTBEAT_MS);
+      touch.wasInTouchAt(clock.nowMs());
+    }
+  }
+
+  private void passMs(long ms) {
+    clock.wind(ms);
+    loop.nanos += ms * 1_000_000;
+  }
+}
