@@ -171,8 +171,26 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 
 ## Known, and not fixed
 
-[The limits](../docs/limits.md) list the cases in which an old disk goes unnoticed. None of those below loses data or gives a wrong answer, unless an operator accepts a loss.
+### These can give a wrong answer
 
+All but the last were found by reading, and have not been reproduced.
+
+- **A host may still serve copies from an epoch that has ended,** while the store is away, if a shard left it and came back in assignments that it
+  never saw. It casts doubt only if it learns of the gap while it is out of touch or just back. A host that made itself coordinator meanwhile counts
+  its followers' heartbeats as being in touch, and so does half of an even split. Views are then stale, and nothing confirmed is lost.
+  The mend is for an assignment to say, for each shard, since which number its owner has held it, and for a host to reopen a shard whose epoch is older.
+- **One old disk, one damaged disk and a lagging third** lose what the third lacked, since the guard takes two sound disks for a majority. It could wait
+  instead, as the damaged disk knows how far its log went. Then one damaged disk after a power cut would sometimes need an operator. No seed deals this.
+- **Two disks that are both copies from before a group grew from two members to three,** with the third down, lose all that came since.
+- A first attempt at a task, with no idempotency key, that a paused host holds across a region's whole loss and restore is not known for a repeat.
+- While two builds run, an old client or task that reads a record and passes it on zeroes a component that only the new build has.
+- A restore that is cut short, and repeated with a backup of another cluster alone, is not refused.
+- An undecided idempotency key that is sent both to an heir and to the region that has joined again can be applied twice, as [the promises](../docs/promises.md) warn.
+
+### These cost time, or need an operator's word to lose anything
+
+- After a host has missed assignments, its idle shards stay in doubt until their next commit or fence check. If the store goes away before that, their
+  warm copies are refused although none has moved. The mend in the first entry above would end this too.
 - **A node that has just restarted can answer late.** On 2-core machines with five minutes of data, 2,660 answers of 1.7 million
   took over 2 s, the worst 3.7 s, all in the first seconds after a region resumed. None was wrong. We have no profile of it.
 - A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks. Its status says

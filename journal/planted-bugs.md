@@ -33,7 +33,7 @@ The survivors were not spread evenly. Nearly all needed two rare things at once:
 a pause of many minutes and a call that was loading its actor, a change of members and a read.
 
 Beside this sample, each bug that was mended has a patch that puts it back. Random seeds catch those for A1 to A4 and A6 to A13,
-each within the first 250 seeds of a run.
+each within the first 1,100 seeds of a run on 7ae3d1bd, and all but A2 and A9 within the first 100.
 
 ## What the survivors showed
 

@@ -49,3 +49,10 @@ batches back, half a megabyte at a time, and drops each once it is applied. In t
 
 The time still grows with the backlog, since updates need not commute. So a view that has been behind the copy's prefix for over a
 second reports that as `staleMs`. What the repeated reads cost a real store while a very large backlog drains has not been measured.
+
+## Peers cannot vouch for what a host has missed
+
+Seed 10012608 showed a hole in the peers' word. It says that the latest assignment gives the shard to this host, and not that every assignment did. A host
+was isolated while its shard went to another and came back, and then served its old epoch. Now a host that finds a gap in the numbers, while it is out of touch or just back,
+trusts only the store for the epochs that it holds. That is the small fix, and it is both too narrow and too wide: [the list of bugs](bugs.md#known-and-not-fixed)
+says how, and what would be exact.
