@@ -47,6 +47,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Failover under load: which misses were real](failover.md)
 - [Two seconds: why answers were late](two-seconds.md)
 - [Runs on many machines](scale.md)
+- [What the correctness work cost](cost-of-correctness.md)
 
 ## Writing and running actors
 
