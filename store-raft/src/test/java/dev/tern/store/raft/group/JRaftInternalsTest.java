@@ -255,10 +255,11 @@ class JRaftInternalsTest {
     assertThat(Folders.list(bare.snapshots))
         .containsExactly(Snapshot.folder(bare.snapshots, second));
     assertThat(Snapshot.read(Snapshot.folder(bare.snapshots, second))).isEqualTo(bare.saved);
+    // The log drops its segments one by one, so its start passes through the earlier entries.
     bare.await(
         () -> {
           bare.commit();
-          return bare.log.getFirstLogIndex() > 1;
+          return bare.log.getFirstLogIndex() > first;
         });
     assertThat(bare.log.getFirstLogIndex()).isEqualTo(first + 1);
   }
