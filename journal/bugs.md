@@ -173,8 +173,11 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 
 ### These can give a wrong answer
 
-All but the last were found by reading, and have not been reproduced.
+The first has a seed. The others were found by reading, and have not been reproduced.
 
+- **A key is called lost, and applied all the same** (seed 11022214, on 1a1b2d35). Its region left, then so did the heir, and the heir's name joined again.
+  `Estate.passOnUntraced` follows a rejoin only of the region that issued the receipt, so the last heir rejected the key while the namesake in between accepted its
+  repeat. It must follow rejoins at every step of the chain, and say that it does not know unless both regions have stored the rejection.
 - **A host may still serve copies from an epoch that has ended,** while the store is away, if a shard left it and came back in assignments that it
   never saw. It casts doubt only if it learns of the gap while it is out of touch or just back. A host that made itself coordinator meanwhile counts
   its followers' heartbeats as being in touch, and so does half of an even split. Views are then stale, and nothing confirmed is lost.
@@ -189,6 +192,12 @@ All but the last were found by reading, and have not been reproduced.
 
 ### These cost time, or need an operator's word to lose anything
 
+- **A node whose two identity files are both damaged stops,** where before there were identities it healed by itself. The audit's `disks` scenario fails
+  for this. Nothing is lost, but if the others then restart they wait for it. It should set its replicas aside and start as an empty disk.
+- **A key that names a region which has only just joined is refused** until the topology arrives, and its repeat is then rejected as overtaken with no fault
+  (seed 11075949, on 1a1b2d35). The host should read the directory before it refuses, as it does for letters.
+- **Just after a region joins again, its cold copies can show the empty actor** for about a second, on healthy links, marked as stale. That is a prefix of the order,
+  but it lacks what the earlier region had confirmed, and the audit's `rejoin` scenario failed on it once.
 - After a host has missed assignments, its idle shards stay in doubt until their next commit or fence check. If the store goes away before that, their
   warm copies are refused although none has moved. The mend in the first entry above would end this too.
 - **A node that has just restarted can answer late.** On 2-core machines with five minutes of data, 2,660 answers of 1.7 million

@@ -73,3 +73,15 @@ showed that one emptied disk and one crash were enough, and it turned out that t
 - Two disks that go bad silently while the third lags, and the disk of a group that has one replica. Those are losses that nothing can notice.
 - Two old disks from before a change of members, if the node that left never learned of it or has lost its disk too. That loss is noticed only if the new member speaks first.
 - A group that has lost a majority for good, and PostgreSQL.
+
+## A hundred thousand ordinary seeds are not enough for the store
+
+They hold about 17,000 of the store's. Runs of the store's seeds alone kept finding forks after ordinary runs had gone quiet, each a new race of two bad disks with a change of members or a restart.
+
+| commit | store seeds | failed | of which forks |
+| --- | --- | --- | --- |
+| d34b641 | 50,000 | 7 | 2 |
+| f19276f0 | 96,000 | 2 | 1 |
+| 7a708b64 | 96,000 | 3 | 3, of which one was a fault of the scenario |
+
+All twelve are mended. No such run has been made since the last of them, and the rate was not falling, so expect another to find more.

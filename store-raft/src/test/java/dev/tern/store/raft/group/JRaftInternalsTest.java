@@ -247,6 +247,9 @@ class JRaftInternalsTest {
     bare.commit();
     assertThat(bare.snapshot().isOk()).isTrue();
     long first = bare.saved.position().index();
+    // Followers can commit an entry before it is written here, and the next would share its
+    // segment.
+    bare.await(() -> bare.log.last().index() >= first);
     bare.commit();
     bare.commit();
     assertThat(bare.snapshot().isOk()).isTrue();
