@@ -197,11 +197,12 @@ The first has a seed. The others were found by reading, and have not been reprod
 - **A key that names a region which has only just joined is refused** until the topology arrives, and its repeat is then rejected as overtaken with no fault
   (seed 11075949, on 1a1b2d35). The host should read the directory before it refuses, as it does for letters.
 - **Just after a region joins again, its cold copies can show the empty actor** for about a second, on healthy links, marked as stale. That is a prefix of the order,
-  but it lacks what the earlier region had confirmed, and the audit's `rejoin` scenario failed on it once.
+  but it lacks what the earlier region had confirmed, and the audit's `rejoin` scenario fails on it (on 7ae3d1bd and on 1a1b2d35).
 - After a host has missed assignments, its idle shards stay in doubt until their next commit or fence check. If the store goes away before that, their
   warm copies are refused although none has moved. The mend in the first entry above would end this too.
 - **A node that has just restarted can answer late.** On 2-core machines with five minutes of data, 2,660 answers of 1.7 million
-  took over 2 s, the worst 3.7 s, all in the first seconds after a region resumed. None was wrong. We have no profile of it.
+  took over 2 s, the worst 3.7 s, all in the first seconds after a region resumed. On 1a1b2d35, 124 of 682,131 did, the worst 2.5 s. None was wrong. We have no profile of it.
+  A node that comes back empty is also given shards some seconds before it is ready.
 - A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks. Its status says
   so, and it goes on once both have the type (`UpgradeTest`).
 - A letter whose receiver stays out of reach is retried for
