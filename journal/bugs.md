@@ -164,6 +164,9 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | seed 122 | A leave was not done after a minute. The store gave pages of one entry, tasks had left some hundreds of records, and each page cost a trip to the heir. | Short pages are joined before they go to another region, in a leave, a handover or a rejoin. | `RejoinTest` |
 | reading the warning about new components | During an upgrade, an old node that made a record anew **lost the component** that the new build had filled. It also dropped one from an update's arguments. | The old build [runs no such update](schemas.md#going-back-and-merely-restarting), which waits for the new one. | `NewComponentTest` |
 | reading `Restore` | A new cluster took the backups of two unrelated clusters in one restore. | The backups' region tokens must agree with each other. | `RestoreTest` |
+| the same | A restore into a new cluster was cut short, and repeated with a backup of another cluster alone. It was not refused, so the two clusters' actors could be mixed. | Each attempt notes in the topology which cluster it restores, and the next must name the same. | `RestoreTest` |
+| reading `TaskLog` | A task had no idempotency key, and its first attempt was held up while its retry ran and its region was lost and restored. The first attempt then **ran the task again**. | An attempt names the latest restore that its caller knew of, and is refused if its actor has had a later one. | `ForgottenTaskTest` |
+| reading the generated code | During an upgrade, an old node started a task **without a new component** of its argument, and confirmed it. | It refuses the task, as it does an update. An old caller that passes on a record still sends only the components that it knows, which is [what it means to send](../docs/operating/upgrades.md#old-callers-and-new-components). | `NewComponentTest` |
 | store seed 6156282, on d34b641 | A lone founder came back empty after its group had grown, and both other logs were damaged. It salvaged the group's first entries, which name it alone, and they reached its log just after the guard had checked its disk. JRaft elected it, and **the group forked**. | The disk is checked again just before JRaft starts, when no salvage can be under way. | `StoreRegressionTest` |
 | store seed 7068394, on f19276f0 | A group had grown from two members to three. One disk came back old and another damaged, both from before the growth, while the third was down. The old one passed for the sound half of two, and **confirmed entries were lost**, although the damaged one knew that it had held more. | Sound disks that have restarted must be a majority before what damage took is given up. | `GuardTest` |
 | store seed 8071913, on 7a708b64 | Two disks were emptied just after a move, and the loss was accepted. The survivor was admitted, but the member that had left won with a shorter log. The survivor's log was overwritten while its machine kept the entries that were given up, and **the group forked** when it came to lead. | A replica ends its run when a leader has an entry from after a loss in the place of one of its own from before it. The next run sets the disk aside. | `StoreRegressionTest` |
@@ -185,9 +188,6 @@ The first has a seed. The others were found by reading, and have not been reprod
 - **One old disk, one damaged disk and a lagging third** lose what the third lacked, since the guard takes two sound disks for a majority. It could wait
   instead, as the damaged disk knows how far its log went. Then one damaged disk after a power cut would sometimes need an operator. No seed deals this.
 - **Two disks that are both copies from before a group grew from two members to three,** with the third down, lose all that came since.
-- A first attempt at a task, with no idempotency key, that a paused host holds across a region's whole loss and restore is not known for a repeat.
-- While two builds run, an old client or task that reads a record and passes it on zeroes a component that only the new build has.
-- A restore that is cut short, and repeated with a backup of another cluster alone, is not refused.
 - An undecided idempotency key that is sent both to an heir and to the region that has joined again can be applied twice, as [the promises](../docs/promises.md) warn.
 
 ### These cost time, or need an operator's word to lose anything

@@ -45,7 +45,11 @@ A field that the build has dropped does not count, or the actor would wait for e
 The price is that an actor which moves from a new node to an old one takes no updates until that node is upgraded, even if the field is still zero.
 
 Arguments lost components in the same way: a new build's letter with a sword of 7 runes was confirmed by an old one as a sword of none. Such an update
-now waits as one of an unknown method does. Tasks and clients on an old build still drop a component of a record that they pass on.
+now waits as one of an unknown method does. So does a task, which an old node used to start without the component.
+
+Tasks and clients on an old build still drop a component of a record that they read and pass on. We left that, because it is what such a caller means to send.
+Its bytes are those of a record that it made itself, so a refusal would stop every old client. Carrying the unread component beside the object would fail
+silently as soon as the caller copied the record. [The guide](../docs/operating/upgrades.md#old-callers-and-new-components) gives the safe practice.
 
 An earlier build that could not read newer data is refused. Taken alone, that rule would keep a region from restarting in the middle
 of an upgrade, if another region had just widened a number. So a node's data folder remembers its last build, and a restart

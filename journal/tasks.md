@@ -85,7 +85,9 @@ The first version had three holes, which 4 of 1,000 seeds found. An actor that s
 another region had asked the heir for it. And only the
 regions that were there for a restore into a new cluster held back the names that its backups lacked.
 
-One gap remains. A first attempt that a paused host holds from before the loss until after the restore does not say that it is a repeat, although its retry may have run.
+A fourth was found by reading. A first attempt that is held up from before the loss until after the restore does not say that it is a repeat, although its retry may have run.
+A host cannot tell how long a message lay in a socket or behind a cut, so each attempt at a task now names the latest restore of which its caller had heard. One that is older
+than its actor's restore is refused. It is not put in doubt, because its caller may only be late to hear, and then its next attempt runs.
 
 ## What is left
 

@@ -231,7 +231,7 @@ final class TypeWriter {
       arguments.add(local);
     }
     dispatch.addStatement("arguments.expectEnd()");
-    if (method.kind() == ActorMethod.Kind.UPDATE && !method.parameters().isEmpty()) {
+    if (method.kind() != ActorMethod.Kind.QUERY && !method.parameters().isEmpty()) {
       dispatch.addStatement("$T.requireNoNewer(arguments)", UnknownFields.class);
     }
     return CodeBlock.join(arguments, ", ");

@@ -39,6 +39,11 @@ public record Manifest(
         .reduce(0, (sum, next) -> 31 * sum + next);
   }
 
+  /** The first region that was the cluster's own. It has a higher id in each successor. */
+  Topology.Region founder() {
+    return topology.regions().stream().filter(it -> !it.former()).findFirst().orElseThrow();
+  }
+
   Topology.Region region(int id) {
     return requireNonNull(topology.region(id));
   }

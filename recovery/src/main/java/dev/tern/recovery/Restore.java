@@ -4,6 +4,7 @@ import dev.tern.core.directory.RestoreAttempt;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.SchemaHistory;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,8 +83,29 @@ public final class Restore {
         new RestoreAttempt(
             topology.nextEra(),
             envoy.loop().random().nextLong(),
-            newestFirst.stream().map(it -> it.manifest().id()).toList());
+            newestFirst.stream().map(it -> it.manifest().id()).toList(),
+            origin(topology));
     return Losses.advance(topology, it -> it.restoredBy(attempt, taker.id()));
+  }
+
+  /**
+   * What an attempt that was cut short has put into a new cluster stays there. So the next must go
+   * on from the same cluster, whose backups then vouch for those of any before it.
+   */
+  private long origin(Topology topology) {
+    long earlier = topology.latestRestore().origin();
+    if (newestFirst.isEmpty() || !topology.awaitsDirectory()) {
+      return earlier;
+    }
+    Source latest =
+        Collections.max(newestFirst, Comparator.comparingInt(it -> it.manifest().founder().id()));
+    long origin = latest.manifest().founder().token();
+    if (earlier != 0 && earlier != origin) {
+      throw new RecoveryFailed(
+          latest.folder().path()
+              + " is of another cluster than the restore that was begun here, whose actors may be in place already. Finish that one with its own cluster's backups, or found a new cluster on empty disks.");
+    }
+    return origin;
   }
 
   /** The cluster's build must keep what the backups hold, and so must every build after it. */

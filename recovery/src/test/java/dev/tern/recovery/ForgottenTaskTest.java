@@ -1,18 +1,29 @@
 package dev.tern.recovery;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.world.SimProcess;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,6 +114,48 @@ final class ForgottenTaskTest {
     assertThat(drill.world.runUntil(() -> !answers.isEmpty(), 3 * MINUTE_MS)).isTrue();
     assertCalleesUpdatedOnce(drill);
     assertForgotten(answers);
+  }
+
+  @Test
+  void norDoesAFirstAttemptThatWasHeldUpWhileItsRetryRan() {
+    drill.confirm("west", SingleProbeRef.Requests.look("ana"));
+    drill.confirm("east", SingleProbeRef.Requests.look("ana"));
+    drill.confirm("west", SingleProbeRef.Requests.look("bo"));
+    SimProcess sender = new SimProcess(drill.world, "east", "sender", SimProcess.Role.CLIENT);
+    Network network = drill.cluster.internet().bind(sender, new Address("east", "sender", 0, 0));
+    List<Message> sent = new ArrayList<>();
+    Network holding =
+        new Network() {
+          @Override
+          public Peer peer(Address address) {
+            return message -> {
+              sent.add(message);
+              return sent.size() == 1 || network.peer(address).send(message);
+            };
+          }
+
+          @Override
+          public void listen(Protocol protocol, Receiver receiver) {
+            network.listen(protocol, receiver);
+          }
+
+          @Override
+          public void onDisconnect(Consumer<Address> listener) {}
+        };
+    Routes routes = drill.client("east").routes();
+    CallerSettings settings = CallerSettings.defaults().withRetries(500, 3, 10, false);
+    new Caller(sender.newLoop(), holding, routes, settings).call(relay("ana", 10), _ -> {});
+    drill.world.runForMs(5000);
+    assertCalleesUpdatedOnce(drill);
+    loseTheWest();
+    drill.restore("south");
+
+    CallMessage.Call first = (CallMessage.Call) sent.getFirst();
+    network.peer(requireNonNull(routes.owner(first.actor().shard()))).send(first);
+    drill.world.runForMs(5000);
+
+    assertThat(drill.confirm("east", SingleProbeRef.Requests.look("ana"))).isEmpty();
+    assertCalleesUpdatedOnce(drill);
   }
 
   @Test

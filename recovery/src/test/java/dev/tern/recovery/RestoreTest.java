@@ -309,6 +309,32 @@ final class RestoreTest {
   }
 
   @Test
+  void aRestoreThatWasCutShortGoesOnOnlyFromBackupsOfTheSameCluster() {
+    Drill other = new Drill(2, "tern", 0, "east", "west");
+    drill.confirm("west", single("ana", 1));
+    other.confirm("west", single("bo", 9));
+    BackupFolder ours = drill.backUp(folder.resolve("ours"));
+    BackupFolder oursAgain = drill.backUp(folder.resolve("ours-again"), "west");
+    BackupFolder theirs = other.backUp(folder.resolve("theirs"));
+    Drill next = new Drill(3, "tern-2", 3, "east", "west");
+
+    // Each attempt overtakes the one before it. One with no backups must not clear the way.
+    for (BackupFolder[] given : new BackupFolder[][] {{ours}, {}}) {
+      CompletableFuture<Restore.Tally> cutShort = next.beginRestore("east", given);
+      next.world.runForMs(1000);
+      assertThat(cutShort).isNotDone();
+      CompletableFuture<Restore.Tally> mixed = next.beginRestore("east", theirs);
+      next.world.runForMs(1000);
+      assertThat(mixed).isCompletedExceptionally();
+      assertThat(mixed.exceptionNow()).hasMessageContainingAll("theirs", "another cluster");
+    }
+    next.restore("east", oursAgain);
+
+    assertThat(next.confirm("east", single("ana", 2))).containsExactly(1L, 2L);
+    assertThat(next.confirm("east", single("bo", 2))).containsExactly(2L);
+  }
+
+  @Test
   void whatCouldDoHarmIsRefused() throws IOException {
     BackupFolder backup = drill.backUp(folder, "west");
     assertThatThrownBy(() -> drill.backUp(folder)).hasMessageContaining("not empty");

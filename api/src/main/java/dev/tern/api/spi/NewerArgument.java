@@ -1,6 +1,9 @@
 package dev.tern.api.spi;
 
-/** An update was given a value with a field that only a later build has, and so has not run. */
+/**
+ * An update or a task was given a value with a field that only a later build has, and so has not
+ * run.
+ */
 public final class NewerArgument extends Malformed {
   private static final long serialVersionUID = 1;
 

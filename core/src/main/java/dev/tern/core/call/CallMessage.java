@@ -37,6 +37,8 @@ public sealed interface CallMessage extends Message {
    * @param position null unless this is an update of a multi-instance actor that has an order to
    *     keep
    * @param repeated whether this caller made an earlier attempt that may have been applied
+   * @param era for a task, that of the latest restore of which the caller had heard when it sent
+   *     this attempt; otherwise 0
    */
   record Call(
       long ticket,
@@ -51,13 +53,15 @@ public sealed interface CallMessage extends Message {
       @Nullable Trace trace,
       int region,
       @Nullable StreamPosition position,
-      boolean repeated)
+      boolean repeated,
+      int era)
       implements CallMessage {
     private static final View[] VIEWS = View.values();
     private static final int MOVE_HERE = 1;
     private static final int TRACED = 2;
     private static final int ORDERED = 4;
     private static final int REPEATED = 8;
+    private static final int HAS_ERA = 16;
 
     /** A call that is not traced, for any region, with no order to keep. */
     public Call(
@@ -72,31 +76,31 @@ public sealed interface CallMessage extends Message {
         byte[] arguments) {
       this(
           ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, null, 0, null,
-          false);
+          false, 0);
     }
 
     public Call withTrace(Trace other) {
       return new Call(
           ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, other, region,
-          position, repeated);
+          position, repeated, era);
     }
 
     public Call withTicket(long other) {
       return new Call(
           other, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
-          position, repeated);
+          position, repeated, era);
     }
 
     public Call withId(CallId other) {
       return new Call(
           ticket, actor, method, other, floor, view, ifVersion, moveHere, arguments, trace, region,
-          position, repeated);
+          position, repeated, era);
     }
 
     public Call withPosition(StreamPosition other) {
       return new Call(
           ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
-          other, repeated);
+          other, repeated, era);
     }
 
     public static Call readFields(Input in) {
@@ -108,7 +112,7 @@ public sealed interface CallMessage extends Message {
       View view = in.readEnum(VIEWS);
       long ifVersion = in.readVarLong() - 1;
       int flags = in.readByte();
-      if ((flags & ~(MOVE_HERE | TRACED | ORDERED | REPEATED)) != 0) {
+      if ((flags & ~(MOVE_HERE | TRACED | ORDERED | REPEATED | HAS_ERA)) != 0) {
         throw new Malformed("a call has unknown flags");
       }
       return new Call(
@@ -124,7 +128,8 @@ public sealed interface CallMessage extends Message {
           (flags & TRACED) == 0 ? null : Trace.read(in),
           in.readVarInt(),
           (flags & ORDERED) == 0 ? null : StreamPosition.read(in),
-          (flags & REPEATED) != 0);
+          (flags & REPEATED) != 0,
+          (flags & HAS_ERA) == 0 ? 0 : in.readVarInt());
     }
 
     public void writeFields(Output out) {
@@ -137,7 +142,8 @@ public sealed interface CallMessage extends Message {
           (moveHere ? MOVE_HERE : 0)
               | (trace == null ? 0 : TRACED)
               | (position == null ? 0 : ORDERED)
-              | (repeated ? REPEATED : 0);
+              | (repeated ? REPEATED : 0)
+              | (era == 0 ? 0 : HAS_ERA);
       out.writeVarLong(ifVersion + 1).writeByte(flags).writeBytes(arguments);
       if (trace != null) {
         trace.write(out);
@@ -145,6 +151,9 @@ public sealed interface CallMessage extends Message {
       out.writeVarLong(region);
       if (position != null) {
         position.write(out);
+      }
+      if (era != 0) {
+        out.writeVarLong(era);
       }
     }
   }

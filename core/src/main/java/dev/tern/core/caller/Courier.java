@@ -250,6 +250,7 @@ final class Courier {
     }
     exchange.link = link;
     exchange.attempts++;
+    exchange.era = exchange.isTask() ? routes.topology().era() : 0;
     if (!exchange.doubtful || exchange.outlivesRegion()) {
       exchange.region = routes.region();
     }

@@ -30,6 +30,9 @@ abstract class Exchange {
   /** The id of the region that the last attempt was meant for. */
   int region;
 
+  /** For a task, the era of the latest restore that was known of at the last attempt. */
+  int era;
+
   boolean inFlight;
   long sentNanos;
 

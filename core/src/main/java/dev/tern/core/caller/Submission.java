@@ -65,7 +65,8 @@ class Submission extends Exchange {
         it.trace(),
         region,
         place == null ? null : place.sending(region),
-        doubtful);
+        doubtful,
+        era);
   }
 
   @Override

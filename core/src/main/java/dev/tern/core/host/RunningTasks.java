@@ -64,10 +64,20 @@ final class RunningTasks {
       earlier.join(attempt);
       return;
     }
+    TaskStorage records = storage.get();
+    // A first attempt that was held up does not know of its retry, which may have run and been
+    // undone. A caller that is merely late to hear of the restore will try again.
+    if (!call.id().named() && !call.repeated() && records.mayLackRecords(call.era())) {
+      records.release();
+      attempt.refuse(
+          Answer.Cause.TIMED_OUT,
+          "the task's actor has been restored since this was sent; try again");
+      return;
+    }
     if (earlier != null) {
       earlier.abandon();
     }
-    TaskLog log = new TaskLog(shard, storage.get(), call);
+    TaskLog log = new TaskLog(shard, records, call);
     Task run = new Task(shard, caller, services, attempt, log, () -> runs.remove(name));
     runs.put(name, run);
     if (!sweeping) {

@@ -9,6 +9,7 @@ import dev.tern.api.Services;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.NewerArgument;
 import dev.tern.core.Check;
 import dev.tern.core.Limits;
 import dev.tern.core.caller.Caller;
@@ -122,6 +123,14 @@ final class Task {
     CompletableFuture<byte[]> running;
     try {
       running = first.method().type().start(method(), new Input(first.call().arguments()), code);
+    } catch (NewerArgument _) {
+      // Unless an earlier run has made calls, nothing has happened, and the refusal leaves no
+      // doubt.
+      if (log.earlier().isEmpty()) {
+        attempts.forEach(Attempt::shelter);
+      }
+      end(Attempt::answer, LiveState.NEWER_ARGUMENT);
+      return;
     } catch (Malformed e) {
       end(
           Attempt::answer,

@@ -179,7 +179,7 @@ final class TaskLog {
    * survived a restore, and a new run could not be made to send the same ones under the same ids.
    */
   private @Nullable Answer doubtOfFirstRun() {
-    if ((!call.id().named() && !call.repeated()) || !storage.mayLackRecords()) {
+    if ((!call.id().named() && !call.repeated()) || !storage.mayLackRecords(0)) {
       return null;
     }
     // Otherwise each failover of an idle shard would start the wait again.

@@ -33,7 +33,7 @@ final class OwnedTaskStorage implements TaskStorage {
   }
 
   @Override
-  public boolean mayLackRecords() {
+  public boolean mayLackRecords(int knownEra) {
     int era = home.location().era();
     // A restored cluster cannot tell a new name from one that its backups lacked.
     if (home.id().birthRegion() == 0
@@ -42,7 +42,7 @@ final class OwnedTaskStorage implements TaskStorage {
         && first.former()) {
       era = Math.max(era, first.restore().era());
     }
-    return shard.meta().restoredLately(era);
+    return era > knownEra && shard.meta().restoredLately(era);
   }
 
   @Override

@@ -10,8 +10,11 @@ public interface TaskStorage {
   /** Finds a record, which may be unconfirmed. */
   void recall(CallId id, Consumer<@Nullable Memory> then);
 
-  /** Whether a restore may have taken away the records of a task that can still be repeated. */
-  boolean mayLackRecords();
+  /**
+   * Whether a restore of a later era than this may have taken away the records of a task that can
+   * still be repeated. Every restore is later than era 0.
+   */
+  boolean mayLackRecords(int knownEra);
 
   /** Adds a record to the open batch, or returns false if the actor has moved away. */
   boolean keep(CallId id, Memory record);
@@ -35,7 +38,7 @@ public interface TaskStorage {
       }
 
       @Override
-      public boolean mayLackRecords() {
+      public boolean mayLackRecords(int knownEra) {
         return false;
       }
 

@@ -31,6 +31,9 @@ final class NewComponentTest {
       }
       @Update void sharpenAna(UpdateContext context) { context.send(KnightRef.to("ana").sharpen()); }
       @Update void wield(Sword given) { sword = given; }
+      @Task static java.util.concurrent.CompletableFuture<Long> fetch(TaskContext context, Sword given) {
+        return KnightRef.of(context, "ana").wield(given).thenApply(_ -> 0L);
+      }
       @Query long edge() { return sword.edge(); }
       """;
   private static final String OLDER =
@@ -166,6 +169,19 @@ final class NewComponentTest {
     assertThat(read("edge")).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void soIsATask(Instances instances) {
+    kind = instances;
+    createOnAnOlderHost();
+
+    assertRefused(call(scenario.inWest, withSword("fetch")).getLast());
+    assertThat(read("edge")).isEqualTo(1);
+    deploy(scenario.west, NEWER);
+    call(scenario.inWest, withSword("fetch"));
+    assertThat(read("runes")).isEqualTo(7);
+  }
+
   private static void assertRefused(Answer answer) {
     assertThat(answer)
         .isInstanceOfSatisfying(
@@ -202,12 +218,16 @@ final class NewComponentTest {
     return CompiledActors.request(type(NEWER), key, method, new Output());
   }
 
-  /** A state with a sword's fields is encoded as that sword is. */
   private Request wield() {
+    return withSword("wield");
+  }
+
+  /** A state with a sword's fields is encoded as that sword is. */
+  private Request withSword(String method) {
     Output sword = new Output();
     writeInitialState(
         CompiledActors.type("Blade", Instances.SINGLE, "long edge = 5; long runes = 7;"), sword);
-    return CompiledActors.request(type(NEWER), "ana", "wield", sword);
+    return CompiledActors.request(type(NEWER), "ana", method, sword);
   }
 
   private static <A> void writeInitialState(ActorType<A> type, Output out) {
