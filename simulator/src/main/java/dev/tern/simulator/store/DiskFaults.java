@@ -60,6 +60,18 @@ final class DiskFaults {
     }
   }
 
+  /** Leaves no entry of any log to salvage. */
+  void destroyLogs(StoreMachine machine) {
+    note(machine, "had all of its logs destroyed");
+    for (Map.Entry<String, byte[]> file : machine.disk.files().entrySet()) {
+      if (file.getKey().endsWith(".log")) {
+        for (int at = usedBytes(file.getValue()) - 1; at >= 0; at -= 16) {
+          machine.disk.flip(file.getKey(), 8 * at);
+        }
+      }
+    }
+  }
+
   /** Flips one bit in some file whose path has this in it, if there is any. */
   void rot(StoreMachine machine, String part) {
     List<Map.Entry<String, byte[]>> files =

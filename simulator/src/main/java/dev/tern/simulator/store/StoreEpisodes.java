@@ -27,6 +27,7 @@ final class StoreEpisodes {
     DISK_FAILS_FOR_GOOD,
     ROT_BESIDE_AN_EMPTY_DISK,
     TWO_BAD_DISKS,
+    OLD_AND_DAMAGED_DISKS_AND_A_LAGGARD,
     TWO_EMPTY_DISKS_AND_A_LAGGARD,
     EMPTY_DISK_AND_A_MEMBER_GIVEN_UP,
     ADD_NODE,
@@ -40,6 +41,9 @@ final class StoreEpisodes {
 
   /** With no faults, a request has reached the log by this time. */
   private static final int LONGEST_REQUEST_MS = 3_000;
+
+  /** With no faults, a replica has noted on its disk by this time that an entry is committed. */
+  private static final int COMMIT_MARK_MS = 2_000;
 
   private static final int SCRUB_WAIT_MS = 12_000;
 
@@ -109,6 +113,7 @@ final class StoreEpisodes {
       case DISK_FAILS_FOR_GOOD -> failForGood();
       case ROT_BESIDE_AN_EMPTY_DISK -> rotAllButOne();
       case TWO_BAD_DISKS -> spoilTwo();
+      case OLD_AND_DAMAGED_DISKS_AND_A_LAGGARD -> hideTheNewestWrites();
       case TWO_EMPTY_DISKS_AND_A_LAGGARD -> loseTheNewestWrites();
       case EMPTY_DISK_AND_A_MEMBER_GIVEN_UP -> giveUpALivingMember();
       case ADD_NODE -> addNode();
@@ -248,6 +253,30 @@ final class StoreEpisodes {
     if (!operator.heals(8_000, operator::replaceRefusedDisks)) {
       world.count("store: waited for an operator, though nothing was lost");
       operator.heal(operator::acceptLoss);
+    }
+  }
+
+  /** Only the damaged disk can tell that writes are missing. The newer disk is then put back. */
+  private void hideTheNewestWrites() {
+    List<StoreMachine> order = cluster.shuffled();
+    StoreMachine old = order.getFirst();
+    SimDisk copy = old.disk.copy();
+    nemesis.isolate(order.get(2));
+    cluster.runMs(1_000, 3_000);
+    cluster.quiet = true;
+    world.runForMs(LONGEST_REQUEST_MS + COMMIT_MARK_MS);
+    order.forEach(machine -> machine.halt(world.chance(0.5)));
+    SimDisk newer = old.disk;
+    old.disk = copy;
+    disks.destroyLogs(order.get(1));
+    cluster.quiet = false;
+    nemesis.calm();
+    startInAnyOrder();
+    if (!operator.heals(8_000, () -> {})) {
+      world.count("store: waited for a newer disk, on a damaged one's word");
+      old.halt(false);
+      old.disk = newer;
+      old.start();
     }
   }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Puts the {@link Guard}'s questions, and remembers what its verdict allows. */
 final class Admission {
   private static final int MAX_CONTACTS = 64;
+  private static final int FULL_GROUP = 3;
   private static final int NEEDED_GAP_MS = 500;
 
   final Mending mending;
@@ -133,7 +134,7 @@ final class Admission {
   private void consider(Verdict.Admit verdict) {
     boolean onOwnWord =
         verdict.mark().equals(Position.NONE) || verdict.roster().isOnly(wire.self());
-    List<Address> unheard = verdict.roster().isOnly(wire.self()) ? unheardNeighbours() : List.of();
+    List<Address> unheard = mayHaveGrown(verdict) ? unheardNeighbours() : List.of();
     if (!unheard.isEmpty()) {
       poll.ask(unheard.stream().filter(contacts::add).toList());
       waitingFor =
@@ -159,7 +160,19 @@ final class Admission {
     }
   }
 
-  /** A disk that names one member may be from before the group grew, and nobody would ask it. */
+  /**
+   * Disks that name fewer than three members may all be from before the group grew, and so would
+   * never ask the member that came. One that has kept running would have seen it come.
+   */
+  private boolean mayHaveGrown(Verdict.Admit verdict) {
+    Set<Address> members = verdict.roster().everyone();
+    return members.size() < FULL_GROUP
+        && members.contains(wire.self())
+        && members.stream()
+            .map(poll.answers()::get)
+            .allMatch(it -> it == null || it.role() == Standing.Role.RETURNING);
+  }
+
   private List<Address> unheardNeighbours() {
     List<Address> gone = own.get().gone();
     return wire.owner().mayHold(wire.settings().name()).stream()

@@ -37,6 +37,7 @@ final class Disk {
   final Path snapshots;
   final Ballot ballot;
   final Damage damage;
+  final CommitMark commitMark;
   final SnapshotRepair repair;
   final SegmentLog log;
   final Machine machine;
@@ -56,6 +57,7 @@ final class Disk {
     machineFolder = folder.resolve("machine");
     ballot = new Ballot(folder, background, onFailure);
     damage = new Damage(folder);
+    commitMark = new CommitMark(folder);
     repair = new SnapshotRepair(folder, wire.counters());
     if (doubt == Doubt.OUTGROWN || !readSnapshot(opener, doubt == Doubt.MACHINE)) {
       setEverythingAside();
@@ -252,10 +254,11 @@ final class Disk {
                 || (saved.term() == end.term() && saved.reaches(end)));
   }
 
-  /** The mark only helps to tell damage from a crash, so a disk that refuses it has not failed. */
+  /** The marks only help to judge later damage, so a disk that refuses them has not failed. */
   void markLog() {
     try {
       log.markSynced();
+      commitMark.advanceTo(log.applied());
     } catch (IOException e) {
       LOG.debug("The log of group {} was not marked", settings.name(), e);
     }

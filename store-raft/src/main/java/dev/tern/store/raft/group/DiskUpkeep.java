@@ -106,7 +106,8 @@ final class DiskUpkeep {
   }
 
   private void markLog() {
-    if (marking.isDone() && !marked.equals(disk.log.last())) {
+    boolean committedMore = !disk.commitMark.position().reaches(disk.log.applied());
+    if (marking.isDone() && (committedMore || !marked.equals(disk.log.last()))) {
       marked = disk.log.last();
       marking = CompletableFuture.runAsync(disk::markLog, wire.background());
     }

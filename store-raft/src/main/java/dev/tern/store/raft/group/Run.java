@@ -228,7 +228,8 @@ final class Run {
         owner.declaredGone(),
         owner.lossAccepted(),
         disk.log.syncMs(),
-        supports);
+        supports,
+        disk.commitMark.position());
   }
 
   Roster roster() {
@@ -285,24 +286,38 @@ final class Run {
    */
   @Nullable Standing lastStanding(boolean trusted) {
     if (trusted && diskToClose instanceof Disk disk) {
-      return closedStanding(disk.term(), disk.end(), disk.damage.lost(), disk.roster());
+      return closedStanding(
+          disk.term(), disk.end(), disk.damage.lost(), disk.commitMark, disk.roster());
     }
     Path folder = wire.settings().folder();
     try {
       Disk.requireReadable(folder);
       Position end = Disk.furthest(folder);
       long term = Math.max(Ballot.storedTerm(folder), end.term());
-      return closedStanding(term, end, new Damage(folder).lost(), Roster.UNKNOWN);
+      return closedStanding(
+          term, end, new Damage(folder).lost(), new CommitMark(folder), Roster.UNKNOWN);
     } catch (IOException e) {
       LOG.debug("The disk of group {} cannot be read", name(), e);
       return null;
     }
   }
 
-  private Standing closedStanding(long term, Position log, Position lost, Roster roster) {
+  private Standing closedStanding(
+      long term, Position log, Position lost, CommitMark mark, Roster roster) {
     boolean empty =
         log.max(lost).equals(Position.NONE) || EmptiedMark.isIn(wire.settings().folder());
-    return new Standing(Role.RETURNING, term, log, lost, empty, roster, List.of(), false, 0, false);
+    return new Standing(
+        Role.RETURNING,
+        term,
+        log,
+        lost,
+        empty,
+        roster,
+        List.of(),
+        false,
+        0,
+        false,
+        mark.position());
   }
 
   Health health() {

@@ -91,6 +91,7 @@ public record Guard(Address self, Roster founders) {
         loss = loss != null ? loss : damagedMajority(roster, answers, best.log());
         loss = loss != null ? loss : missedChange(roster, best.roster(), mark);
       }
+      loss = loss != null ? loss : missingCommit(roster, answers, admit.mark());
       if (loss != null) {
         return unlessAccepted(loss, admit, answers, longest);
       }
@@ -183,6 +184,24 @@ public record Guard(Address self, Roster founders) {
     return null;
   }
 
+  /**
+   * A disk that looks sound may be old, so even a sound majority must show every entry that a
+   * damaged disk knows to be committed. What that disk merely held proves nothing: a leader's log
+   * is often ahead of all the others when the power fails.
+   */
+  private static @Nullable Verdict missingCommit(
+      Roster roster, Map<Address, Standing> answers, Position mark) {
+    for (Address member : roster.everyone()) {
+      if (answers.get(member) instanceof Standing answer && !mark.reaches(answer.committed())) {
+        return new Verdict.Mend(
+            "%s knows that %s was confirmed, and no member has it now, so some disk is an old copy: put the newer one back. If there is none and nothing can be salvaged, a cluster of one region can go on from %s with 'tern accept-loss', and one of several must restore a backup (see 'tern lose' and 'tern restore')"
+                .formatted(member, answer.committed(), mark),
+            roster);
+      }
+    }
+    return null;
+  }
+
   /** No word of an operator's puts an empty group in the place of data that may yet be salvaged. */
   private static Verdict unlessAccepted(
       Verdict loss, Verdict.Admit admit, Map<Address, Standing> answers, Position longest) {
@@ -198,7 +217,10 @@ public record Guard(Address self, Roster founders) {
   private static Verdict afterLoss(
       Verdict.Admit admit, Map<Address, Standing> answers, Position longest) {
     // The members' logs may be old, or cut back by damage, and so from before an earlier loss.
-    Position reached = answers.values().stream().map(Standing::lost).reduce(longest, Position::max);
+    Position reached =
+        answers.values().stream()
+            .map(it -> it.lost().max(it.committed()))
+            .reduce(longest, Position::max);
     if (lossesBefore(reached.term()) >= Store.MAX_LOSSES) {
       return new Verdict.Wait(
           "this group has gone on without a member's disk %d times, which is the most that it can: put the disk back, or restore a backup"

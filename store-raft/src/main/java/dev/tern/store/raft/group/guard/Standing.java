@@ -16,6 +16,7 @@ import java.util.List;
  * @param lossAccepted whether an operator has told it to go on without what no sound disk holds
  * @param syncMs how long its fsyncs take just now
  * @param supports whether it would vote for the one who asked
+ * @param committed an entry that it knows to be committed, even if damage has taken it from its log
  */
 public record Standing(
     Role role,
@@ -27,7 +28,8 @@ public record Standing(
     List<Address> gone,
     boolean lossAccepted,
     long syncMs,
-    boolean supports) {
+    boolean supports,
+    Position committed) {
   /** Ordinals are on the wire. */
   public enum Role {
     /** Restarted and not caught up: its term and its log may be older than they once were. */
@@ -48,7 +50,8 @@ public record Standing(
         List.of(),
         false,
         0,
-        false);
+        false,
+        Position.NONE);
   }
 
   public static Standing read(Input in) {
@@ -62,7 +65,8 @@ public record Standing(
         in.readList(Address::read),
         in.readBoolean(),
         in.readVarLong(),
-        in.readBoolean());
+        in.readBoolean(),
+        Position.read(in));
   }
 
   public void write(Output out) {
@@ -71,6 +75,6 @@ public record Standing(
     lost.write(out);
     roster.write(out.writeBoolean(emptied));
     out.writeList(gone, Address::write).writeBoolean(lossAccepted);
-    out.writeVarLong(syncMs).writeBoolean(supports);
+    committed.write(out.writeVarLong(syncMs).writeBoolean(supports));
   }
 }

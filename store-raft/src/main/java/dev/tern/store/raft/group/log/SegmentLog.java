@@ -138,6 +138,10 @@ public final class SegmentLog implements LogStorage, Closeable {
     applied = entry;
   }
 
+  public Position applied() {
+    return applied;
+  }
+
   /** The first index of each segment. */
   public List<Long> segments() {
     return List.copyOf(segments.keySet());

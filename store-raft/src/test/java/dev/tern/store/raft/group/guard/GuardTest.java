@@ -32,7 +32,8 @@ class GuardTest {
           List.of(),
           false,
           0,
-          false);
+          false,
+          Position.NONE);
 
   private final Guard guard = new Guard(A, THREE);
 
@@ -99,10 +100,21 @@ class GuardTest {
             List.of(),
             false,
             0,
-            false);
+            false,
+            Position.NONE);
     Standing excusing =
         new Standing(
-            RETURNING, 4, sound.log(), Position.NONE, false, THREE, List.of(A), false, 0, false);
+            RETURNING,
+            4,
+            sound.log(),
+            Position.NONE,
+            false,
+            THREE,
+            List.of(A),
+            false,
+            0,
+            false,
+            Position.NONE);
     assertThat(guard.weigh(damaged, Map.of(B, sound, C, sound), false))
         .isInstanceOf(Verdict.Admit.class);
     assertThat(guard.weigh(damaged, Map.of(B, sound, C, EMPTY), false))
@@ -120,7 +132,17 @@ class GuardTest {
     Standing old = says(RETURNING, 1, 63, two);
     Standing damaged =
         new Standing(
-            RETURNING, 1, old.log(), new Position(1, 76), false, two, List.of(), false, 0, false);
+            RETURNING,
+            1,
+            old.log(),
+            new Position(1, 76),
+            false,
+            two,
+            List.of(),
+            false,
+            0,
+            false,
+            Position.NONE);
 
     assertThat(guard.weigh(old, Map.of(B, damaged), true)).isInstanceOf(Verdict.Mend.class);
     assertThat(guard.weigh(damaged, Map.of(B, old), true)).isInstanceOf(Verdict.Mend.class);
@@ -165,7 +187,8 @@ class GuardTest {
             List.of(),
             true,
             0,
-            false);
+            false,
+            Position.NONE);
 
     Verdict.Admit admit = (Verdict.Admit) guard.weigh(cut, Map.of(B, cut, C, EMPTY), false);
 
@@ -215,7 +238,8 @@ class GuardTest {
             List.of(),
             true,
             0,
-            false);
+            false,
+            Position.NONE);
 
     assertThat(guard.weigh(setAside, Map.of(B, setAside, C, EMPTY), false))
         .isInstanceOf(Verdict.Mend.class);
@@ -279,7 +303,8 @@ class GuardTest {
         List.of(gone),
         false,
         0,
-        false);
+        false,
+        Position.NONE);
   }
 
   private static Standing accepting(Standing it) {
@@ -293,7 +318,8 @@ class GuardTest {
         it.gone(),
         true,
         0,
-        false);
+        false,
+        Position.NONE);
   }
 
   private static Standing says(Role role, long term, long index, Roster roster) {
@@ -307,7 +333,8 @@ class GuardTest {
         List.of(),
         false,
         0,
-        false);
+        false,
+        Position.NONE);
   }
 
   private static Address at(int port) {

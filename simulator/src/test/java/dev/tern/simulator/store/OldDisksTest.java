@@ -1,0 +1,140 @@
+package dev.tern.simulator.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.simulator.disk.SimDisk;
+import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.scrub.ScrubSettings;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.World;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two bad disks, of which at least one is an old copy and so looks sound. */
+final class OldDisksTest {
+  private static final int TIMINGS = 10;
+  private static final String GROUP = GroupView.nameOf(0);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOldDiskAndALaggardDoNotOutvoteADamagedOne(boolean newerDiskIsFound) {
+    play(
+        (cluster, episodes) -> {
+          List<StoreMachine> order = cluster.shuffled();
+          StoreMachine old = order.get(0);
+          StoreMachine damaged = order.get(1);
+          long sinceNanos = cluster.world.nanos();
+          episodes.operator.awaitReplication();
+          SimDisk copy = old.disk.copy();
+          episodes.nemesis.isolate(order.get(2));
+          cluster.world.runForMs(6_000);
+          order.forEach(machine -> machine.halt(true));
+          long cutNanos = cluster.world.nanos();
+          SimDisk newer = old.disk;
+          old.disk = copy;
+          new DiskFaults(cluster).destroyLogs(damaged);
+          episodes.nemesis.calm();
+          order.forEach(StoreMachine::start);
+
+          assertThat(episodes.operator.heals(20_000, () -> {})).isFalse();
+          assertThat(old.health().get(GROUP).detail()).contains("some disk is an old copy");
+
+          if (newerDiskIsFound) {
+            old.halt(false);
+            old.disk = newer;
+            old.start();
+            episodes.operator.heal();
+          } else {
+            cluster.history.accept(
+                new StoreHistory.AcceptedLoss(sinceNanos, cutNanos, cluster.world.nanos()));
+            episodes.operator.heal(episodes.operator::acceptLoss);
+          }
+        });
+  }
+
+  @Test
+  void aDamagedDiskThatWasAheadOnlyByUnconfirmedEntriesNeedsNoOperator() {
+    play(
+        (cluster, episodes) -> {
+          StoreMachine leader =
+              cluster.machines.stream()
+                  .filter(it -> it.health().get(GROUP).phase() == Health.Phase.LEADING)
+                  .findFirst()
+                  .orElseThrow();
+          List<StoreMachine> others = cluster.machines.stream().filter(it -> it != leader).toList();
+          cluster.quiet = true;
+          cluster.world.runForMs(3_000);
+          long end = leader.logEnd(GROUP);
+          cluster.quiet = false;
+          assertThat(cluster.world.runUntil(() -> leader.logEnd(GROUP) > end, 10_000)).isTrue();
+          others.forEach(machine -> machine.halt(true));
+          cluster.world.runForMs(2_000);
+          leader.halt(true);
+          new DiskFaults(cluster).destroyLogs(leader);
+          cluster.machines.forEach(StoreMachine::start);
+
+          episodes.operator.heal();
+        });
+  }
+
+  @Test
+  void twoDisksFromBeforeTheThirdMemberWaitForIt() {
+    run(
+        1,
+        cluster -> {
+          StoreEpisodes episodes = new StoreEpisodes(cluster);
+          episodes.operator.found(() -> {});
+          cluster.addMachine().start();
+          cluster.addMachine().start();
+          assertThat(cluster.world.runUntil(() -> holders(cluster).size() == 2, 60_000)).isTrue();
+          List<StoreMachine> two = holders(cluster);
+          cluster.machines.stream()
+              .filter(machine -> !two.contains(machine))
+              .forEach(episodes.nemesis::isolate);
+          cluster.world.runForMs(2_000);
+          List<SimDisk> copies = two.stream().map(it -> it.disk.copy()).toList();
+          episodes.operator.heal();
+          cluster.world.runForMs(3_000);
+          cluster.machines.forEach(machine -> machine.halt(false));
+          for (int i = 0; i < two.size(); i++) {
+            two.get(i).disk = copies.get(i);
+            two.get(i).start();
+          }
+          cluster.world.runForMs(20_000);
+
+          assertThat(two.getFirst().health().get(GROUP).detail()).contains("may have grown");
+          cluster.machines.forEach(StoreMachine::start);
+          episodes.operator.heal();
+        });
+  }
+
+  private static List<StoreMachine> holders(StoreCluster cluster) {
+    return cluster.machines.stream().filter(it -> it.logEnd(GROUP) > 0).toList();
+  }
+
+  private static void play(BiConsumer<StoreCluster, StoreEpisodes> script) {
+    run(
+        3,
+        cluster -> {
+          StoreEpisodes episodes = new StoreEpisodes(cluster);
+          episodes.begin();
+          script.accept(cluster, episodes);
+        });
+  }
+
+  private static void run(int founders, Consumer<StoreCluster> script) {
+    long scrubMs = ScrubSettings.DEFAULT.intervalMs();
+    StoreShape shape =
+        new StoreShape(founders, 1, false, List.of(0, 1), 12_000, 1 << 20, scrubMs, Mishaps.NONE);
+    for (long seed = 1; seed <= TIMINGS; seed++) {
+      Report report = StoreSimulation.run(seed, new World(seed), shape, script);
+      assertThat(report.failure()).as("seed %d", seed).isNull();
+    }
+  }
+}
