@@ -171,6 +171,8 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | store seed 7068394, on f19276f0 | A group had grown from two members to three. One disk came back old and another damaged, both from before the growth, while the third was down. The old one passed for the sound half of two, and **confirmed entries were lost**, although the damaged one knew that it had held more. | Sound disks that have restarted must be a majority before what damage took is given up. | `GuardTest` |
 | store seed 8071913, on 7a708b64 | Two disks were emptied just after a move, and the loss was accepted. The survivor was admitted, but the member that had left won with a shorter log. The survivor's log was overwritten while its machine kept the entries that were given up, and **the group forked** when it came to lead. | A replica ends its run when a leader has an entry from after a loss in the place of one of its own from before it. The next run sets the disk aside. | `StoreRegressionTest` |
 | seed 10012608, the one failure in 100,000 on 7ae3d1bd | A host was isolated while a shard left it and came back. It saw the shard as still its own, could not reach the store, and on its peers' word answered from the old epoch: a confirmed view at version 84 after the region had given 94. | Peers do not vouch for the epochs of a host that missed assignments while it was away. Only the store does. | `TouchTest` for the rule; only that seed for the whole |
+| reading `Guard` | One old disk, one damaged disk and a lagging third **lost what the third lacked**, since two disks that looked sound were a majority. | Each replica notes what it knows to be committed, and the group [waits if no member has that](replica-guard.md#an-old-disk-beside-a-damaged-one). | `OldDisksTest` |
+| reading `Admission` | Two disks that were both copies from before a group grew from two members to three **lost all that came since**, while the third was down. | Like a lone disk, they first ask every node onto which the group may have grown. | `OldDisksTest` |
 
 ## Known, and not fixed
 
@@ -188,6 +190,11 @@ The first has a seed. The others were found by reading, and have not been reprod
 - **One old disk, one damaged disk and a lagging third** lose what the third lacked, since the guard takes two sound disks for a majority. It could wait
   instead, as the damaged disk knows how far its log went. Then one damaged disk after a power cut would sometimes need an operator. No seed deals this.
 - **Two disks that are both copies from before a group grew from two members to three,** with the third down, lose all that came since.
+- **One old disk, one damaged disk and a lagging third** can still lose what was confirmed in about the last second that the damaged disk ran, if the third lacks nothing
+  older, or more if that disk's [commit mark](replica-guard.md#an-old-disk-beside-a-damaged-one) is damaged too. A commit index in each batch of the log would narrow this to the last batch.
+- A first attempt at a task, with no idempotency key, that a paused host holds across a region's whole loss and restore is not known for a repeat.
+- While two builds run, an old client or task that reads a record and passes it on zeroes a component that only the new build has.
+- A restore that is cut short, and repeated with a backup of another cluster alone, is not refused.
 - An undecided idempotency key that is sent both to an heir and to the region that has joined again can be applied twice, as [the promises](../docs/promises.md) warn.
 
 ### These cost time, or need an operator's word to lose anything

@@ -91,6 +91,24 @@ The same holds if they are exactly half and the others have restarted, since a s
 Mending first ran before the listening above. A founder that had discarded its one-member past
 salvaged it again, over and over.
 
+### An old disk beside a damaged one
+
+Two sound disks of three used to settle it. But an old copy looks sound, and if the third member lagged, only the damaged disk shows that entries are missing.
+
+| what the sound disks must reach | why not, or why |
+| --- | --- |
+| The end of the damaged log | A leader's log is often ahead of the others when the power fails. One damaged disk would then need an operator, and in a cluster of several regions a restore. |
+| A commit index in each batch of the log | It would be the freshest, but it changes every append, and is lost when the whole log is. We did not try it. |
+| **A commit mark in a file of its own** | Chosen. `CommitMark` is the last entry applied, fsynced about once a second and away from the path of a write. |
+
+The mark never asks for an operator needlessly: a committed entry that no member has is lost for certain, unless it can be salvaged or a newer disk is put back.
+What remains is the entries after the mark, about a second's worth, and a mark that is itself damaged.
+
+### Two disks from before a third member
+
+A group grows by one member at a time, so for a moment it has two. Two copies from that moment agree with each other and name nobody else. So restarted
+replicas that name fewer than three members ask every node onto which the group may have grown, as a lone one already did. They need not if one of them has kept running.
+
 ## Elections
 
 JRaft holds elections, but its timers no longer start them. Its pre-vote refuses until a full timeout

@@ -70,7 +70,7 @@ showed that one emptied disk and one crash were enough, and it turned out that t
 - JRaft's own bugs, and any way in which `SimRaftNode` differs from it. No test runs both on one script. `JRaftInternalsTest` pins what the store relies on.
 - RocksDB, and races between threads: a job is one step, except where the process dies in it.
 - The hosts. A seed's clients use the store's port as a host does, but no actor runs on it. Of a leave, only the directory's part is played.
-- Two disks that go bad silently while the third lags, and the disk of a group that has one replica. Those are losses that nothing can notice.
+- Two disks that go bad silently while the third lags (an old one beside a damaged one is dealt only after the writes have paused), and the disk of a group that has one replica. Those are losses that nothing can notice.
 - Two old disks from before a change of members, if the node that left never learned of it or has lost its disk too. That loss is noticed only if the new member speaks first.
 - A group that has lost a majority for good, and PostgreSQL.
 
