@@ -71,11 +71,14 @@ final class OldDisksTest {
           cluster.quiet = true;
           cluster.world.runForMs(3_000);
           long end = leader.logEnd(GROUP);
+          // They never sync another entry, so none can be confirmed.
+          others.forEach(machine -> machine.disk.setCondition(SimDisk.Condition.DEAD));
           cluster.quiet = false;
           assertThat(cluster.world.runUntil(() -> leader.logEnd(GROUP) > end, 10_000)).isTrue();
           others.forEach(machine -> machine.halt(true));
+          others.forEach(machine -> machine.disk.setCondition(SimDisk.Condition.SOUND));
           cluster.world.runForMs(2_000);
-          leader.halt(true);
+          leader.halt(false); // So that it knows how far its log went.
           new DiskFaults(cluster).destroyLogs(leader);
           cluster.machines.forEach(StoreMachine::start);
 
