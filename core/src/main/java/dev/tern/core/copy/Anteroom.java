@@ -60,6 +60,8 @@ final class Anteroom {
       shard.site().stats().add(Stats.Event.SERVED_ON_PEERS_WORD, checkingFence ? 1 : 0);
       held.forEach(serve);
       held.clear();
+    } else if (!held.isEmpty() && held.getFirst().answered()) {
+      held.removeIf(Attempt::answered);
     }
   }
 

@@ -115,8 +115,14 @@ final class Subscription {
     settling = false;
   }
 
-  /** Whether callers should still wait for the sequencer's first word, or for that to be saved. */
+  /**
+   * Whether callers should still wait for the sequencer's first word, or for that to be saved. A
+   * copy that has only the empty actor to show may keep them until they are refused.
+   */
   boolean worthWaiting() {
+    if (!current && currentAtWallS == 0 && FirstContact.underWay(shard, sequencer.region())) {
+      return true;
+    }
     return (settling || (!current && reachable()))
         && shard.site().loop().millis() - askedAtMs < COLD_WAIT_MS;
   }

@@ -1,0 +1,39 @@
+package dev.tern.core.copy;
+
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.shard.Shard;
+
+/**
+ * Tells a slow start from an outage, for a copy that has never had a prefix. A host that has just
+ * started or joined asks for all its actors at once, over new connections, so a late answer says
+ * nothing of the link. Only the heartbeats do.
+ */
+final class FirstContact {
+  /** From this age of a shard on, a sequencer that is late is taken to have lost its store. */
+  private static final long LASTS_MS = 10_000;
+
+  /** For so long, a region that has never answered this host may simply not have been asked. */
+  private static final long UNTRIED_MS = 3000;
+
+  private FirstContact() {}
+
+  /**
+   * Whether the sequencer's answer can still be expected. While its region is unknown, which is 0,
+   * the search for it may need any region.
+   */
+  static boolean underWay(Shard shard, int sequencerRegion) {
+    if (shard.ageMs() >= LASTS_MS) {
+      return false;
+    }
+    var topology = shard.site().cluster().topology();
+    return sequencerRegion != 0
+        ? !foundDown(shard, topology.successor(sequencerRegion))
+        : topology.regions().stream()
+            .noneMatch(region -> !region.standing().gone() && foundDown(shard, region.id()));
+  }
+
+  private static boolean foundDown(Shard shard, int region) {
+    Cluster cluster = shard.site().cluster();
+    return !shard.reaches(region) && (cluster.heardFrom(region) || shard.ageMs() >= UNTRIED_MS);
+  }
+}
