@@ -173,6 +173,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | seed 10012608, the one failure in 100,000 on 7ae3d1bd | A host was isolated while a shard left it and came back. It saw the shard as still its own, could not reach the store, and on its peers' word answered from the old epoch: a confirmed view at version 84 after the region had given 94. | Peers do not vouch for the epochs of a host that missed assignments while it was away. Only the store does. | `TouchTest` for the rule; only that seed for the whole |
 | reading `Guard` | One old disk, one damaged disk and a lagging third **lost what the third lacked**, since two disks that looked sound were a majority. | Each replica notes what it knows to be committed, and the group [waits if no member has that](replica-guard.md#an-old-disk-beside-a-damaged-one). | `OldDisksTest` |
 | reading `Admission` | Two disks that were both copies from before a group grew from two members to three **lost all that came since**, while the third was down. | Like a lone disk, they first ask every node onto which the group may have grown. | `OldDisksTest` |
+| the audit's `rejoin` scenario, on 7ae3d1bd, 1a1b2d35 and f3236513 | Just after a region joined again, on healthy links, its cold copies **showed the empty actor**, without what the earlier region had confirmed. They gave up on the sequencer after 900 ms, and first contact took longer. | A copy that never had a prefix [waits through first contact](sequencing.md#a-late-first-answer-is-not-an-outage), unless a link is found down. | `FirstContactTest` |
 
 ## Known, and not fixed
 
@@ -203,8 +204,6 @@ The first has a seed. The others were found by reading, and have not been reprod
   for this. Nothing is lost, but if the others then restart they wait for it. It should set its replicas aside and start as an empty disk.
 - **A key that names a region which has only just joined is refused** until the topology arrives, and its repeat is then rejected as overtaken with no fault
   (seed 11075949, on 1a1b2d35). The host should read the directory before it refuses, as it does for letters.
-- **Just after a region joins again, its cold copies can show the empty actor** for about a second, on healthy links, marked as stale. That is a prefix of the order,
-  but it lacks what the earlier region had confirmed, and the audit's `rejoin` scenario fails on it (on 7ae3d1bd and on 1a1b2d35).
 - After a host has missed assignments, its idle shards stay in doubt until their next commit or fence check. If the store goes away before that, their
   warm copies are refused although none has moved. The mend in the first entry above would end this too.
 - **A node that has just restarted can answer late.** On 2-core machines with five minutes of data, 2,660 answers of 1.7 million

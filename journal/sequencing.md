@@ -51,6 +51,20 @@ copy has. The cache is then current whenever the subscription stands, and a fail
 The price is one small write in each following region for each save. Only a copy that has never followed, or
 has been unused for an hour, asks first.
 
+## A late first answer is not an outage
+
+A cold copy waited 900 ms for its sequencer and then showed what it had. The audit's `rejoin` scenario saw a region that had just joined again
+show the empty actor, on healthy links. We suspected that the sequencer's region counted as unreachable, because some answers came within a few
+milliseconds. The records pointed to the timer instead: an actor's first caller waited 0.9 to 1.2 s, and the quick answers went to later callers, since the wait
+is counted for the copy and not for each call. A region that starts asks for all its actors at once, over new connections, and that takes over a second.
+
+Now a copy that never had a prefix keeps its callers waiting, until they are refused if need be, during the first 10 s for which its host holds the shard (`FirstContact`).
+Only a link that is found down ends this sooner: one that answered and has been silent for 1.5 s, or one that has not answered in the shard's first 3 s.
+While the copy does not know its sequencer's region, any region's link counts. So a host that restarts in a partition refuses actors that it has never seen for 3 s, and then serves them.
+
+We did not make the long wait the rule at all times. Heartbeats go on while the sequencer's store is away, so every actor that a region had never seen would be refused
+throughout such an outage, against promise 5. What remains is that a sequencer which is 900 ms late after those 10 s is still taken to be away.
+
 ## Smaller choices
 
 - **A copy never rejects.** Its view may be behind, so a conditional update read from `latest` would fail
