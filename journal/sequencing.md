@@ -59,7 +59,8 @@ milliseconds. The records pointed to the timer instead: an actor's first caller 
 is counted for the copy and not for each call. A region that starts asks for all its actors at once, over new connections, and that takes over a second.
 
 Now a copy that never had a prefix keeps its callers waiting, until they are refused if need be, during the first 10 s for which its host holds the shard (`FirstContact`).
-Only a link that is found down ends this sooner: one that answered and has been silent for 1.5 s, or one that has not answered in the shard's first 3 s.
+Only a link that is found down ends this sooner: one that answered and has been silent for 1 s, or one that has not answered in the shard's first 3 s.
+We first took the 1.5 s after which a region counts as unreachable. `WaywardActorTest` then failed, because a call made as a partition began ran out of time first.
 While the copy does not know its sequencer's region, any region's link counts. So a host that restarts in a partition refuses actors that it has never seen for 3 s, and then serves them.
 
 We did not make the long wait the rule at all times. Heartbeats go on while the sequencer's store is away, so every actor that a region had never seen would be refused

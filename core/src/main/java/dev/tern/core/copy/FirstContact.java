@@ -15,6 +15,9 @@ final class FirstContact {
   /** For so long, a region that has never answered this host may simply not have been asked. */
   private static final long UNTRIED_MS = 3000;
 
+  /** Longer than on any healthy link, yet a call made as a partition begins is served in time. */
+  private static final long SILENT_MS = 1000;
+
   private FirstContact() {}
 
   /**
@@ -34,6 +37,7 @@ final class FirstContact {
 
   private static boolean foundDown(Shard shard, int region) {
     Cluster cluster = shard.site().cluster();
-    return !shard.reaches(region) && (cluster.heardFrom(region) || shard.ageMs() >= UNTRIED_MS);
+    return cluster.silenceMs(region, shard.number()) >= SILENT_MS
+        && (cluster.heardFrom(region) || shard.ageMs() >= UNTRIED_MS);
   }
 }
