@@ -61,7 +61,8 @@ is counted for the copy and not for each call. A region that starts asks for all
 Now a copy that never had a prefix keeps its callers waiting, until they are refused if need be, during the first 10 s for which its host holds the shard (`FirstContact`).
 Only a link that is found down ends this sooner: one that answered and has been silent for 1 s, or one that has not answered in the shard's first 3 s.
 We first took the 1.5 s after which a region counts as unreachable. `WaywardActorTest` then failed, because a call made as a partition began ran out of time first.
-While the copy does not know its sequencer's region, any region's link counts. So a host that restarts in a partition refuses actors that it has never seen for 3 s, and then serves them.
+While the copy does not know its sequencer's region, any region's link counts. So does a claim that the directory has just failed, as `RegressionTest` required, except in a
+region that has joined again, which has its own earlier updates to hide. A host that restarts in a partition refuses actors that it has never seen for 3 s, and then serves them.
 
 We did not make the long wait the rule at all times. Heartbeats go on while the sequencer's store is away, so every actor that a region had never seen would be refused
 throughout such an outage, against promise 5. What remains is that a sequencer which is 900 ms late after those 10 s is still taken to be away.

@@ -31,8 +31,16 @@ final class FirstContact {
     var topology = shard.site().cluster().topology();
     return sequencerRegion != 0
         ? !foundDown(shard, topology.successor(sequencerRegion))
-        : topology.regions().stream()
-            .noneMatch(region -> !region.standing().gone() && foundDown(shard, region.id()));
+        : !directoryFails(shard)
+            && topology.regions().stream()
+                .noneMatch(region -> !region.standing().gone() && foundDown(shard, region.id()));
+  }
+
+  /** A region that has joined again waits even then, or it would hide its own earlier updates. */
+  private static boolean directoryFails(Shard shard) {
+    Cluster cluster = shard.site().cluster();
+    return shard.site().ofClaims().failedLately()
+        && cluster.topology().previousIncarnation(cluster.region()) == 0;
   }
 
   private static boolean foundDown(Shard shard, int region) {

@@ -29,6 +29,10 @@ public final class Silence {
     return outstanding > 0 && loop.millis() - sinceMs > LONG_MS;
   }
 
+  public boolean failedLately() {
+    return loop.millis() - failedAtMs <= LULL_MS;
+  }
+
   /** Notes that a request is made now, and returns the callback to give it. */
   public <T> Consumer<Result<T>> watch(Consumer<Result<T>> done) {
     if (outstanding++ == 0 && loop.millis() - failedAtMs > LULL_MS) {
