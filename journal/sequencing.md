@@ -64,6 +64,9 @@ We first took the 1.5 s after which a region counts as unreachable. `WaywardActo
 While the copy does not know its sequencer's region, any region's link counts. So does a claim that the directory has just failed, as `RegressionTest` required, except in a
 region that has joined again, which has its own earlier updates to hide. A host that restarts in a partition refuses actors that it has never seen for 3 s, and then serves them.
 
+In one run of `rejoin` before the change, the region that joins again gave 58 answers with no prefix, at its first start and after its return, and 4 of them broke `own-updates-shown`.
+In one run after it there were none.
+
 We did not make the long wait the rule at all times. Heartbeats go on while the sequencer's store is away, so every actor that a region had never seen would be refused
 throughout such an outage, against promise 5. What remains is that a sequencer which is 900 ms late after those 10 s is still taken to be away.
 
