@@ -13,9 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param number rises strictly within a region, across coordinators
  * @param members every live host, those without shards too
  * @param givers for each shard that this assignment moves gracefully, the member letting go of it
+ * @param ownedSince for each shard, the first of the unbroken line of assignments that give it to
+ *     its owner. A host that missed some learns from this whether the shard left it meanwhile.
  */
-record Assignment(int region, long number, List<Member> members, ShardMap owners, ShardMap givers) {
-  static final Assignment NONE = new Assignment(0, 0, List.of(), ShardMap.EMPTY, ShardMap.EMPTY);
+record Assignment(
+    int region,
+    long number,
+    List<Member> members,
+    ShardMap owners,
+    ShardMap givers,
+    ShardNumbers ownedSince) {
+  static final Assignment NONE =
+      new Assignment(0, 0, List.of(), ShardMap.EMPTY, ShardMap.EMPTY, ShardNumbers.ZEROS);
 
   @Nullable Member owner(int shard) {
     return member(owners.get(shard));
@@ -57,12 +66,14 @@ record Assignment(int region, long number, List<Member> members, ShardMap owners
         number,
         members,
         ShardMap.read(in, members.size()),
-        ShardMap.read(in, members.size()));
+        ShardMap.read(in, members.size()),
+        ShardNumbers.read(in, number));
   }
 
   void write(Output out) {
     out.writeVarLong(region).writeVarLong(number).writeList(members, Member::write);
     owners.write(out);
     givers.write(out);
+    ownedSince.write(out);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.core.cluster;
 
+import dev.tern.core.cluster.ClusterMessage.Ask;
 import dev.tern.core.cluster.ClusterMessage.Heartbeat;
 import dev.tern.core.cluster.ClusterMessage.Load;
 import dev.tern.core.cluster.ClusterMessage.Relay;
@@ -150,7 +151,7 @@ final class Attendance {
   }
 
   private void stand() {
-    if (election.backed()) {
+    if (election.backedByMost()) {
       touch.wasInTouchAt(clock.nowMs());
     }
     Coordinator reign =
@@ -268,6 +269,7 @@ final class Attendance {
     chart.learn(heartbeat.news());
     if (coordinator != null) {
       coordinator.heard(heartbeat);
+      catchUpWith(heartbeat);
     } else {
       deputy.pass(heartbeat);
     }
@@ -281,9 +283,17 @@ final class Attendance {
   void heard(Relay relay) {
     if (coordinator != null) {
       relay.heartbeats().forEach(coordinator::heardByRelay);
+      relay.heartbeats().forEach(this::catchUpWith);
       relay.broken().forEach(this::disconnected);
     }
     tell(List.of(relay.from()), report(relay.known()));
+  }
+
+  /** A heartbeat carries no assignment, and a coordinator without its store has no other source. */
+  private void catchUpWith(Heartbeat heartbeat) {
+    if (chart.isBehind(heartbeat.known())) {
+      parts.network().peer(heartbeat.from().address()).send(new Ask(0, chart.known()));
+    }
   }
 
   void heard(Report report) {

@@ -33,6 +33,13 @@ final class Chart {
     return new Known(region(), assignment.number(), topology.version());
   }
 
+  /** Whether someone who knows this has a later assignment, in which anyone may be replaced. */
+  boolean isBehind(Known theirs) {
+    return theirs.region() != region()
+        ? theirs.region() > region()
+        : theirs.assignment() > assignment.number();
+  }
+
   News newsFor(Known known) {
     return new News(
         topology.version() > known.topology() ? topology : null,

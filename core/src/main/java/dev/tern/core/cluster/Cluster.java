@@ -30,8 +30,7 @@ public interface Cluster extends Routes {
    * Until when, by the loop's clock, this host may have been replaced without hearing of it. That
    * is {@link Long#MAX_VALUE} while {@link #mayBeReplaced}, then the moment of its return, and
    * {@link Long#MIN_VALUE} once it has been back long enough to have had its region's latest
-   * assignment. If it missed some assignments meanwhile, the doubt stays until the moment that it
-   * learned so.
+   * assignment.
    */
   long doubtedAtMs();
 }

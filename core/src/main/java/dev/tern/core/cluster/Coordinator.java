@@ -184,7 +184,7 @@ final class Coordinator {
   }
 
   private void note(Heartbeat heartbeat, boolean relayed) {
-    roll.heard(heartbeat, relayed);
+    roll.heard(heartbeat, relayed, !chart.isBehind(heartbeat.known()));
     for (Load load : heartbeat.loads()) {
       balancer.observe(load.shard(), load.workPerS());
       registrar.heard(load);
@@ -197,9 +197,9 @@ final class Coordinator {
   }
 
   void tick() {
-    long halfHeardAtMs = roll.halfHeardAtMs(chart.assignment().processes().size());
-    inTouchAtMs = Math.max(inTouchAtMs, halfHeardAtMs);
-    roll.expire(clock.since(halfHeardAtMs) >= Pace.SUSPECT_MS);
+    List<Address> processes = chart.assignment().processes();
+    inTouchAtMs = Math.max(inTouchAtMs, roll.mostVouchedAtMs(processes));
+    roll.expire(clock.since(roll.halfHeardAtMs(processes.size())) >= Pace.SUSPECT_MS);
     systemShard.tick();
     if (charter != null && charter.token() != 0) {
       registrar.tick(charter.token());

@@ -139,8 +139,13 @@ final class Election {
   }
 
   /** Whether half the region has answered the open canvass. */
-  boolean backed() {
+  private boolean backed() {
     return !answered.isEmpty() && 2 * answered.size() >= electorate().size();
+  }
+
+  /** Whether over half has. Half may elect, but cannot know what the other half has done. */
+  boolean backedByMost() {
+    return 2 * answered.size() > electorate().size();
   }
 
   /** Looks for a coordinator if none is heard. Returns whether this host should stand now. */

@@ -149,7 +149,7 @@ final class Holdings {
 
   private void acquire(int shard) {
     states[shard] = State.HELD;
-    tenant.acquire(shard, assignment.number());
+    tenant.acquire(shard, assignment.number(), assignment.ownedSince().get(shard));
   }
 
   private void stopExpecting(long number) {

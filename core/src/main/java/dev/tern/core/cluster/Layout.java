@@ -2,6 +2,7 @@ package dev.tern.core.cluster;
 
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
+import dev.tern.core.store.Store;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -66,11 +67,27 @@ final class Layout {
   Charter toCharter(int region, long number, List<Member> members, List<Member> letsGo) {
     List<Address> hosts = members.stream().map(Member::address).toList();
     ShardMap givers = positions(hosts, shard -> giver(shard, letsGo));
-    Assignment next =
-        new Assignment(region, number, members, positions(hosts, this::owner), givers);
+    ShardMap positions = positions(hosts, this::owner);
+    ShardNumbers ownedSince =
+        ShardNumbers.of(
+            shard -> {
+              int at = positions.get(shard);
+              return ownedSince(shard, at == ShardMap.NONE ? null : members.get(at), number);
+            });
+    Assignment next = new Assignment(region, number, members, positions, givers, ownedSince);
     List<Address> homeHosts = Arrays.stream(homes).filter(Objects::nonNull).distinct().toList();
     return new Charter(
         last.token(), last.topology(), next, homeHosts, positions(homeHosts, this::home));
+  }
+
+  /** An accepted loss may have taken assignments with it, and any shard may have moved in those. */
+  private long ownedSince(int shard, @Nullable Member owner, long number) {
+    Assignment before = last.assignment();
+    boolean unbroken =
+        Objects.equals(owner, before.owner(shard))
+            && number / Store.EPOCHS_BETWEEN_LOSSES
+                == before.number() / Store.EPOCHS_BETWEEN_LOSSES;
+    return unbroken ? before.ownedSince().get(shard) : number;
   }
 
   private @Nullable Address giver(int shard, List<Member> letsGo) {

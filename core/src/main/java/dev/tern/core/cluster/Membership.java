@@ -258,9 +258,6 @@ public final class Membership extends ChartedRoutes implements Cluster {
   @Override
   void chartChanged(Known before) {
     if (running instanceof Running(Holdings holdings, Attendance attendance, BuildGate gate)) {
-      if (before.assignment() != 0 && chart.assignment().number() > before.assignment() + 1) {
-        attendance.touch().missedAssignments();
-      }
       Report report = attendance.report(before);
       attendance.chartChanged(report);
       watchers.tell(report);

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ final class Roll {
 
     /** False for a host known only from the last assignment. */
     boolean answered;
+
+    /** When it was last heard knowing no later assignment than the coordinator's. */
+    long vouchedAtMs = Pace.NEVER;
 
     boolean relayed;
     boolean disconnected;
@@ -101,7 +105,7 @@ final class Roll {
         member.address(), new Entry(member, clock.nowMs() - Pace.DEAD_MS + graceMs));
   }
 
-  void heard(Heartbeat heartbeat, boolean relayed) {
+  void heard(Heartbeat heartbeat, boolean relayed, boolean vouches) {
     if (heartbeat.deaf()) {
       return; // It can speak but not hear, so it is no use as an owner.
     }
@@ -120,6 +124,7 @@ final class Roll {
       entry.stalledAtMs = clock.nowMs();
     }
     entry.heardAtMs = clock.nowMs();
+    entry.vouchedAtMs = vouches ? clock.nowMs() : entry.vouchedAtMs;
     entry.answered = true;
     entry.relayed = relayed;
     entry.disconnected = false;
@@ -162,6 +167,25 @@ final class Roll {
     return processHeardAtMs.values().stream()
         .sorted(Comparator.reverseOrder())
         .skip(Math.max(0, Math.ceilDiv(processes, 2) - 1))
+        .findFirst()
+        .orElse(Pace.NEVER);
+  }
+
+  /**
+   * The latest time since which over half of these processes have vouched for the coordinator. Half
+   * is not enough, for the other half may have the store and a coordinator of its own.
+   */
+  long mostVouchedAtMs(List<Address> processes) {
+    Set<Address> voters = Set.copyOf(processes);
+    Map<Address, Long> processVouchedAtMs = new HashMap<>();
+    for (Entry entry : entries.values()) {
+      if (voters.isEmpty() || voters.contains(entry.process())) {
+        processVouchedAtMs.merge(entry.process(), entry.vouchedAtMs, Math::max);
+      }
+    }
+    return processVouchedAtMs.values().stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(voters.size() / 2)
         .findFirst()
         .orElse(Pace.NEVER);
   }

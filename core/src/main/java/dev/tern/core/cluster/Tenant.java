@@ -7,8 +7,11 @@ public interface Tenant {
   /**
    * Takes the shard and keeps it, fencing again if need be. Called again, harmlessly, with each
    * later assignment that leaves the shard here. Only called once the region's id is known.
+   *
+   * @param ownedSince another host may have fenced the shard under any earlier assignment, so an
+   *     epoch that was taken under one of those must be given up for a new one
    */
-  void acquire(int shard, long assignment);
+  void acquire(int shard, long assignment, long ownedSince);
 
   /**
    * Says that the shard is assigned here but its last owner is still letting go, so that calls for

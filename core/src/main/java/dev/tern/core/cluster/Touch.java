@@ -18,7 +18,6 @@ final class Touch {
   private long inTouchAtLoopMs;
 
   private long backInTouchAtMs = Long.MIN_VALUE;
-  private long missedNewsAtMs = Long.MIN_VALUE;
   private long waryUntilMs = Pace.NEVER;
 
   Touch(Loop loop, WakingClock clock) {
@@ -42,17 +41,7 @@ final class Touch {
     if (mayBeReplaced()) {
       return Long.MAX_VALUE;
     }
-    return settled() ? missedNewsAtMs : Math.max(missedNewsAtMs, backInTouchAtMs);
-  }
-
-  /**
-   * Notes that there were assignments which this host never saw. If it was away, a shard may have
-   * left it and come back in those, and then no peer's word vouches for the epoch that it holds.
-   */
-  void missedAssignments() {
-    if (mayBeReplaced() || !settled()) {
-      missedNewsAtMs = loop.millis();
-    }
+    return settled() ? Long.MIN_VALUE : backInTouchAtMs;
   }
 
   private boolean settled() {

@@ -153,8 +153,8 @@ public final class Host implements Tenant {
   }
 
   @Override
-  public void acquire(int shard, long assignment) {
-    slots.at(shard).acquire(assignment);
+  public void acquire(int shard, long assignment, long ownedSince) {
+    slots.at(shard).acquire(assignment, ownedSince);
   }
 
   @Override

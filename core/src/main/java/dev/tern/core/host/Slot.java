@@ -45,6 +45,11 @@ final class Slot {
   private final ArrayDeque<Early> early = new ArrayDeque<>(1);
 
   private long assignment;
+  private long ownedSince;
+
+  /** The assignment under which the current epoch was taken. */
+  private long fencedIn;
+
   private boolean wanted;
   private long expectedUntilMs = Long.MIN_VALUE;
   private boolean fencing;
@@ -94,9 +99,14 @@ final class Slot {
     expectedUntilMs = site.loop().millis() + EXPECT_FOR_MS;
   }
 
-  void acquire(long latest) {
+  void acquire(long latest, long since) {
     assignment = latest;
+    ownedSince = since;
     wanted = true;
+    if (shard != null && fencedIn < ownedSince && releases.isEmpty()) {
+      site.stats().add(Stats.Event.SHARD_REOPENED);
+      retire(shard, () -> {});
+    }
     fence();
   }
 
@@ -107,6 +117,12 @@ final class Slot {
       site.loop().execute(released);
       return;
     }
+    retire(last, released);
+  }
+
+  /** Ends an epoch once what it accepted is committed, or when that has taken too long. */
+  private void retire(Shard last, Runnable released) {
+    last.tenure().end();
     releases.add(released);
     last.afterCommit(() -> close(last));
     last.schedule(RELEASE_WITHIN_MS, () -> close(last));
@@ -134,19 +150,21 @@ final class Slot {
               fencing = false;
               switch (result) {
                 case Result.Failed<Long> _ -> site.loop().scheduleMs(FENCE_AGAIN_MS, this::fence);
-                case Result.Ok<Long> ok when ok.value() != Store.DECLINED -> open(ok.value());
+                case Result.Ok<Long> _ when used < ownedSince -> fence();
+                case Result.Ok<Long> ok when ok.value() != Store.DECLINED -> open(ok.value(), used);
                 case Result.Ok<Long> _ when assignment != used -> fence();
                 case Result.Ok<Long> _ -> giveUp();
               }
             });
   }
 
-  private void open(long epoch) {
+  private void open(long epoch, long used) {
     if (!wanted) {
       return;
     }
     Shard opening = new Shard(site, lane, number, epoch, this::close);
     shard = opening;
+    fencedIn = used;
     if (epoch > 1 && site.leaseMs() > 0) {
       opening.schedule(site.leaseMs(), () -> furnish(opening));
     } else {

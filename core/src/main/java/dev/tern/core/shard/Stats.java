@@ -44,6 +44,7 @@ public final class Stats {
     COMMIT_RESENT,
     FENCE_CHECK,
     SHARD_OPENED,
+    SHARD_REOPENED,
     SHARD_FENCED_OUT,
     SHARD_CRASHED,
     OUTBOX_RESUMED,

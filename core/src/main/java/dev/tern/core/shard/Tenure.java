@@ -14,6 +14,7 @@ public final class Tenure {
   private final Runnable checkFence;
   private final long leaseNanos;
   private long confirmedNanos;
+  private boolean ending;
 
   Tenure(Site site, Runnable checkFence) {
     this.site = site;
@@ -24,10 +25,10 @@ public final class Tenure {
 
   /**
    * Whether a tentative answer may leave, which passes no fence. It may unless the host's region
-   * casts doubt on the epoch, and the store has not vouched for it since.
+   * casts doubt on the epoch, and the store has not vouched for it since, or the epoch is ending.
    */
   public boolean uncontested() {
-    return Math.floorDiv(confirmedNanos, 1_000_000) > site.cluster().doubtedAtMs();
+    return !ending && Math.floorDiv(confirmedNanos, 1_000_000) > site.cluster().doubtedAtMs();
   }
 
   /**
@@ -44,6 +45,11 @@ public final class Tenure {
       checkFence.run();
     }
     return ageNanos < leaseNanos;
+  }
+
+  /** Notes that the shard has been assigned elsewhere, so a successor may be serving already. */
+  public void end() {
+    ending = true;
   }
 
   /** Notes that a commit or fence check which began at this time has succeeded. */

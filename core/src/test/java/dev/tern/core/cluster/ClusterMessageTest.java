@@ -40,6 +40,7 @@ final class ClusterMessageTest {
         if (ClusterMessage.read(new Input(bytes)) instanceof Report report
             && report.news().assignment() != null) {
           IntStream.range(0, Limits.SHARDS).forEach(report.news().assignment()::owner);
+          IntStream.range(0, Limits.SHARDS).forEach(report.news().assignment().ownedSince()::get);
         }
       } catch (Malformed _) {
         refused++;
@@ -54,7 +55,9 @@ final class ClusterMessageTest {
             .map(address -> new Member(address, 7, "node", "zone"))
             .toList();
     ShardMap owners = ShardMap.of(shard -> shard * hosts / Limits.SHARDS);
-    News news = new News(null, new Assignment(1, 1, members, owners, ShardMap.EMPTY));
+    News news =
+        new News(
+            null, new Assignment(1, 1, members, owners, ShardMap.EMPTY, ShardNumbers.of(_ -> 1)));
     Output out = new Output();
     new Report(members.getFirst().address(), null, 0, 0, 1, 0, news, List.of()).write(out);
     return out.toBytes();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
@@ -228,6 +229,24 @@ final class FailoverTest {
                 || node.hosts.stream().allMatch(host -> host.membership.mayBeReplaced()));
     assertThat(serveAll(without(nodes, node))).isTrue();
     assertThat(hosts(without(nodes, node))).noneMatch(host -> host.membership.mayBeReplaced());
+  }
+
+  @RepeatedTest(SEEDS)
+  void aCoordinatorThatWasReplacedIsNotReassuredByFollowersWhoKnowIt() {
+    Node third = without(without(nodes, leader), follower).getFirst();
+    store.unreachableFrom = leader::has;
+    world.isolate(leader);
+    world.within(1500, () -> serveAll(without(nodes, leader)));
+    long replacedIn = follower.first().membership.status().assignment();
+    Node successor = coordinator(List.of(follower, third));
+    store.goDown(60_000);
+    successor.kill();
+    world.heal();
+
+    BooleanSupplier knowsIt = () -> leader.first().membership.status().assignment() >= replacedIn;
+    world.throughout(
+        3000, () -> knowsIt.getAsBoolean() || leader.first().membership.mayBeReplaced());
+    assertThat(knowsIt.getAsBoolean()).isTrue();
   }
 
   @RepeatedTest(SEEDS)

@@ -53,7 +53,8 @@ final class FakeHost implements Tenant {
   }
 
   @Override
-  public void acquire(int shard, long assignment) {
+  public void acquire(int shard, long assignment, long ownedSince) {
+    assertThat(ownedSince).isBetween(1L, assignment);
     assertThat(membership.region()).isPositive();
     assertThat(assignment).isGreaterThanOrEqualTo(lastAssignment);
     lastAssignment = assignment;

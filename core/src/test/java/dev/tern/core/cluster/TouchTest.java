@@ -11,28 +11,9 @@ final class TouchTest {
   private final Touch touch = new Touch(loop, clock);
 
   @Test
-  void peersVouchForAHostThatWasAwayAndMissedNothing() {
+  void peersVouchForAHostThatWasAway() {
     passMs(2000);
     hearFromPeers(5);
-
-    assertThat(touch.doubtedAtMs()).isEqualTo(Long.MIN_VALUE);
-  }
-
-  @Test
-  void onlyTheStoreVouchesForAHostThatMissedAssignmentsWhileAway() {
-    passMs(2000);
-    hearFromPeers(1);
-    long backAtMs = loop.millis();
-    touch.missedAssignments();
-    hearFromPeers(5);
-
-    assertThat(touch.doubtedAtMs()).isEqualTo(backAtMs);
-  }
-
-  @Test
-  void aNumberThatIsSkippedWhileInTouchCastsNoDoubt() {
-    hearFromPeers(5);
-    touch.missedAssignments();
 
     assertThat(touch.doubtedAtMs()).isEqualTo(Long.MIN_VALUE);
   }
