@@ -174,6 +174,9 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `Guard` | One old disk, one damaged disk and a lagging third **lost what the third lacked**, since two disks that looked sound were a majority. | Each replica notes what it knows to be committed, and the group [waits if no member has that](replica-guard.md#an-old-disk-beside-a-damaged-one). | `OldDisksTest` |
 | reading `Admission` | Two disks that were both copies from before a group grew from two members to three **lost all that came since**, while the third was down. | Like a lone disk, they first ask every node onto which the group may have grown. | `OldDisksTest` |
 | the audit's `rejoin` scenario, on 7ae3d1bd, 1a1b2d35 and f3236513 | Just after a region joined again, on healthy links, its cold copies **showed the empty actor**, without what the earlier region had confirmed. They gave up on the sequencer after 900 ms, and first contact took longer. | A copy that never had a prefix [waits through first contact](sequencing.md#a-late-first-answer-is-not-an-outage), unless a link is found down. | `FirstContactTest` |
+| seed 10012608, the one failure in 100,000 on 7ae3d1bd | A host was isolated while a shard left it and came back. It saw the shard as still its own, could not reach the store, and on its peers' word answered from the old epoch: a confirmed view at version 84 after the region had given 94. | An assignment says since when each shard has had its owner, and a host reopens a shard whose epoch is older. Our first mend, to doubt every shard after any gap in the numbers, missed some cases and refused warm copies that had never moved. | `MissedAssignmentsTest` |
+| reading the first mend of seed 10012608 | A coordinator without its store took itself to be in touch when it heard followers who knew of its replacement, or the half of an even split that it was in. It and its followers **showed views from epochs that had ended**. | Over half of the region must be heard, knowing no later assignment. A coordinator asks a follower that knows one for it. | `FailoverTest`, `MissedAssignmentsTest` |
+| reading the same | A host that was letting go of a shard, and had no store, still **accepted an update** that had waited a second for the journal. Its successor was serving by then, and the update was lost. | An epoch that is ending answers only after a commit. | `MissedAssignmentsTest` |
 
 ## Known, and not fixed
 
@@ -184,10 +187,6 @@ The first has a seed. The others were found by reading, and have not been reprod
 - **A key is called lost, and applied all the same** (seed 11022214, on 1a1b2d35). Its region left, then so did the heir, and the heir's name joined again.
   `Estate.passOnUntraced` follows a rejoin only of the region that issued the receipt, so the last heir rejected the key while the namesake in between accepted its
   repeat. It must follow rejoins at every step of the chain, and say that it does not know unless both regions have stored the rejection.
-- **A host may still serve copies from an epoch that has ended,** while the store is away, if a shard left it and came back in assignments that it
-  never saw. It casts doubt only if it learns of the gap while it is out of touch or just back. A host that made itself coordinator meanwhile counts
-  its followers' heartbeats as being in touch, and so does half of an even split. Views are then stale, and nothing confirmed is lost.
-  The mend is for an assignment to say, for each shard, since which number its owner has held it, and for a host to reopen a shard whose epoch is older.
 - **One old disk, one damaged disk and a lagging third** lose what the third lacked, since the guard takes two sound disks for a majority. It could wait
   instead, as the damaged disk knows how far its log went. Then one damaged disk after a power cut would sometimes need an operator. No seed deals this.
 - **Two disks that are both copies from before a group grew from two members to three,** with the third down, lose all that came since.
@@ -206,6 +205,8 @@ The first has a seed. The others were found by reading, and have not been reprod
   (seed 11075949, on 1a1b2d35). The host should read the directory before it refuses, as it does for letters.
 - After a host has missed assignments, its idle shards stay in doubt until their next commit or fence check. If the store goes away before that, their
   warm copies are refused although none has moved. The mend in the first entry above would end this too.
+- **Just after a region joins again, its cold copies can show the empty actor** for about a second, on healthy links, marked as stale. That is a prefix of the order,
+  but it lacks what the earlier region had confirmed, and the audit's `rejoin` scenario fails on it (on 7ae3d1bd and on 1a1b2d35).
 - **A node that has just restarted can answer late.** On 2-core machines with five minutes of data, 2,660 answers of 1.7 million
   took over 2 s, the worst 3.7 s, all in the first seconds after a region resumed. On 1a1b2d35, 124 of 682,131 did, the worst 2.5 s. None was wrong. We have no profile of it.
   A node that comes back empty is also given shards some seconds before it is ready.

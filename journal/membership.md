@@ -69,6 +69,22 @@ never recover from losing most hosts.
 
 A candidate answers heartbeats before it has fenced. Otherwise an fsync of 3 s would look like a second death.
 
+## Knowing that an epoch has ended, without the store
+
+A host serves warm copies while its store is away, on its peers' word that it has not been replaced. Seed 10012608 showed that the
+latest assignment is not word enough: a shard had left the host and come back in assignments that it never saw.
+
+We first had a host doubt all its shards after a gap in the numbers, if it had been out of touch. That missed a host that believed
+itself in touch, and it refused copies whose shards had never moved. Now an assignment says for each shard since which number its
+owner has held it, and a host gives up an epoch, or the answer to a fence, that dates from an earlier one. Shards move in runs, so
+this costs a few bytes for each run. After an accepted loss the store may have forgotten assignments, so the next one counts every
+shard as newly given.
+
+A coordinator is in touch when the store confirms its epoch, or when over half of the region's processes send it heartbeats that
+know no later assignment. Half used to do, and then the half of an even split that had no store served old views for as long as the split lasted.
+Breaking the tie in favour of one half would not help, because whichever half has the store moves the shards. The price is that
+a region of two nodes which loses one of them and its store refuses warm copies too.
+
 ## Where shards go
 
 A host's shards should lie in few runs, because each run means more store groups and more hosts abroad to talk

@@ -78,7 +78,10 @@ final class MissedAssignmentsTest {
 
     assertThat(host.status().assignment()).isGreaterThan(seen + 1);
     assertThat(keys).isNotEmpty().isSubsetOf(keysOf(it, host));
-    assertThat(headlines(it, it.client, keys)).hasOnlyElementsOfType(Answer.Tentative.class);
+    assertThat(headlines(it, it.client, keys))
+        .noneMatch(Answer.Refused.class::isInstance)
+        .extracting(TickerCluster::valueOf)
+        .containsOnly(1L);
   }
 
   @ParameterizedTest
@@ -111,17 +114,15 @@ final class MissedAssignmentsTest {
     cutFromStore(it, host.process());
     it.world.runForMs(10);
 
-    List<Answer> update = it.submit(TickerRef.Requests.publish(key, 2));
+    List<Answer> update = it.submit(TickerRef.Requests.publish(key, 2).withIdempotencyKey("news"));
     it.world.runForMs(300);
     host.stop();
     assertThat(it.world.runUntil(() -> host.status().assignment() > seen, 300)).isTrue();
     assertThat(update).isEmpty();
     it.world.runForMs(2500);
 
-    assertThat(update).isNotEmpty();
-    if (update.getFirst() instanceof Answer.Tentative) {
-      assertThat(it.latest(TickerRef.Requests.headline(key))).isEqualTo(2);
-    }
+    assertThat(update).first().isInstanceOf(Answer.Tentative.class);
+    assertThat(it.latest(TickerRef.Requests.headline(key))).isEqualTo(2);
   }
 
   private static TickerCluster warm(long seed, int nodes) {
