@@ -280,7 +280,9 @@ public final class Internet {
       from.sentTo.add(to.address);
       if (held.isEmpty() && links.passes(from.process, to.process)) {
         transmit(packet);
-      } else if (connection.holdsBehindCuts && held.size() < MAX_HELD_MESSAGES) {
+      } else if (connection.holdsBehindCuts
+          && links.mayHoldBehindCuts()
+          && held.size() < MAX_HELD_MESSAGES) {
         held.add(packet);
         if (held.size() == 1) {
           heldSinceMs = world.millis();

@@ -20,6 +20,7 @@ public final class Links {
   private final List<Runnable> changeListeners = new ArrayList<>();
   private Mishaps mishaps = Mishaps.NONE;
   private ReadBehavior readBehavior = ReadBehavior.LATEST;
+  private boolean mayHoldBehindCuts = true;
 
   public Links(World world) {
     this.world = world;
@@ -39,6 +40,15 @@ public final class Links {
 
   public void setReadBehavior(ReadBehavior behavior) {
     readBehavior = behavior;
+  }
+
+  /** From now on no connection keeps what a cut stops, to deliver it afterwards. Half would. */
+  public void loseBehindCuts() {
+    mayHoldBehindCuts = false;
+  }
+
+  boolean mayHoldBehindCuts() {
+    return mayHoldBehindCuts;
   }
 
   public void add(Cut cut) {

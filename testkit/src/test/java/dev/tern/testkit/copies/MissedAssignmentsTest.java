@@ -111,6 +111,8 @@ final class MissedAssignmentsTest {
     SimNode host = followers(it).getFirst();
     String key = keysOf(it, host).getFirst();
     long seen = host.status().assignment();
+    Answer earlier = it.call(it.client, TickerRef.Requests.publish(key, 1)).getFirst();
+    it.world.runForMs(1000);
     cutFromStore(it, host.process());
     it.world.runForMs(10);
 
@@ -121,12 +123,14 @@ final class MissedAssignmentsTest {
     assertThat(update).isEmpty();
     it.world.runForMs(2500);
 
-    assertThat(update).first().isInstanceOf(Answer.Tentative.class);
+    assertThat(((Answer.Tentative) update.getFirst()).epoch())
+        .isGreaterThan(((Answer.Tentative) earlier).epoch());
     assertThat(it.latest(TickerRef.Requests.headline(key))).isEqualTo(2);
   }
 
   private static TickerCluster warm(long seed, int nodes) {
     TickerCluster it = new TickerCluster(seed, nodes);
+    it.cluster.links().loseBehindCuts();
     KEYS.forEach(key -> it.submit(TickerRef.Requests.publish(key, 1)));
     it.world.runForMs(5000);
     return it;
