@@ -10,6 +10,7 @@ import dev.tern.core.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
@@ -232,21 +233,44 @@ final class FailoverTest {
   }
 
   @RepeatedTest(SEEDS)
-  void aCoordinatorThatWasReplacedIsNotReassuredByFollowersWhoKnowIt() {
-    Node third = without(without(nodes, leader), follower).getFirst();
-    store.unreachableFrom = leader::has;
-    world.isolate(leader);
-    world.within(1500, () -> serveAll(without(nodes, leader)));
-    long replacedIn = follower.first().membership.status().assignment();
-    Node successor = coordinator(List.of(follower, third));
-    store.goDown(60_000);
-    successor.kill();
+  void aCoordinatorThatWasReplacedLearnsItFromItsFollowers() {
+    Node survivor = replaceLeaderAndLoseItsSuccessorAndTheStore();
+    long replacedIn = survivor.first().membership.status().assignment();
     world.heal();
 
     BooleanSupplier knowsIt = () -> leader.first().membership.status().assignment() >= replacedIn;
     world.throughout(
         3000, () -> knowsIt.getAsBoolean() || leader.first().membership.mayBeReplaced());
     assertThat(knowsIt.getAsBoolean()).isTrue();
+  }
+
+  @RepeatedTest(SEEDS)
+  void aCoordinatorThatWasReplacedIsNotReassuredByFollowersWhoKnowIt() {
+    Node survivor = replaceLeaderAndLoseItsSuccessorAndTheStore();
+    Predicate<FakeHost> follows =
+        host -> leader.first().address().equals(host.membership.status().coordinator());
+    // Nothing reaches a host once it follows, so it cannot be asked what it knows.
+    world.cut =
+        (from, to) ->
+            leader.has(from)
+                && survivor.hosts.stream()
+                    .anyMatch(it -> it.address().equals(to) && follows.test(it));
+    world.within(1000, () -> survivor.hosts.stream().anyMatch(follows));
+
+    long replacedIn = survivor.first().membership.status().assignment();
+    Membership old = leader.first().membership;
+    world.throughout(300, () -> old.mayBeReplaced() || old.status().assignment() >= replacedIn);
+  }
+
+  private Node replaceLeaderAndLoseItsSuccessorAndTheStore() {
+    List<Node> others = without(nodes, leader);
+    store.unreachableFrom = leader::has;
+    world.isolate(leader);
+    world.within(1500, () -> serveAll(others));
+    Node successor = coordinator(others);
+    store.goDown(60_000);
+    successor.kill();
+    return without(others, successor).getFirst();
   }
 
   @RepeatedTest(SEEDS)

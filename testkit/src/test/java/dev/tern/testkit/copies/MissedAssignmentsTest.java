@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
@@ -111,8 +112,15 @@ final class MissedAssignmentsTest {
     SimNode host = followers(it).getFirst();
     String key = keysOf(it, host).getFirst();
     long seen = host.status().assignment();
-    Answer earlier = it.call(it.client, TickerRef.Requests.publish(key, 1)).getFirst();
-    it.world.runForMs(1000);
+    List<Answer> given = new ArrayList<>();
+    it.cluster
+        .internet()
+        .onSend(
+            (from, message) -> {
+              if (from == host.process() && message instanceof CallMessage.Reply reply) {
+                given.add(reply.answer());
+              }
+            });
     cutFromStore(it, host.process());
     it.world.runForMs(10);
 
@@ -123,8 +131,7 @@ final class MissedAssignmentsTest {
     assertThat(update).isEmpty();
     it.world.runForMs(2500);
 
-    assertThat(((Answer.Tentative) update.getFirst()).epoch())
-        .isGreaterThan(((Answer.Tentative) earlier).epoch());
+    assertThat(given).noneMatch(Answer.Tentative.class::isInstance);
     assertThat(it.latest(TickerRef.Requests.headline(key))).isEqualTo(2);
   }
 
