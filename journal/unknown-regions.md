@@ -18,6 +18,10 @@ These options were reasoned through, and the last was built.
 
 A call is *refused*, which is always true and promises nothing of later attempts. Single-instance actors already were.
 
+Refusing at once was too quick (seed 11075949). A region had only just joined, an update was refused, its client's next was taken, and the repeat of the first was
+then overtaken with no fault. So `UnknownRegions` holds the calls to a copy, in order, for up to a second while it reads the directory. If the answer is no, or does not come,
+it refuses that region's keys at once for two seconds, so that a call's retries do not wait until its deadline.
+
 A letter has no caller to refuse, and its update is already confirmed. So its host reads the topology linearizably, after the letter was sent.
 If the region has not joined by then, no earlier attempt can have been delivered. The letter counts as rejected, and its `orElse` is sent. That is
 a verdict on one letter and not on the key: a later letter, sent when the region has joined, is delivered. While the directory is out of reach the letter waits.

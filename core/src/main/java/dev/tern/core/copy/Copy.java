@@ -1,6 +1,7 @@
 package dev.tern.core.copy;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
@@ -21,7 +22,7 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.sight.Dossier;
 import dev.tern.core.state.Image;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,8 +106,8 @@ public final class Copy extends Activation {
 
   /** Answers for a named update of which the region that issued the receipt left no trace. */
   public void inquireInherited(
-      Attempt attempt, UpdateReceipt receipt, BooleanSupplier wouldBeKept) {
-    inquiries().answerNamed(attempt, receipt, wouldBeKept);
+      Attempt attempt, UpdateReceipt receipt, Supplier<@Nullable Answer> untraced) {
+    inquiries().answerNamed(attempt, receipt, untraced);
   }
 
   private Inquiries inquiries() {

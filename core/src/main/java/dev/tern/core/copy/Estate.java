@@ -22,9 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,15 +46,15 @@ public final class Estate {
   /** Well short of a term, so that no sweep can have begun on what came with the clock. */
   private static final long WHOLE_S = Outcomes.KEPT_S - 180;
 
-  private static final Answer ASK_NAMESAKE =
+  private static final Answer HELD_ELSEWHERE_TOO =
       new Answer.Invalid(
           Answer.Flaw.NOT_FOUND,
-          "the region that issued this receipt has joined again, and now answers for it; ask a node there");
+          "this region has no trace of the update, but both an heir and a region that has joined again may take its idempotency key; repeat the call with that key where you last sent it");
 
   private static final Answer UNSURE_OF_NAMESAKE =
       new Answer.Refused(
           Answer.Cause.REGION_UNREACHABLE,
-          "the region that issued this receipt has left, and may have joined again; try again");
+          "the region that issued this receipt has left, and it or an heir may have joined again; try again");
 
   private Estate() {}
 
@@ -157,11 +157,15 @@ public final class Estate {
   /**
    * Answers for a receipt that a region now gone issued. Its journals were empty when it left.
    *
-   * @param untraced is given a named update that left no trace there, and whether it would have,
-   *     had it been journaled. Its key is this region's now, so the copy here has the last word.
+   * @param untraced is given a named update that left no trace there. Its key is this region's now,
+   *     so the copy here is asked. If that has no trace either, the supplier gives the answer, or
+   *     null if the update is to be rejected as lost.
    */
   public static void inquire(
-      Shard shard, Attempt attempt, UpdateReceipt receipt, Consumer<BooleanSupplier> untraced) {
+      Shard shard,
+      Attempt attempt,
+      UpdateReceipt receipt,
+      Consumer<Supplier<@Nullable Answer>> untraced) {
     shard.site().stats().add(Stats.Event.RECEIPT_INHERITED);
     Cluster cluster = shard.site().cluster();
     ActorId actor = receipt.actor();
@@ -226,7 +230,7 @@ public final class Estate {
       Attempt attempt,
       UpdateReceipt receipt,
       List<@Nullable Memory> found,
-      Consumer<BooleanSupplier> untraced) {
+      Consumer<Supplier<@Nullable Answer>> untraced) {
     Cluster cluster = shard.site().cluster();
     Topology topology = cluster.topology();
     // A backup may have caught an estate half bequeathed.
@@ -248,7 +252,7 @@ public final class Estate {
   }
 
   /**
-   * Only the region that a repeat would go to may call a key lost. An heir's own topology cannot
+   * A region may call a key lost only while no other could take its repeat. Its own topology cannot
    * tell it that this is still so, and a namesake does not wait for it for ever.
    */
   private static void passOnUntraced(
@@ -256,17 +260,20 @@ public final class Estate {
       Attempt attempt,
       int issuer,
       boolean wouldBeKept,
-      Consumer<BooleanSupplier> untraced) {
+      Consumer<Supplier<@Nullable Answer>> untraced) {
     Cluster cluster = shard.site().cluster();
     Predicate<Topology> decidesHere =
-        it -> it.successor(it.latestIncarnation(issuer)) == cluster.region();
+        it ->
+            it.keyHolders(issuer).stream()
+                .allMatch(id -> id == cluster.region() || it.is(id, Topology.Standing.LEFT));
     // A namesake may fetch the keys while the copy is being loaded.
     Runnable pass =
-        () -> untraced.accept(() -> wouldBeKept && decidesHere.test(cluster.topology()));
-    if (!decidesHere.test(cluster.topology())) {
-      attempt.answer(ASK_NAMESAKE);
-    } else if (!wouldBeKept || cluster.topology().latestIncarnation(issuer) == cluster.region()) {
-      pass.run();
+        () ->
+            untraced.accept(() -> decidesHere.test(cluster.topology()) ? null : HELD_ELSEWHERE_TOO);
+    if (!wouldBeKept) {
+      untraced.accept(() -> FORGOTTEN);
+    } else if (!decidesHere.test(cluster.topology())) {
+      untraced.accept(() -> HELD_ELSEWHERE_TOO);
     } else {
       shard
           .site()

@@ -4,10 +4,10 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.VerdictRun;
+import dev.tern.core.cluster.Cluster;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,24 +28,25 @@ record Inquiries(
   void answer(Attempt attempt, UpdateReceipt receipt) {
     if (receipt.id().named()) {
       answerNamed(
-          attempt, receipt, () -> Estate.recent(receipt.issuedAtS(), Estate.judgingTimeS(shard)));
+          attempt,
+          receipt,
+          () ->
+              Estate.recent(receipt.issuedAtS(), Estate.judgingTimeS(shard))
+                  ? null
+                  : Estate.FORGOTTEN);
     } else {
       numbered.lookUp(
           receipt.id(), archived -> tell(attempt, receipt, standing(receipt, archived)));
     }
   }
 
-  /** {@code wouldBeKept} says whether the update, had it been journaled, would have a record. */
-  void answerNamed(Attempt attempt, UpdateReceipt receipt, BooleanSupplier wouldBeKept) {
+  /**
+   * {@code untraced} gives the answer if there is no record, or null if the update is then lost.
+   */
+  void answerNamed(Attempt attempt, UpdateReceipt receipt, Supplier<@Nullable Answer> untraced) {
     receipts.recall(
         receipt.id(),
-        memory -> {
-          if (memory != null) {
-            tell(attempt, receipt, memory.answer());
-          } else {
-            tell(attempt, receipt, wouldBeKept.getAsBoolean() ? null : Estate.FORGOTTEN);
-          }
-        });
+        memory -> tell(attempt, receipt, memory != null ? memory.answer() : untraced.get()));
   }
 
   private @Nullable Answer standing(UpdateReceipt receipt, @Nullable Runs archived) {
@@ -75,10 +76,13 @@ record Inquiries(
       attempt.answer(Bookkeeper.TOO_MANY_CLIENTS);
     } else {
       receipts.lose(call, receipt.method());
-      if (receipt.region() != shard.site().cluster().region()) {
-        // In the estate too, from which a later incarnation of that region will take its keys.
-        byte[] key = Keys.memory(receipt.actor(), receipt.region(), call);
-        shard.memories().keep(key, receipt.method(), VerdictRun.LOST);
+      // In each estate too, from which a later incarnation of that region will take its keys.
+      Cluster cluster = shard.site().cluster();
+      for (int holder : cluster.topology().keyHolders(receipt.region())) {
+        if (holder != cluster.region()) {
+          byte[] key = Keys.memory(receipt.actor(), holder, call);
+          shard.memories().keep(key, receipt.method(), VerdictRun.LOST);
+        }
       }
       // Not paced, because a late repeat of the update must find the rejection from now on.
       saves.now();

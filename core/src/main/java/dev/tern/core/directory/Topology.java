@@ -131,6 +131,25 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return id;
   }
 
+  /**
+   * Every region in which this one's idempotency keys hold or have held: itself, its heir and the
+   * next bearer of its name, and in turn theirs.
+   */
+  public List<Integer> keyHolders(int id) {
+    List<Integer> holders = new ArrayList<>(List.of(id));
+    for (int i = 0; i < holders.size(); i++) {
+      if (region(holders.get(i)) instanceof Region from && from.standing().gone()) {
+        for (Region to : regions) {
+          boolean follows = to.id() == from.heir() || previousIncarnation(to.id()) == from.id();
+          if (follows && !holders.contains(to.id())) {
+            holders.add(to.id());
+          }
+        }
+      }
+    }
+    return holders;
+  }
+
   private boolean sameName(int one, int other) {
     return region(one) instanceof Region a
         && region(other) instanceof Region b

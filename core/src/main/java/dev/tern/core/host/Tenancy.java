@@ -42,6 +42,7 @@ final class Tenancy {
   private final Ownership ownership;
   private final Activations<Copy> copies;
   private final EstateTransfer estate;
+  private final UnknownRegions unknownRegions;
   private @Nullable Departure departure;
   private @Nullable Topics topics;
 
@@ -57,6 +58,7 @@ final class Tenancy {
     this.ownership = new Ownership(shard, catalog, caller, tasks::call);
     this.copies = new Activations<>(shard, Keys.Role.COPY, Copy::new);
     this.estate = new EstateTransfer(shard);
+    this.unknownRegions = new UnknownRegions(shard, this::call);
     for (Outbox.Sender sender : senders) {
       ActorType<?> type = catalog.type(sender.actor().type());
       if (type != null) {
@@ -96,11 +98,9 @@ final class Tenancy {
       attempt.refuse(
           Answer.Cause.REGION_UNREACHABLE,
           "this actor is multi-instance in its own region; deploy that build here too");
-    } else if (shard.site().cluster().topology().lacks(call.actor().birthRegion())) {
-      // No sequencer might ever give a verdict. But the region may have joined unheard of here.
-      attempt.refuse(
-          Answer.Cause.REGION_UNREACHABLE,
-          "the key names a region that this one has not heard of; use a key as it was minted");
+    } else if (!unknownRegions.admits(attempt)) {
+      // It has been refused, or will come here again.
+      return;
     } else if (task) {
       tasks.call(attempt, () -> TaskStorage.inRegion(shard, call.actor()));
     } else if (shard.site().cluster().mayBeReplaced()) {
@@ -135,8 +135,9 @@ final class Tenancy {
           shard,
           attempt,
           receipt,
-          kept ->
-              visitCopy(receipt.actor(), copy -> copy.inquireInherited(attempt, receipt, kept)));
+          untraced ->
+              visitCopy(
+                  receipt.actor(), copy -> copy.inquireInherited(attempt, receipt, untraced)));
     } else if (cluster.topology().is(receipt.region(), Topology.Standing.LEAVING)) {
       attempt.refuse(
           Answer.Cause.REGION_LEAVING,

@@ -19,6 +19,7 @@ import dev.tern.testkit.world.Links.Cut;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -213,11 +214,10 @@ public final class ReceiptSimulation {
         int heir = topology.successor(receipt.region());
         int namesake = topology.latestIncarnation(receipt.region());
         boolean fetched = topology.previousIncarnation(namesake) == receipt.region();
-        // Of a keyed update that left no trace, only the bearer of the name can be sure.
-        boolean heirOwes = !update.keyed() || namesake == receipt.region();
-        checks.add(inquire(askers.get(heir), update, heirOwes));
+        boolean shared = update.keyed() && anyRejoined(topology, receipt.region());
+        checks.add(inquire(askers.get(heir), update, shared, askers.values()));
         if (fetched && !topology.gone(namesake)) {
-          checks.add(inquire(askers.get(namesake), update, true));
+          checks.add(inquire(askers.get(namesake), update, shared, askers.values()));
         }
       }
       workload.withAny(workload.clients(), client -> workload.repeat(client, update));
@@ -228,8 +228,28 @@ public final class ReceiptSimulation {
     await(() -> unanswered() == null, () -> "the verdict of " + unanswered());
   }
 
-  /** Asks, and returns the check of what is then heard. */
-  private Runnable inquire(@Nullable SimClient client, TrackedUpdate update, boolean owed) {
+  /** Whether a region's name, or that of any of its line of heirs, has been used again. */
+  private static boolean anyRejoined(Topology topology, int id) {
+    return topology.latestIncarnation(id) != id
+        || (topology.region(id) instanceof Topology.Region it
+            && it.standing() == Topology.Standing.LEFT
+            && anyRejoined(topology, it.heir()));
+  }
+
+  /**
+   * Asks, and returns the check of what is then heard. A key that is {@code shared} by an heir and
+   * a namesake may be unknown to one that does not have its verdict, but a repeat must then get
+   * one.
+   */
+  private Runnable inquire(
+      @Nullable SimClient client,
+      TrackedUpdate update,
+      boolean shared,
+      Collection<SimClient> askers) {
+    boolean owed =
+        !shared
+            || (update.decidedIn instanceof SimRegion knowing
+                && turnover.hasKeysOf(Objects.requireNonNull(client).region(), knowing));
     Supplier<Asking> ask =
         () ->
             workload.inquire(
@@ -252,7 +272,19 @@ public final class ReceiptSimulation {
           TrackedUpdate.isVerdict(answer) || (unknown && !(owed && update.youngAt(world.millis()))),
           "ReceiptsResolve",
           update);
+      if (unknown && shared) {
+        askers.forEach(it -> repeatUntilDecided(it, update));
+      }
     };
+  }
+
+  private void repeatUntilDecided(SimClient client, TrackedUpdate update) {
+    long endMs = world.millis() + PATIENCE_MS;
+    while (update.decidedIn == null && workload.mayRepeat(client, update)) {
+      require(world.millis() < endMs, "ReceiptsResolve", update);
+      workload.repeat(client, update);
+      world.runUntil(() -> update.decidedIn != null, 2000);
+    }
   }
 
   /** An update that an open client has heard nothing of, or only that it is tentative. */

@@ -217,7 +217,7 @@ final class ReceiptWorkload {
   }
 
   /** A key that has no verdict may move to an heir only if its own region will never be back. */
-  private boolean mayRepeat(SimClient client, TrackedUpdate update) {
+  boolean mayRepeat(SimClient client, TrackedUpdate update) {
     if (!update.keyed() || !update.youngAt(world.millis())) {
       return false;
     }

@@ -125,6 +125,57 @@ final class RejoinTest {
   }
 
   @Test
+  void theLastHeirDoesNotCallAKeyLostThatTheNamesakeOfTheFirstMayApply() {
+    SimRegion north = join("north");
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "north");
+    leave(north, "east");
+    SimClient again = connect(join("north"));
+
+    assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Invalid.class);
+    assertThat(version(scenario.settled(again, keyed))).isEqualTo(2);
+    assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Invalid.class);
+  }
+
+  @Test
+  void aKeyThatTheLastHeirCalledLostStaysRejectedAtALaterNamesakeOfTheFirst() {
+    SimRegion north = join("north");
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "north");
+    leave(north, "east");
+
+    assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Rejected.class);
+    assertThat(scenario.settled(connect(join("north")), keyed)).isInstanceOf(Answer.Rejected.class);
+    assertThat(scenario.latestLog("m")).containsExactly(1L);
+  }
+
+  @Test
+  void aKeyThatIsCalledLostAfterItsNameLeftTwiceStaysRejectedAtTheThirdBearer() {
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "east");
+    leave(join("west"), "east");
+
+    assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Rejected.class);
+    assertThat(scenario.settled(connect(join("west")), keyed)).isInstanceOf(Answer.Rejected.class);
+    assertThat(scenario.latestLog("m")).containsExactly(1L);
+  }
+
+  @Test
+  void aNamesakeDoesNotCallAKeyLostThatTheHeirHasApplied() {
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "east");
+    assertThat(version(scenario.settled(scenario.inEast, keyed))).isEqualTo(2);
+    SimClient again = connect(join("west"));
+
+    assertThat(scenario.inquire(again, lost)).isInstanceOf(Answer.Invalid.class);
+    assertThat(version(scenario.inquire(scenario.inEast, lost))).isEqualTo(2);
+  }
+
+  @Test
   void aRegionThatHasLeftDoesNotCallAKeyLostThatItsHeirHasSinceApplied() {
     Request keyed = append(2).withIdempotencyKey("k");
     List<Answer> lost = loseWithItsClient(keyed);

@@ -15,8 +15,10 @@ import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
 import dev.tern.testkit.world.Links;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +78,29 @@ final class UnknownRegionTest {
 
     assertThat(List.of(balance(scenario.inWest, ana), balance(inNorth, newcomer)))
         .containsExactly(-8L, 8L);
+  }
+
+  @Test
+  void updatesToARegionThatHasOnlyJustJoinedAreTakenInOrder() {
+    SimClient once =
+        scenario.west.connect(CallerSettings.defaults().withRetries(2000, 1, 0, false));
+    scenario.world.runForMs(1000);
+    scenario.cluster.start(new RegionShape("south", 1, 1, 1, 1 << 20));
+    assertThat(
+            scenario.world.runUntil(
+                () -> !scenario.cluster.directory().topology().lacks(3), 30_000))
+        .isTrue();
+
+    List<Answer> answers = new ArrayList<>();
+    for (long tag = 1; tag <= 100; tag++) {
+      once.caller().call(MultiProbeRef.Requests.append("~3~new", tag, 0), answers::add);
+      scenario.world.runForMs(10);
+    }
+    scenario.world.runForMs(15_000);
+
+    assertThat(answers).hasOnlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
+    assertThat(scenario.latestLog("~3~new"))
+        .isEqualTo(LongStream.rangeClosed(1, 100).boxed().toList());
   }
 
   @Test

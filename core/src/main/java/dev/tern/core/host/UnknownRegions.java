@@ -1,0 +1,95 @@
+package dev.tern.core.host;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Shard;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Holds a shard's calls to keys that name a region of which the host has not heard, while the
+ * directory is asked. If there is no such region, no sequencer would ever give a verdict. But it
+ * may have only just joined, and then an update that was refused could be overtaken.
+ */
+final class UnknownRegions {
+  private static final int WAIT_MS = 1000;
+
+  /** So that a call's retries do not each wait again, until its deadline leaves it in doubt. */
+  private static final int REFUSE_FOR_MS = 2000;
+
+  /** Any caller can make up such keys. */
+  private static final int MOST_REGIONS = 16;
+
+  private static final Answer UNHEARD_OF =
+      new Answer.Refused(
+          Answer.Cause.REGION_UNREACHABLE,
+          "the key names a region that this one has not heard of; use a key as it was minted");
+
+  private final Shard shard;
+  private final Consumer<Attempt> resume;
+
+  /** By region, in order of arrival. An empty list stands for a recent refusal. */
+  private final Int2ObjectOpenHashMap<List<Attempt>> held = new Int2ObjectOpenHashMap<>(1);
+
+  /** The highest id that the directory has vouched for. Ids are given out in turn. */
+  private int joined;
+
+  UnknownRegions(Shard shard, Consumer<Attempt> resume) {
+    this.shard = shard;
+    this.resume = resume;
+  }
+
+  /** Whether a call may go on now. If not, it is refused or resumed within a second. */
+  boolean admits(Attempt attempt) {
+    int region = attempt.call().actor().birthRegion();
+    if (known(region)) {
+      // The topology may have come first, and this call must not pass those that wait.
+      if (!held.isEmpty() && held.get(region) instanceof List<Attempt> earlier) {
+        release(region, earlier);
+      }
+      return true;
+    }
+    List<Attempt> waiting = held.get(region);
+    if (waiting == null && held.size() < MOST_REGIONS) {
+      ask(region, new ArrayList<>(List.of(attempt)));
+    } else if (waiting == null || waiting.isEmpty()) {
+      attempt.answer(UNHEARD_OF);
+    } else {
+      waiting.add(attempt);
+    }
+    return false;
+  }
+
+  private boolean known(int region) {
+    return !shard.site().cluster().topology().lacks(region) || region <= joined;
+  }
+
+  private void ask(int region, List<Attempt> waiting) {
+    held.put(region, waiting);
+    shard.schedule(WAIT_MS, () -> release(region, waiting));
+    shard.schedule(WAIT_MS + REFUSE_FOR_MS, () -> held.remove(region));
+    shard
+        .site()
+        .regionCheck()
+        .verify(
+            latest -> !latest.lacks(region),
+            hasJoined -> {
+              joined = hasJoined ? Math.max(joined, region) : joined;
+              shard.run(() -> release(region, waiting));
+            });
+  }
+
+  private void release(int region, List<Attempt> waiting) {
+    List<Attempt> released = List.copyOf(waiting);
+    waiting.clear();
+    for (Attempt attempt : released) {
+      if (!known(region)) {
+        attempt.answer(UNHEARD_OF);
+      } else if (!attempt.answered()) {
+        resume.accept(attempt);
+      }
+    }
+  }
+}
