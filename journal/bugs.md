@@ -170,7 +170,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | store seed 6156282, on d34b641 | A lone founder came back empty after its group had grown, and both other logs were damaged. It salvaged the group's first entries, which name it alone, and they reached its log just after the guard had checked its disk. JRaft elected it, and **the group forked**. | The disk is checked again just before JRaft starts, when no salvage can be under way. | `StoreRegressionTest` |
 | store seed 7068394, on f19276f0 | A group had grown from two members to three. One disk came back old and another damaged, both from before the growth, while the third was down. The old one passed for the sound half of two, and **confirmed entries were lost**, although the damaged one knew that it had held more. | Sound disks that have restarted must be a majority before what damage took is given up. | `GuardTest` |
 | store seed 8071913, on 7a708b64 | Two disks were emptied just after a move, and the loss was accepted. The survivor was admitted, but the member that had left won with a shorter log. The survivor's log was overwritten while its machine kept the entries that were given up, and **the group forked** when it came to lead. | A replica ends its run when a leader has an entry from after a loss in the place of one of its own from before it. The next run sets the disk aside. | `StoreRegressionTest` |
-| seed 11022214, on 1a1b2d35 | A key was **called lost, and applied all the same**. Its region left, then so did the heir, and the heir's name joined again. The issuer's namesake could do the same to a key that the heir had applied. | A key is called lost only [while one region holds it](receipts.md#a-key-that-two-regions-hold), and the rejection is stored in the estate of every earlier holder. | `RejoinTest` |
+| seed 11022214, on 1a1b2d35 | A key was **called lost, and applied all the same**. Its region left, then so did the heir, and the heir's name joined again. | An heir calls a key lost only [while it alone holds it](receipts.md#a-key-that-two-regions-hold), and stores the rejection in the estate of every earlier holder. | `RejoinTest` |
 | seed 11075949, on 1a1b2d35 | A key that named a region which had only just joined was refused, and its repeat was then rejected as overtaken with no fault. | The host holds such calls in order while it reads the directory. | `UnknownRegionTest` |
 | seed 10012608, the one failure in 100,000 on 7ae3d1bd | A host was isolated while a shard left it and came back. It saw the shard as still its own, could not reach the store, and on its peers' word answered from the old epoch: a confirmed view at version 84 after the region had given 94. | Peers do not vouch for the epochs of a host that missed assignments while it was away. Only the store does. | `TouchTest` for the rule; only that seed for the whole |
 | reading `Guard` | One old disk, one damaged disk and a lagging third **lost what the third lacked**, since two disks that looked sound were a majority. | Each replica notes what it knows to be committed, and the group [waits if no member has that](replica-guard.md#an-old-disk-beside-a-damaged-one). | `OldDisksTest` |
@@ -184,11 +184,13 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 
 ### These can give a wrong answer
 
-These were found by reading, and have not been reproduced.
+These were found by reading. Only the first has been reproduced.
 
 - **A key is called lost, and applied all the same** (seed 11022214, on 1a1b2d35). Its region left, then so did the heir, and the heir's name joined again.
   `Estate.passOnUntraced` follows a rejoin only of the region that issued the receipt, so the last heir rejected the key while the namesake in between accepted its
   repeat. It must follow rejoins at every step of the chain, and say that it does not know unless both regions have stored the rejection.
+- **A region that has joined again calls a key lost that its heir has applied.** The update was lost with its host, the region left, the key was repeated at the heir,
+  and the receipt was then shown to the namesake. [Both must store the rejection](receipts.md#a-key-that-two-regions-hold) before either tells of it.
 - **A host may still serve copies from an epoch that has ended,** while the store is away, if a shard left it and came back in assignments that it
   never saw. It casts doubt only if it learns of the gap while it is out of touch or just back. A host that made itself coordinator meanwhile counts
   its followers' heartbeats as being in touch, and so does half of an even split. Views are then stale, and nothing confirmed is lost.

@@ -33,8 +33,8 @@ at the cost of a byte. An unanswered attempt under a numbered id stays bound to 
 
 The price is that a region which joins again needs its heir before it is ready.
 
-A keyed update that was never journaled leaves nothing to inherit. A region may then call it lost only if no other could apply its
-repeat. That is the region itself until its shard is sealed, and then the heir until a name [has a new bearer](#a-key-that-two-regions-hold).
+A keyed update that was never journaled leaves nothing to inherit. Only one region may then call it lost, or another could apply its
+repeat. That is the region itself until its shard is sealed, then the heir until [a name has a new bearer](#a-key-that-two-regions-hold), and the bearer of its own name afterwards.
 We at first let a sealed shard go on giving that verdict, and let the heir go by its own topology. Both could reject a key that another
 region applied. So a sealed shard now refuses the question, and the heir first reads the directory. A new region that gives up on its heir
 after 20 minutes has then outwaited every such verdict.
@@ -46,10 +46,12 @@ followed only the issuer's name, and let its latest bearer call a key lost. In s
 rejected a key that this namesake applied. Scripted tests then showed two more faults. The issuer's namesake called a key lost that the heir had applied.
 And a rejection was stored only in the issuer's estate, so a later namesake of any other holder never fetched it.
 
-Now a region calls a key lost only if the directory says that every other holder has left. It stores the rejection in the estate of each.
-Otherwise it gives the outcome that it has, or says that it does not know, and a repeat of the call decides. The price is that a Java client whose keyed update
-was lost with its host, and which asks only after a rejoin, is told *in doubt* where it was told *rejected*. Having both holders store the rejection would
-keep that verdict, but it needs two phases between regions, since either may accept the key in between. We did not build it.
+Now an heir calls a key lost only if the directory says that every other holder has left. It stores the rejection in the estate of each.
+Otherwise it gives the outcome that it has, or says that it does not know, and a repeat of the call decides.
+
+We tried the same rule for the issuer's namesake, and took it back. In seed 844193380052 a client that had outlived the leave was then left in doubt about its
+tentative update, against promise 5. So the namesake can still call a key lost that was repeated at the heir. The mend is for both to store the rejection. That
+needs two phases between regions, since either may accept the key in between, and we have not built it.
 
 A key with no verdict that is sent to both holders is still applied twice. Neither can tell it from a new key without asking the other, which promise 5 forbids.
 Only the sequencer sees both. It would have to look up each keyed update while it orders, and to carry the outcomes with it when it moves. That is possible, and not built.

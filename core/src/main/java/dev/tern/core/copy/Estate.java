@@ -49,7 +49,7 @@ public final class Estate {
   private static final Answer HELD_ELSEWHERE_TOO =
       new Answer.Invalid(
           Answer.Flaw.NOT_FOUND,
-          "this region has no trace of the update, but both an heir and a region that has joined again may take its idempotency key; repeat the call with that key where you last sent it");
+          "this region has no trace of the update, and a region that has joined again may take its idempotency key; repeat the call with that key where you last sent it");
 
   private static final Answer UNSURE_OF_NAMESAKE =
       new Answer.Refused(
@@ -252,8 +252,9 @@ public final class Estate {
   }
 
   /**
-   * A region may call a key lost only while no other could take its repeat. Its own topology cannot
-   * tell it that this is still so, and a namesake does not wait for it for ever.
+   * The bearer of the issuer's name may call a key lost, for it owes that name's clients a verdict.
+   * An heir may only while no other region could take the repeat. Its own topology cannot tell it
+   * that this is still so, and a namesake does not wait for it for ever.
    */
   private static void passOnUntraced(
       Shard shard,
@@ -272,6 +273,8 @@ public final class Estate {
             untraced.accept(() -> decidesHere.test(cluster.topology()) ? null : HELD_ELSEWHERE_TOO);
     if (!wouldBeKept) {
       untraced.accept(() -> FORGOTTEN);
+    } else if (cluster.topology().latestIncarnation(issuer) == cluster.region()) {
+      untraced.accept(() -> null);
     } else if (!decidesHere.test(cluster.topology())) {
       untraced.accept(() -> HELD_ELSEWHERE_TOO);
     } else {

@@ -79,7 +79,9 @@ record Inquiries(
       // In each estate too, from which a later incarnation of that region will take its keys.
       Cluster cluster = shard.site().cluster();
       for (int holder : cluster.topology().keyHolders(receipt.region())) {
-        if (holder != cluster.region()) {
+        boolean inherited =
+            holder == receipt.region() || cluster.topology().successor(holder) == cluster.region();
+        if (inherited && holder != cluster.region()) {
           byte[] key = Keys.memory(receipt.actor(), holder, call);
           shard.memories().keep(key, receipt.method(), VerdictRun.LOST);
         }

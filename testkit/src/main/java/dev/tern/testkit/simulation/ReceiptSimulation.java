@@ -217,7 +217,7 @@ public final class ReceiptSimulation {
         boolean shared = update.keyed() && anyRejoined(topology, receipt.region());
         checks.add(inquire(askers.get(heir), update, shared, askers.values()));
         if (fetched && !topology.gone(namesake)) {
-          checks.add(inquire(askers.get(namesake), update, shared, askers.values()));
+          checks.add(inquire(askers.get(namesake), update, false, askers.values()));
         }
       }
       workload.withAny(workload.clients(), client -> workload.repeat(client, update));
@@ -238,7 +238,7 @@ public final class ReceiptSimulation {
 
   /**
    * Asks, and returns the check of what is then heard. A key that is {@code shared} by an heir and
-   * a namesake may be unknown to one that does not have its verdict, but a repeat must then get
+   * a namesake may be unknown to an heir that does not have its verdict, but a repeat must then get
    * one.
    */
   private Runnable inquire(

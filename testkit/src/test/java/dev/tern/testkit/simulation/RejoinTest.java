@@ -164,18 +164,6 @@ final class RejoinTest {
   }
 
   @Test
-  void aNamesakeDoesNotCallAKeyLostThatTheHeirHasApplied() {
-    Request keyed = append(2).withIdempotencyKey("k");
-    List<Answer> lost = loseWithItsClient(keyed);
-    leave(scenario.west, "east");
-    assertThat(version(scenario.settled(scenario.inEast, keyed))).isEqualTo(2);
-    SimClient again = connect(join("west"));
-
-    assertThat(scenario.inquire(again, lost)).isInstanceOf(Answer.Invalid.class);
-    assertThat(version(scenario.inquire(scenario.inEast, lost))).isEqualTo(2);
-  }
-
-  @Test
   void aRegionThatHasLeftDoesNotCallAKeyLostThatItsHeirHasSinceApplied() {
     Request keyed = append(2).withIdempotencyKey("k");
     List<Answer> lost = loseWithItsClient(keyed);
