@@ -72,6 +72,22 @@ final class DiskFaults {
     }
   }
 
+  /** Damages both copies of the disk's identity, and sometimes more. */
+  void damageIdentity(StoreMachine machine) {
+    if (world.chance(0.3)) {
+      damage(machine);
+    }
+    note(machine, "lost both copies of its identity");
+    for (Map.Entry<String, byte[]> file : machine.disk.files().entrySet()) {
+      if (file.getKey().contains("/store/identity") && file.getValue().length > 0) {
+        machine.disk.flip(file.getKey(), world.random().nextInt(8 * file.getValue().length));
+      }
+    }
+    if (world.chance(0.5)) {
+      machine.crashAtChange(world.random().nextInt(1, 40), world.chance(0.7), 100);
+    }
+  }
+
   /** Flips one bit in some file whose path has this in it, if there is any. */
   void rot(StoreMachine machine, String part) {
     List<Map.Entry<String, byte[]>> files =

@@ -23,6 +23,7 @@ final class StoreEpisodes {
     OLD_DISK,
     EMPTY_DISK,
     DAMAGED_DISK,
+    DAMAGED_IDENTITY,
     FULL_DISK,
     DISK_FAILS_FOR_GOOD,
     ROT_BESIDE_AN_EMPTY_DISK,
@@ -105,10 +106,8 @@ final class StoreEpisodes {
         return;
       }
       case EMPTY_DISK -> emptyOne();
-      case DAMAGED_DISK -> {
-        spoilOne(disks::damage);
-        operator.heal(operator::replaceRefusedDisks);
-      }
+      case DAMAGED_DISK -> spoilOne(disks::damage);
+      case DAMAGED_IDENTITY -> spoilOne(disks::damageIdentity);
       case FULL_DISK -> refuseWrites();
       case DISK_FAILS_FOR_GOOD -> failForGood();
       case ROT_BESIDE_AN_EMPTY_DISK -> rotAllButOne();
@@ -244,7 +243,9 @@ final class StoreEpisodes {
     victims.forEach(victim -> victim.halt(world.chance(0.5)));
     for (StoreMachine victim : victims) {
       cluster
-          .any(List.<Consumer<StoreMachine>>of(disks::rollBack, disks::empty, disks::damage))
+          .any(
+              List.<Consumer<StoreMachine>>of(
+                  disks::rollBack, disks::empty, disks::damage, disks::damageIdentity))
           .accept(victim);
     }
     cluster.quiet = false;
@@ -415,7 +416,9 @@ final class StoreEpisodes {
     List<StoreMachine> order = cluster.shuffled();
     order.forEach(machine -> machine.halt(false));
     disks.empty(order.getFirst());
-    order.subList(1, order.size()).forEach(disks::damage);
+    order
+        .subList(1, order.size())
+        .forEach(world.chance(0.8) ? disks::damage : disks::damageIdentity);
     long destroyedNanos = world.nanos();
     Set<Long> left = cluster.writesOnDisks();
     cluster.quiet = false;

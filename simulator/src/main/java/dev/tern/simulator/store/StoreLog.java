@@ -33,6 +33,8 @@ final class StoreLog implements AutoCloseable {
               Map.entry("Handing group", "store: a leader handed over"),
               Map.entry("will tell the term", "store: a ballot was damaged"),
               Map.entry("Setting damaged data aside", "store: damaged data was set aside"),
+              Map.entry(
+                  "Setting aside replicas", "store: replicas with no identity were set aside"),
               Map.entry("is ahead of its log", "store: a snapshot was ahead of its log"),
               Map.entry("Rebuilding the machine", "store: a machine was rebuilt"),
               Map.entry("took its snapshot anew", "store: a damaged snapshot was taken anew"),

@@ -150,7 +150,9 @@ public final class StoreNode {
 
   /** As of a second ago. */
   public DiskStatus disk() {
-    return running instanceof Running now ? now.holdings().disk() : DiskStatus.WELL;
+    return running instanceof Running now
+        ? now.holdings().disk()
+        : new DiskStatus(false, List.of(), identity.keptAtStart());
   }
 
   /**

@@ -1,7 +1,6 @@
 package dev.tern.store.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Result;
@@ -116,7 +115,8 @@ class FoundingIT {
   }
 
   @Test
-  void aDamagedCopyOfTheIdentityIsMendedAndTwoStopTheNode() throws IOException {
+  void aDamagedCopyOfTheIdentityIsMendedAndTwoMakeAnEmptyDiskThatKeepsItsReplicas()
+      throws IOException {
     StoreIdentity store = foundAll();
     Node node = nodes.getFirst();
     for (String copy : List.of("identity", "identity.copy")) {
@@ -130,7 +130,15 @@ class FoundingIT {
     Files.delete(rig.folder(node).resolve("identity"));
     Files.write(rig.folder(node).resolve("identity.copy"), new byte[3]);
 
-    assertThatThrownBy(() -> rig.restart(node)).hasMessageContaining("no sound file 'identity'");
+    rig.restart(node);
+    rig.awaitReady();
+
+    assertThat(rig.store(node).identity().store()).isEqualTo(store);
+    Path kept = rig.folder(node).resolve("unidentified.kept");
+    assertThat(kept.resolve("0/shards-0")).isNotEmptyDirectory();
+    rig.eventually(
+        "the status to name it",
+        () -> rig.store(node).disk().kept().equals(List.of(kept.toString())));
   }
 
   @Test

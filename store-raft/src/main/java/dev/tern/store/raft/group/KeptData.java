@@ -25,7 +25,7 @@ public final class KeptData {
 
   /** Durably moves a replica's folder, or a part of it, to where it is kept. */
   static void keep(Path replica, Path part) throws IOException {
-    Path kept = Folders.create(replica.resolveSibling(replica.getFileName() + SUFFIX));
+    Path kept = Folders.create(folderFor(replica));
     int number = 0;
     while (Files.exists(kept.resolve(number + "-" + part.getFileName()))) {
       number++;
@@ -53,11 +53,21 @@ public final class KeptData {
     }
   }
 
+  /** Where what is taken out of a replica's folder is kept. */
+  public static Path folderFor(Path replica) {
+    return replica.resolveSibling(replica.getFileName() + SUFFIX);
+  }
+
+  /** Whether this, in a store's folder, is a folder of kept data. */
+  public static boolean isFolder(Path path) {
+    return path.getFileName().toString().endsWith(SUFFIX);
+  }
+
   /** The folders of kept data among a store's replicas. */
   public static List<Path> folders(Path store) throws IOException {
     List<Path> folders = new ArrayList<>();
     for (Path path : Folders.list(store)) {
-      if (path.getFileName().toString().endsWith(SUFFIX) && !Folders.list(path).isEmpty()) {
+      if (isFolder(path) && !Folders.list(path).isEmpty()) {
         folders.add(path);
       }
     }

@@ -57,9 +57,15 @@ record FoundingRules(StoreSettings settings, Map<Address, NodeIdentity> answers)
                         .orElse("store.founders is in another order; give all the same list")));
       }
     }
-    return answers.values().stream().allMatch(node -> node.store() == null)
-        ? foundCluster(disksOf(founders), random)
-        : joinCluster(disksOf(founders));
+    boolean newCluster = answers.values().stream().allMatch(node -> node.store() == null);
+    for (Address node : answers.keySet()) {
+      if (answerOf(node).keepsData() && (newCluster || node.region().equals(self.region()))) {
+        return waiting(
+            "%s has lost its identity and keeps the replicas of a store, so nothing is founded in their place. If the region is to begin anew, stop that node and move its data folder away"
+                .formatted(node));
+      }
+    }
+    return newCluster ? foundCluster(disksOf(founders), random) : joinCluster(disksOf(founders));
   }
 
   /** Of the regions that share the directory at first, the one whose name comes first decides. */

@@ -8,6 +8,7 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.KeptData;
 import dev.tern.store.raft.wire.GroupView;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,6 +48,7 @@ public final class IdentityAgent {
   private final Executor chores;
   private final ShardDatabase database;
   private final IdentityFile file;
+  private final List<String> keptAtStart;
   private final IdentityPoll poll;
   private final long startedAtMs;
   private final CompletableFuture<DiskIdentity> known = new CompletableFuture<>();
@@ -91,6 +93,7 @@ public final class IdentityAgent {
     fixed = FixedSettings.of(settings, database);
     file = new IdentityFile(folder);
     disk = file.open(loop.random());
+    keptAtStart = KeptData.folders(folder).stream().map(Path::toString).toList();
     if (disk.store() instanceof StoreIdentity store) {
       if (differenceFrom(store) instanceof String difference) {
         throw new IdentityMismatch(difference);
@@ -123,7 +126,20 @@ public final class IdentityAgent {
 
   /** What keeps this node from knowing its place, in words, or null if nothing does. */
   public @Nullable String waitingFor() {
-    return waitingFor;
+    String reason = waitingFor;
+    return reason != null && keepsData()
+        ? "%s. What this disk held before it lost its identity is in %s, and may be the last copy: see TernDataKept in the runbooks first"
+            .formatted(reason, keptAtStart)
+        : reason;
+  }
+
+  /** The folders of data that only an operator deletes, as they were when the node started. */
+  public List<String> keptAtStart() {
+    return keptAtStart;
+  }
+
+  private boolean keepsData() {
+    return store() == null && !keptAtStart.isEmpty();
   }
 
   /** The members of group 0 that run on blank disks, and so do not answer its replica here. */
@@ -133,7 +149,8 @@ public final class IdentityAgent {
 
   /**
    * An operator's command to found the region's store. It takes one step, so repeat it until it is
-   * done. It never founds a store while any node that it hears of has one.
+   * done. It never founds a store while any node that it hears of has one, or keeps the data of
+   * one.
    */
   public CompletableFuture<FoundingProgress> found() {
     return CompletableFuture.supplyAsync(this::advanceFounding, loop::execute);
@@ -246,7 +263,8 @@ public final class IdentityAgent {
         fixed,
         settings.directoryFounders(),
         replicas.get(),
-        loop.millis() < lossAcceptedUntilMs);
+        loop.millis() < lossAcceptedUntilMs,
+        keepsData());
   }
 
   private void weigh() {

@@ -28,7 +28,7 @@ final class IdentityFile {
     copies = List.of(folder.resolve("identity"), folder.resolve("identity.copy"));
   }
 
-  /** Reads the identity, or gives an empty disk one. */
+  /** Reads the identity. A disk that has none, or has lost it, becomes a new and empty one. */
   DiskIdentity open(RandomGenerator random) throws IOException {
     List<DiskIdentity> sound = copies.stream().flatMap(copy -> read(copy).stream()).toList();
     // A crash between the two writes leaves the second copy blank.
@@ -39,13 +39,17 @@ final class IdentityFile {
       }
       return found;
     }
-    if (Folders.list(folder).stream().anyMatch(Files::isDirectory)) {
-      throw new IdentityMismatch(
-          "%s holds replicas, but no sound file 'identity' to say whose they are. Put that file back from a copy of this very disk, or move the data folder away to start empty and catch up"
-              .formatted(folder));
+    UnidentifiedReplicas replicas = new UnidentifiedReplicas(folder);
+    boolean used = replicas.exist();
+    if (used) {
+      requireAccess();
+      LOG.warn(
+          "Setting aside replicas that no sound file 'identity' names. They are kept in {}, and this node starts as an empty disk, which catches up before it votes. Check the disk",
+          replicas.setAside());
     }
+    // A blank copy may have outlived the other. Its id may be a founder's, which would found again.
     DiskIdentity blank =
-        sound.isEmpty() ? new DiskIdentity(random.nextLong(), null) : sound.getFirst();
+        used || sound.isEmpty() ? new DiskIdentity(random.nextLong(), null) : sound.getFirst();
     write(blank);
     return blank;
   }
@@ -60,6 +64,15 @@ final class IdentityFile {
       Folders.sync(Files.write(staged, sealed));
       Files.move(staged, copy, StandardCopyOption.ATOMIC_MOVE);
       Folders.sync(folder);
+    }
+  }
+
+  /** A file that this process may not read is not damaged. */
+  private void requireAccess() {
+    for (Path copy : copies) {
+      if (Files.exists(copy) && !Files.isReadable(copy)) {
+        throw new IdentityMismatch("cannot read " + copy + "; check its owner and permissions");
+      }
     }
   }
 

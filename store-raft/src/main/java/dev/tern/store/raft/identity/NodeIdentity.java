@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param fixed as its configuration has them
  * @param directory its {@code store.directory}
  * @param lossAccepted whether an operator has just told it to go on without what emptied disks held
+ * @param keepsData whether its disk is blank, but has data of some store set aside
  */
 record NodeIdentity(
     DiskIdentity disk,
     FixedSettings fixed,
     List<Address> directory,
     ReplicaSummary replicas,
-    boolean lossAccepted) {
+    boolean lossAccepted,
+    boolean keepsData) {
   @Nullable StoreIdentity store() {
     return disk.store();
   }
@@ -29,6 +31,7 @@ record NodeIdentity(
         FixedSettings.read(in),
         in.readList(Address::read),
         ReplicaSummary.read(in),
+        in.readBoolean(),
         in.readBoolean());
   }
 
@@ -36,6 +39,6 @@ record NodeIdentity(
     disk.write(out);
     fixed.write(out);
     replicas.write(out.writeList(directory, Address::write));
-    out.writeBoolean(lossAccepted);
+    out.writeBoolean(lossAccepted).writeBoolean(keepsData);
   }
 }

@@ -46,6 +46,7 @@ class AdoptionRulesTest {
         FIXED,
         List.of(),
         new ReplicaSummary(false, true, List.of(0), members, List.of()),
+        false,
         false);
   }
 }
