@@ -179,6 +179,8 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | seed 10012608, the one failure in 100,000 on 7ae3d1bd | A host was isolated while a shard left it and came back. It saw the shard as still its own, could not reach the store, and on its peers' word answered from the old epoch: a confirmed view at version 84 after the region had given 94. | An assignment says since when each shard has had its owner, and a host reopens a shard whose epoch is older. Our first mend, to doubt every shard after any gap in the numbers, missed some cases and refused warm copies that had never moved. | `MissedAssignmentsTest` |
 | reading the first mend of seed 10012608 | A coordinator without its store took itself to be in touch when it heard followers who knew of its replacement, or the half of an even split that it was in. It and its followers **showed views from epochs that had ended**. | Over half of the region must be heard, knowing no later assignment. A coordinator asks a follower that knows one for it. | `FailoverTest`, `MissedAssignmentsTest` |
 | reading the same | A host that was letting go of a shard, and had no store, still **accepted an update** that had waited a second for the journal. Its successor could be serving by then, without that update. | An epoch that is ending answers only after a commit. | `MissedAssignmentsTest` |
+| the audit's `disks` scenario | A node whose two identity files were both damaged exited, and its region waited for it after the next restart. | It [sets its replicas aside](identity.md#the-design) and starts as an empty disk, and no store is founded over them. | `LostIdentityTest`, `FoundingIT` |
+| reading the status | It advised accepting a loss while a salvage was making progress, and when no copy was left to go on from. | It says to wait until the best log has stopped growing, and to restore a backup if there is none. | `StoreRegressionTest`, `GuardTest` |
 
 ## Known, and not fixed
 
@@ -200,6 +202,8 @@ These were found by reading. Only the first has been reproduced.
 - **Two disks that are both copies from before a group grew from two members to three,** with the third down, lose all that came since.
 - **One old disk, one damaged disk and a lagging third** can still lose what was confirmed in about the last second that the damaged disk ran, if the third lacks nothing
   older, or more if that disk's [commit mark](replica-guard.md#an-old-disk-beside-a-damaged-one) is damaged too. A commit index in each batch of the log would narrow this to the last batch.
+- **One old disk, a lagging second, and a third that has lost both copies of its identity** lose what the second lacked, as they would if the third were empty.
+  The entries stay in its `unidentified.kept/`, which the status names, but the group goes on without them.
 - A first attempt at a task, with no idempotency key, that a paused host holds across a region's whole loss and restore is not known for a repeat.
 - While two builds run, an old client or task that reads a record and passes it on zeroes a component that only the new build has.
 - A restore that is cut short, and repeated with a backup of another cluster alone, is not refused.
@@ -208,8 +212,6 @@ These were found by reading. Only the first has been reproduced.
 
 ### These cost time, or need an operator's word to lose anything
 
-- **A node whose two identity files are both damaged stops,** where before there were identities it healed by itself. The audit's `disks` scenario fails
-  for this. Nothing is lost, but if the others then restart they wait for it. It should set its replicas aside and start as an empty disk.
 - **A key that names a region which has only just joined is refused** until the topology arrives, and its repeat is then rejected as overtaken with no fault
   (seed 11075949, on 1a1b2d35). The host should read the directory before it refuses, as it does for letters.
 - **Just after a region joins again, its cold copies can show the empty actor** for about a second, on healthy links, marked as stale. That is a prefix of the order,
@@ -226,9 +228,9 @@ These were found by reading. Only the first has been reproduced.
 - A letter whose receiver stays out of reach is retried for
   ever, and keeps its sender awake. It cannot be rejected, for an earlier attempt may have got through.
 - Letters that keep multiplying around a ring of actors stall once each holds 8 MiB.
-- **The advice to accept a loss can come too early.** The status gives it while a salvage is still making progress, and also when an emptied
-  founder's neighbours both have logs that break off within the entries of its days alone. Nothing is lost or deleted unless an operator
-  follows it, but doing so can give up entries that might have been salvaged. When no copy at all is left, the status advises it although it is refused.
+- **The advice to accept a loss can still come too early:** when one step of a salvage takes more than four election timeouts; when two disks are empty and the third is damaged,
+  since no salvage is tried then; and when an emptied founder's neighbours both have logs that break off within the entries of its days alone. Nothing is lost or deleted
+  unless an operator follows it. A node's hint that two members came back empty also names the command when no copy is left.
 - **An accepted loss can give up more than it must** (store seed 8071913, on 7a708b64). If the emptied members hear from a node that the group has just left,
   while the survivor is silent, they go on from that node's shorter log. The survivor's replica is then set aside and kept, but the group does not use it.
 - One unanswered append can stall a follower's feed for 15 s while its heartbeats succeed.

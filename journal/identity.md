@@ -17,6 +17,12 @@ that drove real nodes showed four wrong answers:
 **A disk** draws an id when it is first found empty, and keeps it in two checksummed files. Until it belongs to a store, its node
 opens no replica, sends nothing to a store, and takes no shards.
 
+**A disk that loses both files** becomes a new, empty disk. At first its node exited, and the audit's `disks` scenario showed the price: after the next power cut, the
+region waited for that node. Now everything in the store's folder moves to `unidentified.kept/`, by steps that a restart finishes, and the status names that folder. The disk draws a
+new id even if a blank copy survives, so it is no founder, and the guard counts it as emptied. It tells whoever asks that it keeps data, and no store is founded while it does:
+otherwise a lone node that is started with `--init` would serve an empty store beside its real one. Sound replicas could instead be taken back once the neighbours have named
+the store, since their folders are marked with its id. That would save a transfer and keep what the disk knew, and is not built.
+
 **Founding** is one durable write, on the region's first founder, at an operator's command. Every founder and seed must just have shown a
 blank disk. The record has a random id, the fixed settings, and the ids of the founders' disks. The others learn of it by asking.
 Before that write nothing has happened, and after it the command is no longer needed, so a crash at any step is harmless. Only the disks that
