@@ -199,6 +199,35 @@ final class StoreRegressionTest {
   }
 
   @Test
+  void nobodyIsAdvisedToAcceptALossThatASalvageThenAverts() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          cluster.world.runForMs(3_000);
+          cluster.quiet = true;
+          cluster.world.runForMs(3_000);
+          episodes.operator.awaitReplication();
+          for (StoreMachine machine : cluster.machines) {
+            machine.halt(false);
+            String log =
+                machine.disk.files().keySet().stream()
+                    .filter(it -> it.contains(GroupView.nameOf(0)) && it.endsWith(".log"))
+                    .findFirst()
+                    .orElseThrow();
+            int usedBytes = DiskFaults.usedBytes(machine.disk.files().get(log));
+            machine.disk.flip(log, 8 * (usedBytes / 4 * (1 + cluster.machines.indexOf(machine))));
+          }
+          cluster.quiet = false;
+          cluster.machines.forEach(StoreMachine::start);
+          StringBuilder said = new StringBuilder();
+
+          episodes.operator.heal(() -> said.append(cluster.status()));
+
+          assertThat(said).doesNotContain("accept-loss").contains("are salvaging");
+        });
+  }
+
+  @Test
   void aMemberThatWasDeclaredGoneBesideAnOldDiskKeepsWhatOnlyItHeld() {
     play(
         3,

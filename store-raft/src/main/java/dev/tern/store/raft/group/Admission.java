@@ -122,7 +122,14 @@ final class Admission {
     switch (guard.weigh(own.get(), poll.answers(), poll.openedMs() >= votesExpireMs)) {
       case Verdict.Wait wait -> waitingFor = wait.reason();
       case Verdict.Mend mend -> {
-        waitingFor = mend.reason();
+        Position best =
+            poll.answers().values().stream().map(Standing::log).reduce(disk.end(), Position::max);
+        waitingFor =
+            mending.makesProgress(best)
+                ? "the members are salvaging each other's damaged logs, and have reached "
+                    + best
+                    + ": wait"
+                : mend.reason();
         if (admitted == null && wire.nowMs() >= listenUntilMs) {
           mending.ask(mend.roster().everyone());
         }

@@ -8,6 +8,7 @@ import dev.tern.store.raft.group.log.Salvage;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,10 +19,15 @@ import org.slf4j.LoggerFactory;
 final class Mending {
   private static final Logger LOG = LoggerFactory.getLogger(Mending.class);
 
+  /** The members ask once in each election timeout, so this many in vain end the hope. */
+  private static final int IDLE_ROUNDS = 4;
+
   private final Wire wire;
   private final Disk disk;
   private long nextAskMs = Long.MIN_VALUE;
   private int searches;
+  private @Nullable Position furthest;
+  private long hopeUntilMs;
 
   Mending(Wire wire, Disk disk) {
     this.wire = wire;
@@ -33,6 +39,17 @@ final class Mending {
       nextAskMs = wire.nowMs() + wire.timeoutMs();
       members.forEach(member -> wire.send(member, Kind.SALVAGE, 0, disk.end()::write));
     }
+  }
+
+  /**
+   * Notes where the best log ends, and says whether the salvage has just begun or lengthened it.
+   */
+  boolean makesProgress(Position best) {
+    if (!best.equals(furthest)) {
+      furthest = best;
+      hopeUntilMs = wire.nowMs() + (long) IDLE_ROUNDS * wire.timeoutMs();
+    }
+    return wire.nowMs() < hopeUntilMs;
   }
 
   void answer(Envelope request) {

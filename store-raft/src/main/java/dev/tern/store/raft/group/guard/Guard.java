@@ -208,6 +208,10 @@ public record Guard(Address self, Roster founders) {
     boolean nothingLeft =
         admit.mark().equals(Position.NONE)
             && answers.values().stream().anyMatch(it -> !it.lost().equals(Position.NONE));
+    if (nothingLeft && loss instanceof Verdict.Wait) {
+      return new Verdict.Wait(
+          "every member's disk is empty or damaged, so there is no copy to go on from: put a lost disk back, or restore a backup");
+    }
     if (nothingLeft || answers.values().stream().noneMatch(Standing::lossAccepted)) {
       return loss;
     }

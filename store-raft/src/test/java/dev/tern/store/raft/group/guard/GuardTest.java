@@ -243,6 +243,13 @@ class GuardTest {
 
     assertThat(guard.weigh(setAside, Map.of(B, setAside, C, EMPTY), false))
         .isInstanceOf(Verdict.Mend.class);
+    assertThat(guard.weigh(setAside, Map.of(B, EMPTY, C, EMPTY), false))
+        .isInstanceOfSatisfying(
+            Verdict.Wait.class,
+            wait ->
+                assertThat(wait.reason())
+                    .contains("restore a backup")
+                    .doesNotContain("accept-loss"));
   }
 
   @Test
