@@ -188,9 +188,6 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 
 These were found by reading. Only the first has been reproduced.
 
-- **A key is called lost, and applied all the same** (seed 11022214, on 1a1b2d35). Its region left, then so did the heir, and the heir's name joined again.
-  `Estate.passOnUntraced` follows a rejoin only of the region that issued the receipt, so the last heir rejected the key while the namesake in between accepted its
-  repeat. It must follow rejoins at every step of the chain, and say that it does not know unless both regions have stored the rejection.
 - **A region that has joined again calls a key lost that its heir has applied.** The update was lost with its host, the region left, the key was repeated at the heir,
   and the receipt was then shown to the namesake. [Both must store the rejection](receipts.md#a-key-that-two-regions-hold) before either tells of it.
 - **A host may still serve copies from an epoch that has ended,** while the store is away, if a shard left it and came back in assignments that it
@@ -212,8 +209,6 @@ These were found by reading. Only the first has been reproduced.
 
 ### These cost time, or need an operator's word to lose anything
 
-- **A key that names a region which has only just joined is refused** until the topology arrives, and its repeat is then rejected as overtaken with no fault
-  (seed 11075949, on 1a1b2d35). The host should read the directory before it refuses, as it does for letters.
 - **Just after a region joins again, its cold copies can show the empty actor** for about a second, on healthy links, marked as stale. That is a prefix of the order,
   but it lacks what the earlier region had confirmed, and the audit's `rejoin` scenario fails on it (on 7ae3d1bd and on 1a1b2d35).
 - After a host has missed assignments, its idle shards stay in doubt until their next commit or fence check. If the store goes away before that, their
