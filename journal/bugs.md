@@ -172,6 +172,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | store seed 8071913, on 7a708b64 | Two disks were emptied just after a move, and the loss was accepted. The survivor was admitted, but the member that had left won with a shorter log. The survivor's log was overwritten while its machine kept the entries that were given up, and **the group forked** when it came to lead. | A replica ends its run when a leader has an entry from after a loss in the place of one of its own from before it. The next run sets the disk aside. | `StoreRegressionTest` |
 | seed 11022214, on 1a1b2d35 | A key was **called lost, and applied all the same**. Its region left, then so did the heir, and the heir's name joined again. | An heir calls a key lost only [while it alone holds it](receipts.md#a-key-that-two-regions-hold), and stores the rejection in the estate of every earlier holder. | `RejoinTest` |
 | seed 11075949, on 1a1b2d35 | A key that named a region which had only just joined was refused, and its repeat was then rejected as overtaken with no fault. | The host holds such calls in order while it reads the directory. | `UnknownRegionTest` |
+| store seed 12100682, on f3236513 | Two replicas were admitted to catch up from a third, whose log was then lost too. When the loss was accepted they took the lower mark of the guard's second verdict, but not its term. So the group went on in its old terms, and **an epoch was granted twice**. | A replica whose later verdict passes a loss reopens, and is admitted anew in the term after it. | `StoreRegressionTest` |
 | seed 10012608, the one failure in 100,000 on 7ae3d1bd | A host was isolated while a shard left it and came back. It saw the shard as still its own, could not reach the store, and on its peers' word answered from the old epoch: a confirmed view at version 84 after the region had given 94. | Peers do not vouch for the epochs of a host that missed assignments while it was away. Only the store does. | `TouchTest` for the rule; only that seed for the whole |
 | reading `Guard` | One old disk, one damaged disk and a lagging third **lost what the third lacked**, since two disks that looked sound were a majority. | Each replica notes what it knows to be committed, and the group [waits if no member has that](replica-guard.md#an-old-disk-beside-a-damaged-one). | `OldDisksTest` |
 | reading `Admission` | Two disks that were both copies from before a group grew from two members to three **lost all that came since**, while the third was down. | Like a lone disk, they first ask every node onto which the group may have grown. | `OldDisksTest` |

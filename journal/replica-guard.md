@@ -32,6 +32,9 @@ JRaft applies the whole of a log that lists one member, even another node, and t
 That was not enough, because JRaft does the same with a joint list whose new half is one member. So a replica that leaves its group to one other node votes for no shorter log.
 If that node canvasses without the last step, the replica reopens, which drops the step, and stands itself.
 
+A replica that has neither caught up nor found a leader goes on asking, and a later verdict may lower its mark. Only the first verdict sets its term, though.
+So if a later one goes past a loss, the replica reopens. Otherwise the group would give up entries without the jump in its terms that keeps its epochs from being granted again.
+
 ### A node that the group has left
 
 Two disks from before a change of members ask the node that left, and not the one that came. If it opened an empty replica for them, all the members that

@@ -113,6 +113,51 @@ final class StoreRegressionTest {
   }
 
   @Test
+  void membersThatWereAdmittedBeforeALossGoOnInTheTermAfterIt() {
+    String group = GroupView.nameOf(0);
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine emptied = cluster.machines.get(0);
+          StoreMachine holder = cluster.machines.get(1);
+          StoreMachine lagging = cluster.machines.get(2);
+          List<StoreMachine> survivors = List.of(emptied, lagging);
+          lagging.halt(false);
+          cluster.world.runForMs(4_000);
+          emptied.halt(false);
+          holder.halt(false);
+          emptied.disk = new SimDisk();
+          holder.start();
+          lagging.start();
+          cluster.world.runForMs(3_000);
+          // Both are admitted to catch up from the holder, which is lost before it can lead.
+          holder.diskNanos = 5_000 * World.MS;
+          emptied.start();
+          BooleanSupplier admitted =
+              () ->
+                  survivors.stream()
+                      .allMatch(
+                          it ->
+                              it.health().get(group) instanceof Health health
+                                  && health.phase() == Health.Phase.CATCHING_UP);
+          assertThat(cluster.world.runUntil(admitted, 10_000)).isTrue();
+          holder.halt(false);
+          cluster.machines.remove(holder);
+          cluster.addMachine().start();
+          long nowNanos = cluster.world.nanos();
+          cluster.history.accept(new StoreHistory.AcceptedLoss(0, nowNanos, nowNanos));
+
+          episodes.operator.heal(
+              () -> {
+                episodes.operator.declareGone(holder);
+                episodes.operator.acceptLoss();
+              });
+
+          assertThat(survivors).allMatch(StoreRegressionTest::hasPassedALoss);
+        });
+  }
+
+  @Test
   void aMemberThatWasAdmittedPastALossSetsItsLogAsideIfAShorterOneWins() {
     play(
         3,

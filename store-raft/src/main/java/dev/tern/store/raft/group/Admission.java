@@ -25,6 +25,7 @@ final class Admission {
   private final Guard guard;
   private final Supplier<Standing> own;
   private final Consumer<Verdict.Admit> onAdmit;
+  private final Runnable onOutdated;
   private final Poll poll;
   private final Set<Address> contacts = new LinkedHashSet<>();
   private final long votesExpireMs;
@@ -42,11 +43,13 @@ final class Admission {
       Disk disk,
       boolean mayFound,
       Supplier<Standing> own,
-      Consumer<Verdict.Admit> onAdmit) {
+      Consumer<Verdict.Admit> onAdmit,
+      Runnable onOutdated) {
     this.wire = wire;
     this.disk = disk;
     this.own = own;
     this.onAdmit = onAdmit;
+    this.onOutdated = onOutdated;
     GroupSettings settings = wire.settings();
     guard = new Guard(wire.self(), mayFound ? Roster.of(settings.contacts()) : Roster.UNKNOWN);
     poll = new Poll(wire);
@@ -188,6 +191,12 @@ final class Admission {
   }
 
   private void admit(Verdict.Admit verdict) {
+    if (admitted != null
+        && Guard.lossesBefore(verdict.term()) > Guard.lossesBefore(admitted.term())) {
+      // Only a run's first verdict sets its term, and this mark is safe only in the new one.
+      onOutdated.run();
+      return;
+    }
     boolean first = admitted == null;
     admitted = verdict;
     mayElect = verdict.leaderless();

@@ -146,7 +146,8 @@ final class Member {
     return !outdated;
   }
 
-  private void outdate() {
+  /** Ends the run, because a loss has been accepted since it was admitted. */
+  void outdate() {
     outdated = true;
     onOutdated.run();
   }

@@ -84,7 +84,7 @@ final class Run {
     emptied = mark.wasSet() || mark.wasExcused() ? mark : null;
     hasForgotten = mark.wasSet();
     Supplier<Standing> own = () -> standing(disk, false);
-    Admission admission = new Admission(wire, disk, mayFound, own, this::admit);
+    Admission admission = new Admission(wire, disk, mayFound, own, this::admit, this::outdate);
     opened = new Opened(disk, admission);
     if (guarded) {
       admission.tick(false);
@@ -128,6 +128,12 @@ final class Run {
                 admitted.tick();
               });
         });
+  }
+
+  private void outdate() {
+    if (starting != null) {
+      starting.outdate();
+    }
   }
 
   /** Why JRaft must not start on this disk, or null if it may. */
