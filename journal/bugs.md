@@ -177,6 +177,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `Guard` | One old disk, one damaged disk and a lagging third **lost what the third lacked**, since two disks that looked sound were a majority. | Each replica notes what it knows to be committed, and the group [waits if no member has that](replica-guard.md#an-old-disk-beside-a-damaged-one). | `OldDisksTest` |
 | reading `Admission` | Two disks that were both copies from before a group grew from two members to three **lost all that came since**, while the third was down. | Like a lone disk, they first ask every node onto which the group may have grown. | `OldDisksTest` |
 | the audit's `rejoin` scenario, on 7ae3d1bd, 1a1b2d35 and f3236513 | Just after a region joined again, on healthy links, its cold copies **showed the empty actor**, without what the earlier region had confirmed. They gave up on the sequencer after 900 ms, and first contact took longer. | A copy that never had a prefix [waits through first contact](sequencing.md#a-late-first-answer-is-not-an-outage), unless a link is found down. | `FirstContactTest` |
+| review | While a sequencer's store was away, a failover made the surviving hosts **refuse tentative calls for 10 s** to actors that the region had never seen, against promise 5. The wait for first contact began again with each epoch. | The wait is counted from the host's first shard (`ServingTime`). | `ColdFailoverTest` |
 | seed 10012608, the one failure in 100,000 on 7ae3d1bd | A host was isolated while a shard left it and came back. It saw the shard as still its own, could not reach the store, and on its peers' word answered from the old epoch: a confirmed view at version 84 after the region had given 94. | An assignment says since when each shard has had its owner, and a host reopens a shard whose epoch is older. Our first mend, to doubt every shard after any gap in the numbers, missed some cases and refused warm copies that had never moved. | `MissedAssignmentsTest` |
 | reading the first mend of seed 10012608 | A coordinator without its store took itself to be in touch when it heard followers who knew of its replacement, or the half of an even split that it was in. It and its followers **showed views from epochs that had ended**. | Over half of the region must be heard, knowing no later assignment. A coordinator asks a follower that knows one for it. | `FailoverTest`, `MissedAssignmentsTest` |
 | reading the same | A host that was letting go of a shard, and had no store, still **accepted an update** that had waited a second for the journal. Its successor could be serving by then, without that update. | An epoch that is ending answers only after a commit. | `MissedAssignmentsTest` |

@@ -9,7 +9,9 @@ import dev.tern.core.shard.Shard;
  * nothing of the link. Only the heartbeats do.
  */
 final class FirstContact {
-  /** From this age of a shard on, a sequencer that is late is taken to have lost its store. */
+  /**
+   * Once a host has served for so long, a sequencer that is late is taken to have lost its store.
+   */
   private static final long LASTS_MS = 10_000;
 
   /** For so long, a region that has never answered this host may simply not have been asked. */
@@ -25,7 +27,7 @@ final class FirstContact {
    * the search for it may need any region.
    */
   static boolean underWay(Shard shard, int sequencerRegion) {
-    if (shard.ageMs() >= LASTS_MS) {
+    if (servedMs(shard) >= LASTS_MS) {
       return false;
     }
     var topology = shard.site().cluster().topology();
@@ -43,9 +45,14 @@ final class FirstContact {
         && cluster.topology().previousIncarnation(cluster.region()) == 0;
   }
 
+  /** A shard that fails over to a host which has long been serving begins no new wait. */
+  private static long servedMs(Shard shard) {
+    return shard.site().servingTime().elapsedMs();
+  }
+
   private static boolean foundDown(Shard shard, int region) {
     Cluster cluster = shard.site().cluster();
     return cluster.silenceMs(region, shard.number()) >= SILENT_MS
-        && (cluster.heardFrom(region) || shard.ageMs() >= UNTRIED_MS);
+        && (cluster.heardFrom(region) || servedMs(shard) >= UNTRIED_MS);
   }
 }

@@ -24,6 +24,7 @@ import dev.tern.core.shard.Budget;
 import dev.tern.core.shard.Chores;
 import dev.tern.core.shard.Outbox;
 import dev.tern.core.shard.Reads;
+import dev.tern.core.shard.ServingTime;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Shelf;
 import dev.tern.core.shard.Silence;
@@ -80,6 +81,7 @@ public final class Host implements Tenant {
             new Silence(loop),
             new Silence(loop),
             new RegionCheck(loop, directory),
+            new ServingTime(loop),
             stats,
             new Shelf(memory * 3 / 4),
             new Budget(memory / 4),

@@ -33,7 +33,6 @@ public final class Shard {
   private final Lane lane;
   private final int number;
   private final long epoch;
-  private final long beganAtMs;
   private final Consumer<Shard> onLost;
   private final Tenure tenure;
   private final ShardClock clock;
@@ -59,7 +58,7 @@ public final class Shard {
     this.lane = lane;
     this.number = number;
     this.epoch = epoch;
-    this.beganAtMs = site.loop().millis();
+    site.servingTime().shardTaken();
     this.onLost = onLost;
     this.tenure = new Tenure(site, this::touch);
     this.clock = new ShardClock(site.loop());
@@ -95,11 +94,6 @@ public final class Shard {
 
   public int number() {
     return number;
-  }
-
-  /** For how long this host has held the shard under this epoch. */
-  public long ageMs() {
-    return site.loop().millis() - beganAtMs;
   }
 
   public long epoch() {

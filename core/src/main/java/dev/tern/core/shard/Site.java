@@ -31,6 +31,7 @@ public record Site(
     Silence ofLookUps,
     Silence ofClaims,
     RegionCheck regionCheck,
+    ServingTime servingTime,
     Stats stats,
     Shelf resting,
     Budget keyFilters,
