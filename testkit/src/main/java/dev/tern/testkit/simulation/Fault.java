@@ -36,7 +36,9 @@ enum Fault {
   FLAP,
   JOIN,
   /** A region leaves, and is deleted once the topology says that it has left. */
-  LEAVE;
+  LEAVE,
+  /** A node hears nothing while its shards go to another node, which crashes, and come back. */
+  MISS_ASSIGNMENTS;
 
   boolean strikesOneNode() {
     return switch (this) {

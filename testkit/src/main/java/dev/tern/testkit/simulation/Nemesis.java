@@ -175,6 +175,7 @@ final class Nemesis {
       case FLAP -> flap(between(in(region), in(region).negate()), ms);
       case JOIN -> join();
       case LEAVE -> leave(region, other);
+      case MISS_ASSIGNMENTS -> missAssignments(node, pick(region.nodes()));
     }
   }
 
@@ -213,6 +214,23 @@ final class Nemesis {
     Predicate<SimProcess> lost =
         it -> it.role() == Role.NODE || (it.role() == Role.STORE && !keepsStore);
     cut(Kind.NODE, node.name(), ms, between(stranded, stranded.negate().and(lost)));
+  }
+
+  /** The node is heard again before it hears, and gets its store back last. */
+  private void missAssignments(SimNode node, SimNode successor) {
+    long muteMs = world.random().nextLong(800, 1200);
+    long deafMs = muteMs + world.random().nextLong(200, 600);
+    long noStoreMs = deafMs + world.random().nextLong(1000);
+    if (world.millis() + noStoreMs > stormEndsMs) {
+      return;
+    }
+    Predicate<SimProcess> isNode = it -> it.name().equals(node.name());
+    Predicate<SimProcess> isPeer = isNode.negate().and(it -> it.role() == Role.NODE);
+    cluster.links().loseBehindCuts();
+    cut(Kind.NODE, node.name(), muteMs, (from, to) -> isNode.test(from) && isPeer.test(to));
+    cut(Kind.NODE, node.name(), deafMs, (from, to) -> isPeer.test(from) && isNode.test(to));
+    cut(Kind.NODE, node.name(), noStoreMs, between(isNode, it -> it.role() == Role.STORE));
+    world.after(muteMs * World.MS, () -> takeDown(successor, noStoreMs - muteMs, SimNode::crash));
   }
 
   private void flap(Cut cut, long ms) {

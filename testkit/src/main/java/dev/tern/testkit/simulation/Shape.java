@@ -40,7 +40,7 @@ record Shape(
     }
     Set<Fault> faults = EnumSet.noneOf(Fault.class);
     double share = random.nextDouble(0.1, 0.7);
-    for (Fault fault : Fault.values()) {
+    for (Fault fault : EnumSet.complementOf(EnumSet.of(Fault.MISS_ASSIGNMENTS))) {
       if (random.nextDouble() < share) {
         faults.add(fault);
       }
@@ -60,14 +60,14 @@ record Shape(
                 rate(random),
                 rate(random),
                 rate(random));
-    return new Shape(
-        regions,
-        region("mumbai", random),
-        faults,
-        mishaps,
-        random.nextLong(3_000, 15_000),
-        200L << random.nextInt(4),
-        1);
+    RegionShape latecomer = region("mumbai", random);
+    long stormMs = random.nextLong(3_000, 15_000);
+    // It ends the holding of messages behind cuts, so few seeds have it. It takes no draw of its
+    // own, so that the other seeds, some of which tests name, run as they did without it.
+    if (stormMs % 8 == 0) {
+      faults.add(Fault.MISS_ASSIGNMENTS);
+    }
+    return new Shape(regions, latecomer, faults, mishaps, stormMs, 200L << random.nextInt(4), 1);
   }
 
   /** The same troubles, on so many one-loop nodes in five regions. */
