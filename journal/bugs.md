@@ -175,6 +175,8 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | store seed 12100682, on f3236513 | Two replicas were admitted to catch up from a third, whose log was then lost too. When the loss was accepted they took the lower mark of the guard's second verdict, but not its term. So the group went on in its old terms, and **an epoch was granted twice**. | A replica whose later verdict passes a loss reopens, and is admitted anew in the term after it. | `StoreRegressionTest` |
 | seed 10012608, the one failure in 100,000 on 7ae3d1bd | A host was isolated while a shard left it and came back. It saw the shard as still its own, could not reach the store, and on its peers' word answered from the old epoch: a confirmed view at version 84 after the region had given 94. | Peers do not vouch for the epochs of a host that missed assignments while it was away. Only the store does. | `TouchTest` for the rule; only that seed for the whole |
 | reading `Guard` | One old disk, one damaged disk and a lagging third **lost what the third lacked**, since two disks that looked sound were a majority. | Each replica notes what it knows to be committed, and the group [waits if no member has that](replica-guard.md#an-old-disk-beside-a-damaged-one). | `OldDisksTest` |
+| review | One old disk, a lagging second, and a third that had lost both copies of its identity **lost what the second lacked**, though the third had only set it aside. | The third [takes its replicas back](identity.md#the-design) once the neighbours have named their store. | `LostIdentityTest` |
+| review | Beside an old disk and a laggard, a damaged disk did not know what was **confirmed in its last second**, and that was lost. | Each batch of the log names an entry that is committed. | `OldDisksTest` |
 | reading `Admission` | Two disks that were both copies from before a group grew from two members to three **lost all that came since**, while the third was down. | Like a lone disk, they first ask every node onto which the group may have grown. | `OldDisksTest` |
 | the audit's `rejoin` scenario, on 7ae3d1bd, 1a1b2d35 and f3236513 | Just after a region joined again, on healthy links, its cold copies **showed the empty actor**, without what the earlier region had confirmed. They gave up on the sequencer after 900 ms, and first contact took longer. | A copy that never had a prefix [waits through first contact](sequencing.md#a-late-first-answer-is-not-an-outage), unless a link is found down. | `FirstContactTest` |
 | review | While a sequencer's store was away, a failover made the surviving hosts **refuse tentative calls for 10 s** to actors that the region had never seen, against promise 5. The wait for first contact began again with each epoch. | The wait is counted from the host's first shard (`ServingTime`). | `ColdFailoverTest` |
@@ -199,10 +201,8 @@ These were found by reading. Only the first has been reproduced.
 - **One old disk, one damaged disk and a lagging third** lose what the third lacked, since the guard takes two sound disks for a majority. It could wait
   instead, as the damaged disk knows how far its log went. Then one damaged disk after a power cut would sometimes need an operator. No seed deals this.
 - **Two disks that are both copies from before a group grew from two members to three,** with the third down, lose all that came since.
-- **One old disk, one damaged disk and a lagging third** can still lose what was confirmed in about the last second that the damaged disk ran, if the third lacks nothing
-  older, or more if that disk's [commit mark](replica-guard.md#an-old-disk-beside-a-damaged-one) is damaged too. A commit index in each batch of the log would narrow this to the last batch.
-- **One old disk, a lagging second, and a third that has lost both copies of its identity** lose what the second lacked, as they would if the third were empty.
-  The entries stay in its `unidentified.kept/`, which the status names, but the group goes on without them.
+- **One old disk, one damaged disk and a lagging third** can still lose what was confirmed after the damaged disk's last sound batch was written, which includes that batch.
+  If no batch of its log is left, that is about its last second, or more if its [commit mark](replica-guard.md#an-old-disk-beside-a-damaged-one) is damaged too.
 - A first attempt at a task, with no idempotency key, that a paused host holds across a region's whole loss and restore is not known for a repeat.
 - While two builds run, an old client or task that reads a record and passes it on zeroes a component that only the new build has.
 - A restore that is cut short, and repeated with a backup of another cluster alone, is not refused.

@@ -19,9 +19,12 @@ opens no replica, sends nothing to a store, and takes no shards.
 
 **A disk that loses both files** becomes a new, empty disk. At first its node exited, and the audit's `disks` scenario showed the price: after the next power cut, the
 region waited for that node. Now everything in the store's folder moves to `unidentified.kept/`, by steps that a restart finishes, and the status names that folder. The disk draws a
-new id even if a blank copy survives, so it is no founder, and the guard counts it as emptied. It tells whoever asks that it keeps data, and no store is founded while it does:
-otherwise a lone node that is started with `--init` would serve an empty store beside its real one. Sound replicas could instead be taken back once the neighbours have named
-the store, since their folders are marked with its id. That would save a transfer and keep what the disk knew, and is not built.
+new id even if a blank copy survives, so it is no founder. It tells whoever asks that it keeps data, and no store is founded while it does:
+otherwise a lone node that is started with `--init` would serve an empty store beside its real one.
+
+At first the replicas stayed there, and an old disk and a laggard went on without entries that only they held. Now the disk takes them back just before it takes the identity
+that its neighbours name, if a replica's folder is marked with that store's id. They then face the guard like any other disk, old or damaged. The move is the first one reversed,
+so a crash in it ends with everything set aside again. The replicas of another store stay aside, and so do those of a disk on which none had ever caught up, since none has a mark.
 
 **Founding** is one durable write, on the region's first founder, at an operator's command. Every founder and seed must just have shown a
 blank disk. The record has a random id, the fixed settings, and the ids of the founders' disks. The others learn of it by asking.

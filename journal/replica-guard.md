@@ -101,11 +101,12 @@ Two sound disks of three used to settle it. But an old copy looks sound, and if 
 | what the sound disks must reach | why not, or why |
 | --- | --- |
 | The end of the damaged log | A leader's log is often ahead of the others when the power fails. One damaged disk would then need an operator, and in a cluster of several regions a restore. |
-| A commit index in each batch of the log | It would be the freshest, but it changes every append, and is lost when the whole log is. We did not try it. |
-| **A commit mark in a file of its own** | Chosen. `CommitMark` is the last entry applied, fsynced about once a second and away from the path of a write. |
+| **A commit index in each batch of the log** | Added later. The first frame of a batch names the last entry applied, for 16 bytes and no further write. It is the freshest, but is lost when the whole log is. |
+| **A commit mark in a file of its own** | Chosen first, and kept for a log of which nothing is left. `CommitMark` is the last entry applied, fsynced about once a second and away from the path of a write. |
 
 The mark never asks for an operator needlessly: a committed entry that no member has is lost for certain, unless it can be salvaged or a newer disk is put back.
-What remains is the entries after the mark, about a second's worth, and a mark that is itself damaged.
+The guard hears the newer of the file and the batches that damage has set aside. What remains is the entries that the disk had not yet applied when it wrote its last sound batch.
+If no batch is left, it is about a second's worth, or more if the file is damaged too. We did not measure what the 16 bytes cost.
 
 ### Two disks from before a third member
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,25 +31,79 @@ final class LostIdentityTest {
 
   @ParameterizedTest
   @MethodSource("changes")
-  void theNodeCatchesUpAndKeepsEveryFileWhereverThePowerFails(int change) {
+  void aNodeThatIsToldOfNoStoreKeepsEveryFileWhereverThePowerFails(int change) {
     run(
         change,
         3,
         (cluster, operator) -> {
           StoreMachine victim = cluster.machines.getFirst();
+          cluster.machines.forEach(it -> it.halt(false));
           loseIdentity(victim);
           Map<String, byte[]> before = victim.disk.copy().files();
           victim.crashAtChange(change, true, 10);
           victim.start();
           cluster.world.runForMs(1_000);
+          victim.start();
+          cluster.world.runForMs(1_000);
+
+          assertKeeps(victim, before);
+          assertThat(kept(cluster, victim)).containsExactly(KEPT);
+          cluster.machines.forEach(StoreMachine::start);
+          operator.heal();
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("changes")
+  void anOldDiskAndALaggardCatchUpFromItsReplicasWhereverThePowerFails(int change) {
+    run(
+        change,
+        3,
+        (cluster, operator) -> {
+          StoreMachine victim = cluster.machines.getFirst();
+          StoreMachine old = cluster.machines.get(1);
+          cluster.world.runForMs(2_000);
+          SimDisk copy = old.disk.copy();
+          cluster.machines.getLast().halt(false);
+          cluster.world.runForMs(4_000);
+          old.halt(false);
+          old.disk = copy;
+          loseIdentity(victim);
+          victim.start();
+          cluster.world.runForMs(500);
+          victim.crashAtChange(change, change % 3 != 0, 10);
+          cluster.machines.forEach(StoreMachine::start);
+          cluster.world.runForMs(5_000);
           operator.heal();
 
-          Map<String, byte[]> after = victim.disk.files();
-          before.forEach(
-              (path, bytes) ->
-                  assertThat(after.get(path.replace("/store", KEPT + "/0")))
-                      .as(path)
-                      .isEqualTo(bytes));
+          cluster.world.runForMs(2_000);
+          assertThat(kept(cluster, victim)).isEmpty();
+        });
+  }
+
+  @Test
+  void replicasOfAnotherStoreStayAside() {
+    List<SimDisk> strangers = new ArrayList<>();
+    run(
+        1,
+        3,
+        (cluster, _) -> {
+          cluster.world.runForMs(2_000);
+          strangers.add(cluster.machines.getFirst().disk.copy());
+        });
+    run(
+        2,
+        3,
+        (cluster, operator) -> {
+          StoreMachine victim = cluster.machines.getFirst();
+          victim.halt(false);
+          victim.disk = strangers.getFirst();
+          loseIdentity(victim);
+          Map<String, byte[]> before = victim.disk.copy().files();
+          victim.start();
+          operator.heal();
+
+          assertKeeps(victim, before);
           assertThat(kept(cluster, victim)).containsExactly(KEPT);
         });
   }
@@ -133,6 +188,13 @@ final class LostIdentityTest {
           cluster.world.runForMs(100);
           assertThat(founds).containsExactly(false);
         });
+  }
+
+  private static void assertKeeps(StoreMachine machine, Map<String, byte[]> before) {
+    Map<String, byte[]> after = machine.disk.files();
+    before.forEach(
+        (path, bytes) ->
+            assertThat(after.get(path.replace("/store", KEPT + "/0"))).as(path).isEqualTo(bytes));
   }
 
   private static void loseIdentity(StoreMachine machine) {

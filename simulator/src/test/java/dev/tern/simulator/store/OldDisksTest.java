@@ -9,6 +9,10 @@ import dev.tern.store.raft.wire.GroupView;
 import dev.tern.testkit.simulation.Report;
 import dev.tern.testkit.world.Mishaps;
 import dev.tern.testkit.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -54,6 +58,54 @@ final class OldDisksTest {
             cluster.history.accept(
                 new StoreHistory.AcceptedLoss(sinceNanos, cutNanos, cluster.world.nanos()));
             episodes.operator.heal(episodes.operator::acceptLoss);
+          }
+        });
+  }
+
+  /** A flipped bit at the start of each segment leaves the batches after it to speak. */
+  @Test
+  void aDamagedLogKnowsWhatWasConfirmedSinceItsCommitMarkWasWritten() {
+    play(
+        (cluster, episodes) -> {
+          List<StoreMachine> order =
+              cluster.machines.stream()
+                  .sorted(
+                      Comparator.comparing(
+                          it -> it.health().get(GROUP).phase() != Health.Phase.LEADING))
+                  .toList();
+          StoreMachine damaged = order.get(0);
+          StoreMachine old = order.get(1);
+          StoreMachine laggard = order.get(2);
+          laggard.halt(true);
+          SimDisk copy = old.disk.copy();
+          long end = damaged.logEnd(GROUP);
+          String markFile = "/store/" + GROUP + "/committed";
+          byte[] mark = damaged.disk.copy().files().get(markFile);
+          assertThat(cluster.world.runUntil(() -> damaged.logEnd(GROUP) > end + 20, 30_000))
+              .isTrue();
+          order.forEach(machine -> machine.halt(true));
+          SimDisk newer = old.disk;
+          old.disk = copy;
+          // As if all of that had taken less than a second.
+          try {
+            Files.write(
+                damaged.disk.mount().resolve(markFile.substring(1)),
+                mark == null ? new byte[0] : mark);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          damaged.disk.files().keySet().stream()
+              .filter(path -> path.contains(GROUP) && path.endsWith(".log"))
+              .forEach(path -> damaged.disk.flip(path, 0));
+          order.forEach(StoreMachine::start);
+
+          // A salvage gets past the damage only if the others hold each entry that was hit.
+          if (!episodes.operator.heals(20_000, () -> {})) {
+            assertThat(old.health().get(GROUP).detail()).contains("some disk is an old copy");
+            old.halt(false);
+            old.disk = newer;
+            old.start();
+            episodes.operator.heal();
           }
         });
   }

@@ -115,8 +115,7 @@ class FoundingIT {
   }
 
   @Test
-  void aDamagedCopyOfTheIdentityIsMendedAndTwoMakeAnEmptyDiskThatKeepsItsReplicas()
-      throws IOException {
+  void aDamagedCopyOfTheIdentityIsMendedAndAfterTwoTheReplicasAreTakenBack() throws IOException {
     StoreIdentity store = foundAll();
     Node node = nodes.getFirst();
     for (String copy : List.of("identity", "identity.copy")) {
@@ -127,6 +126,7 @@ class FoundingIT {
     }
 
     rig.stop(node);
+    Path witness = Files.createFile(rig.folder(node).resolve("shards-0/witness"));
     Files.delete(rig.folder(node).resolve("identity"));
     Files.write(rig.folder(node).resolve("identity.copy"), new byte[3]);
 
@@ -134,11 +134,8 @@ class FoundingIT {
     rig.awaitReady();
 
     assertThat(rig.store(node).identity().store()).isEqualTo(store);
-    Path kept = rig.folder(node).resolve("unidentified.kept");
-    assertThat(kept.resolve("0/shards-0")).isNotEmptyDirectory();
-    rig.eventually(
-        "the status to name it",
-        () -> rig.store(node).disk().kept().equals(List.of(kept.toString())));
+    assertThat(witness).exists();
+    assertThat(rig.folder(node).resolve("unidentified.kept")).isEmptyDirectory();
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,11 @@ final class Damage {
 
   List<Path> remains() throws IOException {
     return Folders.list(folder);
+  }
+
+  /** The folders in which segments of the log may have been set aside. */
+  List<Path> logs() throws IOException {
+    return remains().stream().flatMap(it -> Stream.of(it, it.resolve(Disk.LOG_FOLDER))).toList();
   }
 
   /** Whether a part of the replica was set aside when its log had ended at this position. */

@@ -29,9 +29,10 @@ final class Disk {
     OUTGROWN
   }
 
+  static final String LOG_FOLDER = "log";
+
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
   private static final String SNAPSHOTS = "snapshots";
-  private static final String LOG_FOLDER = "log";
   private static final int MAX_SEGMENT_BYTES = 8 << 20;
 
   final Path snapshots;
@@ -57,7 +58,6 @@ final class Disk {
     machineFolder = folder.resolve("machine");
     ballot = new Ballot(folder, background, onFailure);
     damage = new Damage(folder);
-    commitMark = new CommitMark(folder);
     repair = new SnapshotRepair(folder, wire.counters());
     if (doubt == Doubt.OUTGROWN || !readSnapshot(opener, doubt == Doubt.MACHINE)) {
       setEverythingAside();
@@ -65,6 +65,7 @@ final class Disk {
     Folders.create(snapshots);
     log = openLog(snapshotPosition(), onFailure);
     try {
+      commitMark = new CommitMark(folder);
       machine = openMachine(opener, doubt != Doubt.NONE);
     } catch (IOException | RuntimeException e) {
       log.close();
@@ -235,10 +236,8 @@ final class Disk {
    */
   byte[] salvage(Position after) throws IOException {
     byte[] found = Salvage.after(after, logFolder);
-    for (Path remains : damage.remains()) {
-      for (Path copy : List.of(remains, remains.resolve(logFolder.getFileName()))) {
-        found = found.length > 0 ? found : Salvage.after(after, copy);
-      }
+    for (Path copy : damage.logs()) {
+      found = found.length > 0 ? found : Salvage.after(after, copy);
     }
     return found;
   }

@@ -331,6 +331,7 @@ public final class IdentityAgent {
     DiskIdentity next = new DiskIdentity(disk.id(), store);
     inBackground(
         () -> {
+          new UnidentifiedReplicas(folder).takeBack(store);
           file.write(next);
           return () -> {
             LOG.info("This node's disk now belongs to {}", store);

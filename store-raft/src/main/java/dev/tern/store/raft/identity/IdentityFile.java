@@ -44,7 +44,7 @@ final class IdentityFile {
     if (used) {
       requireAccess();
       LOG.warn(
-          "Setting aside replicas that no sound file 'identity' names. They are kept in {}, and this node starts as an empty disk, which catches up before it votes. Check the disk",
+          "Setting aside replicas that no sound file 'identity' names. They are kept in {}, and taken back if they are of the store that the neighbours name. Check the disk",
           replicas.setAside());
     }
     // A blank copy may have outlived the other. Its id may be a founder's, which would found again.

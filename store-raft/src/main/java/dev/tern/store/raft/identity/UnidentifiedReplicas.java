@@ -2,16 +2,23 @@ package dev.tern.store.raft.identity;
 
 import dev.tern.store.raft.group.KeptData;
 import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.wire.GroupView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * What a disk holds once nothing on it says whose it is. It may be of any store, so it cannot be
- * used, and it may be a last copy, so it is kept until an operator deletes it. Every method blocks.
+ * What a disk holds once nothing on it says whose it is. It may be of any store, and it may be a
+ * last copy. So it is set aside until the neighbours have named the store, and taken back if its
+ * marks name the same. Otherwise only an operator deletes it. Every method blocks.
  */
 final class UnidentifiedReplicas {
+  private static final Logger LOG = LoggerFactory.getLogger(UnidentifiedReplicas.class);
+
   private final Path store;
   private final Path kept;
 
@@ -33,7 +40,8 @@ final class UnidentifiedReplicas {
   Path setAside() throws IOException {
     Folders.create(partial);
     for (Path path : inUse()) {
-      Files.move(path, partial.resolve(path.getFileName()));
+      // A crash in takeBack leaves a blank identity here, and the damaged one there.
+      Files.move(path, partial.resolve(path.getFileName()), StandardCopyOption.ATOMIC_MOVE);
       Folders.sync(partial);
       Folders.sync(store);
     }
@@ -44,6 +52,46 @@ final class UnidentifiedReplicas {
     Path whole = Files.move(partial, kept.resolve(Integer.toString(number)));
     Folders.sync(kept);
     return whole;
+  }
+
+  /**
+   * Durably puts back the newest replicas that are known to be of this store, if there are any. It
+   * must come before the disk takes that identity: a restart then sets them all aside again.
+   */
+  void takeBack(StoreIdentity identity) throws IOException {
+    for (Path whole : foldersIn(kept).reversed()) {
+      if (!Files.exists(partial) && belongsTo(identity, whole)) {
+        LOG.info("Taking back the replicas in {}, which belong to {}", whole, identity);
+        Files.move(whole, partial);
+      }
+    }
+    if (!Files.exists(partial)) {
+      return;
+    }
+    Folders.sync(kept);
+    for (Path replica : foldersIn(partial)) {
+      Files.move(replica, store.resolve(replica.getFileName()));
+      Folders.sync(store);
+      Folders.sync(partial);
+    }
+    // The files that are left are the damaged identity, and hints that the node will learn again.
+    Folders.delete(partial);
+    Folders.sync(kept);
+  }
+
+  /**
+   * A disk is of one store, so one mark speaks for the replicas that had none yet. The directory's
+   * mark names only the cluster, and so speaks for no other.
+   */
+  private static boolean belongsTo(StoreIdentity identity, Path whole) throws IOException {
+    List<Path> replicas = foldersIn(whole);
+    Path directory = whole.resolve(GroupView.nameOf(GroupView.DIRECTORY));
+    long id = replicas.equals(List.of(directory)) ? identity.cluster().id() : identity.id();
+    return replicas.stream().anyMatch(it -> Files.exists(it.resolve(ReplicaMark.nameFor(id))));
+  }
+
+  private static List<Path> foldersIn(Path folder) throws IOException {
+    return Folders.list(folder).stream().filter(Files::isDirectory).toList();
   }
 
   private List<Path> inUse() throws IOException {

@@ -7,6 +7,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.store.raft.group.KeptData;
 import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.identity.ReplicaMark;
 import dev.tern.store.raft.table.WholeFolders;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.Plan;
@@ -22,7 +23,6 @@ import org.slf4j.LoggerFactory;
 /** A node's store on disk: a folder for each replica, and the last known place of every group. */
 final class StoreFolder {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
-  private static final String IDENTITY_MARK = "group@";
 
   private final Path root;
   private final Path layout;
@@ -48,14 +48,14 @@ final class StoreFolder {
   /** Notes that the group exists, and which founding its replica here belongs to. */
   void markFounded(int group, long identity) throws IOException {
     touch(foundedMark(group));
-    touch(of(group).resolve(identityMark(identity)));
+    touch(of(group).resolve(ReplicaMark.nameFor(identity)));
   }
 
   /** Whether the replica's folder was brought here from another store or cluster. */
   boolean isForeign(int group, long identity) throws IOException {
     return Folders.list(of(group)).stream()
         .map(path -> path.getFileName().toString())
-        .anyMatch(name -> name.startsWith(IDENTITY_MARK) && !name.equals(identityMark(identity)));
+        .anyMatch(name -> ReplicaMark.isForeign(name, identity));
   }
 
   /** Deletes a replica that its group, now in a term, has replaced. */
@@ -94,10 +94,6 @@ final class StoreFolder {
 
   private Path foundedMark(int group) {
     return root.resolve(GroupView.nameOf(group) + ".founded");
-  }
-
-  private static String identityMark(long identity) {
-    return IDENTITY_MARK + "%016x".formatted(identity);
   }
 
   private static void touch(Path mark) throws IOException {

@@ -15,28 +15,37 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One entry on disk: checksum (4 bytes), body length (4), index (8), term (8), flags (1), body. The
+ * One entry on disk: checksum (4 bytes), body length (4), index (8), term (8), flags (1), body. In
+ * the first frame of a batch, a committed index (8) and its term (8) come before the body. The
  * checksum is a CRC32C of all that follows it, mixed with the segment's salt, so what a recycled
  * file held in its former life never passes.
  *
  * @param opensBatch whether everything before this frame was fsynced before it was written
+ * @param committed an entry that was known to be committed when the batch was written, or {@code
+ *     NONE}; only a frame that opens a batch stores it
  */
-record Frame(Position position, boolean holdsRoster, boolean opensBatch, ByteBuffer body) {
+record Frame(
+    Position position,
+    boolean holdsRoster,
+    boolean opensBatch,
+    Position committed,
+    ByteBuffer body) {
   static final int HEADER_BYTES = 25;
+  static final int BATCH_HEADER_BYTES = HEADER_BYTES + 2 * Long.BYTES;
   private static final int HOLDS_ROSTER = 1;
   private static final int OPENS_BATCH = 2;
 
-  static Frame of(LogEntry entry, boolean opensBatch) {
+  static Frame of(LogEntry entry, boolean opensBatch, Position committed) {
     Position position = new Position(entry.getId().getTerm(), entry.getId().getIndex());
     if (entry.getType() != EntryType.ENTRY_TYPE_CONFIGURATION) {
-      return new Frame(position, false, opensBatch, entry.getData());
+      return new Frame(position, false, opensBatch, committed, entry.getData());
     }
     Output out = new Output();
     new Roster(
             Names.addresses(entry.getPeers()),
             Names.addresses(Objects.requireNonNullElse(entry.getOldPeers(), List.of())))
         .write(out);
-    return new Frame(position, true, opensBatch, ByteBuffer.wrap(out.toBytes()));
+    return new Frame(position, true, opensBatch, committed, ByteBuffer.wrap(out.toBytes()));
   }
 
   /** The sound frame at an offset whose index is within the bounds, if there is one. */
@@ -49,34 +58,44 @@ record Frame(Position position, boolean holdsRoster, boolean opensBatch, ByteBuf
     if (index < minIndex || index > maxIndex) {
       return null;
     }
-    if (length < 0 || length > bytes.limit() - at - HEADER_BYTES) {
+    int flags = bytes.get(at + 24);
+    boolean opensBatch = (flags & OPENS_BATCH) != 0;
+    int headerBytes = headerBytes(opensBatch);
+    if (length < 0 || length > bytes.limit() - at - headerBytes) {
       return null;
     }
     CRC32C crc = new CRC32C();
-    crc.update(bytes.slice(at + 4, HEADER_BYTES - 4 + length));
+    crc.update(bytes.slice(at + 4, headerBytes - 4 + length));
     if (((int) crc.getValue() ^ salt) != bytes.getInt(at)) {
       return null;
     }
-    int flags = bytes.get(at + 24);
     return new Frame(
         new Position(bytes.getLong(at + 16), index),
         (flags & HOLDS_ROSTER) != 0,
-        (flags & OPENS_BATCH) != 0,
-        bytes.slice(at + HEADER_BYTES, length));
+        opensBatch,
+        opensBatch ? new Position(bytes.getLong(at + 33), bytes.getLong(at + 25)) : Position.NONE,
+        bytes.slice(at + headerBytes, length));
+  }
+
+  private static int headerBytes(boolean opensBatch) {
+    return opensBatch ? BATCH_HEADER_BYTES : HEADER_BYTES;
   }
 
   ByteBuffer header(int salt) {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    ByteBuffer header = ByteBuffer.allocate(headerBytes(opensBatch));
     header.putInt(0).putInt(body.remaining()).putLong(position.index()).putLong(position.term());
     header.put((byte) ((holdsRoster ? HOLDS_ROSTER : 0) | (opensBatch ? OPENS_BATCH : 0)));
+    if (opensBatch) {
+      header.putLong(committed.index()).putLong(committed.term());
+    }
     CRC32C crc = new CRC32C();
-    crc.update(header.slice(4, HEADER_BYTES - 4));
+    crc.update(header.slice(4, header.capacity() - 4));
     crc.update(body.duplicate());
     return header.putInt(0, (int) crc.getValue() ^ salt).flip();
   }
 
   int size() {
-    return HEADER_BYTES + body.remaining();
+    return headerBytes(opensBatch) + body.remaining();
   }
 
   Roster roster() {

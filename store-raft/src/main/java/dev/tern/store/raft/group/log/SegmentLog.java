@@ -115,6 +115,19 @@ public final class SegmentLog implements LogStorage, Closeable {
     return furthest;
   }
 
+  /** The newest entry that a sound batch in a folder's segments knew to be committed. */
+  public static Position committed(Path folder) throws IOException {
+    Position committed = Position.NONE;
+    for (Path path : Folders.list(folder)) {
+      if (Segment.isSegment(path)) {
+        for (Frame frame : Segment.soundFrames(path)) {
+          committed = committed.max(frame.committed());
+        }
+      }
+    }
+    return committed;
+  }
+
   /** The last fsynced entry, or {@code NONE}. */
   public Position last() {
     return last;
@@ -286,7 +299,7 @@ public final class SegmentLog implements LogStorage, Closeable {
       Check.that(
           entry.getId().getIndex() == nextIndex + frames.size(), "an append would leave a gap");
       Check.that(entry.getId().getTerm() >= last.term(), "the terms in a log fall");
-      frames.add(Frame.of(entry, frames.isEmpty()));
+      frames.add(Frame.of(entry, frames.isEmpty(), applied));
     }
     syncStartNanos = background.nanos();
     syncing = true;

@@ -21,8 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SegmentLogTest {
-  private static final int BODY_BYTES = 75;
-  private static final int FRAME_BYTES = Frame.HEADER_BYTES + BODY_BYTES;
+  private static final int BODY_BYTES = 59;
+  private static final int FRAME_BYTES = Frame.BATCH_HEADER_BYTES + BODY_BYTES;
 
   @TempDir Path root;
   private final List<Position> losses = new ArrayList<>();
