@@ -198,9 +198,6 @@ These were found by reading. Only the first has been reproduced.
   never saw. It casts doubt only if it learns of the gap while it is out of touch or just back. A host that made itself coordinator meanwhile counts
   its followers' heartbeats as being in touch, and so does half of an even split. Views are then stale, and nothing confirmed is lost.
   The mend is for an assignment to say, for each shard, since which number its owner has held it, and for a host to reopen a shard whose epoch is older.
-- **One old disk, one damaged disk and a lagging third** lose what the third lacked, since the guard takes two sound disks for a majority. It could wait
-  instead, as the damaged disk knows how far its log went. Then one damaged disk after a power cut would sometimes need an operator. No seed deals this.
-- **Two disks that are both copies from before a group grew from two members to three,** with the third down, lose all that came since.
 - **One old disk, one damaged disk and a lagging third** can still lose what was confirmed after the damaged disk's last sound batch was written, which includes that batch.
   If no batch of its log is left, that is about its last second, or more if its [commit mark](replica-guard.md#an-old-disk-beside-a-damaged-one) is damaged too.
 - A first attempt at a task, with no idempotency key, that a paused host holds across a region's whole loss and restore is not known for a repeat.
