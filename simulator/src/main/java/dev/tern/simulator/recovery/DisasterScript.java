@@ -66,6 +66,7 @@ final class DisasterScript {
 
   private final List<String> undeclared = new ArrayList<>();
   private final List<SimCommandRun<?>> restores = new ArrayList<>();
+  private final Set<String> askedToLeave = new HashSet<>();
   private int commands;
   private int interferencesLeft;
   private boolean heirLeavesEarly;
@@ -215,7 +216,7 @@ final class DisasterScript {
   private void recover() {
     heirLeavesEarly = world.chance(0.3);
     interferencesLeft = world.random().nextInt(heirLeavesEarly ? 2 : 4);
-    Object last = "";
+    SimCommandRun<?> last = null;
     for (int repeats = 0; !undeclared.isEmpty() || lossIsOpen(); repeats++) {
       if (repeats > MOST_REPEATS) {
         throw new Violation("Progress", "repeating the command did not help: " + last);
@@ -227,6 +228,10 @@ final class DisasterScript {
         awaitActive(1);
       }
       last = undeclared.isEmpty() ? restore() : declare();
+      if (heirBeganToLeave(last)) {
+        world.count("recovery: an heir that has just begun to leave is refused");
+        repeats--;
+      }
       repeats = calm && interferencesLeft == interferencesBefore ? repeats : -1;
     }
     for (TrackedActor actor : workload.actors()) {
@@ -242,6 +247,22 @@ final class DisasterScript {
         }
       }
     }
+  }
+
+  /**
+   * Whether a leave that this script asked for took effect between the choice of an heir and the
+   * command's first look. Only an active region is chosen, so each leave can do that once.
+   */
+  private boolean heirBeganToLeave(SimCommandRun<?> command) {
+    for (SimRegion region : current().survivors()) {
+      if (command.refusedHeir(region.name())) {
+        if (!askedToLeave.contains(region.name())) {
+          throw new Violation("Progress", "nobody asked the heir to leave: " + command);
+        }
+        return region.is(Standing.LEAVING) || region.is(Standing.LEFT);
+      }
+    }
+    return false;
   }
 
   private SimCommandRun<Topology> declare() {
@@ -336,6 +357,7 @@ final class DisasterScript {
     List<SimRegion> heirs =
         current().survivors(Standing.ACTIVE).stream().filter(it -> it != region).toList();
     if (!heirs.isEmpty()) {
+      askedToLeave.add(region.name());
       current().leave(region, pick(heirs));
     }
   }

@@ -63,8 +63,17 @@ final class SimCommandRun<T> {
 
   /** Whether it refused to go on with a backup. */
   boolean refused(BackupFolder backup) {
+    return failedWith(backup.path() + " ");
+  }
+
+  /** Whether it refused this region as an heir, because it is leaving. */
+  boolean refusedHeir(String region) {
+    return failedWith(region + " is leaving.");
+  }
+
+  private boolean failedWith(String opening) {
     return outcome.isCompletedExceptionally()
-        && String.valueOf(outcome.exceptionNow().getMessage()).startsWith(backup.path() + " ");
+        && String.valueOf(outcome.exceptionNow().getMessage()).startsWith(opening);
   }
 
   @Override
