@@ -186,6 +186,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the audit's `disks` scenario | A node whose two identity files were both damaged exited, and its region waited for it after the next restart. | It [sets its replicas aside](identity.md#the-design) and starts as an empty disk, and no store is founded over them. | `LostIdentityTest`, `FoundingIT` |
 | reading the status | It advised accepting a loss while a salvage was making progress, and when no copy was left to go on from. | It says to wait until the best log has stopped growing, and to restore a backup if there is none. | `StoreRegressionTest`, `GuardTest` |
 | recovery seed 14076795, on ae463ec8 | Not Tern but the scenario. It asked a region to leave, named it as heir 200 ms later while it was still active, and counted the restore's correct refusal as a failure that nothing had caused. Two backups had just been refused, also correctly, so the repeats ran out. | That refusal is not counted if the scenario asked for the leave and the directory shows it. If nobody asked, it now fails the seed at once. The limit on repeats and what each seed deals are unchanged. | the seed |
+| seed 14002497, on ae463ec8 | The simulator was wrong, and blamed a healthy node for not answering a read that never reached it. Once told to lose what cuts stop, a connection that still held older messages also lost those sent just after the cut had healed. | A message sent over a healed link queues behind those that are held. | `InternetTest` |
 
 ## Known, and not fixed
 

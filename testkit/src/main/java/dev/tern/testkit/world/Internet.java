@@ -278,10 +278,12 @@ public final class Internet {
       from.messagesSent++;
       from.bytesSent += packet.bytes.length;
       from.sentTo.add(to.address);
-      if (held.isEmpty() && links.passes(from.process, to.process)) {
+      // Only a cut loses a message. Once it has healed, new ones queue behind those still held.
+      boolean passes = links.passes(from.process, to.process);
+      if (held.isEmpty() && passes) {
         transmit(packet);
       } else if (connection.holdsBehindCuts
-          && links.mayHoldBehindCuts()
+          && (passes || links.mayHoldBehindCuts())
           && held.size() < MAX_HELD_MESSAGES) {
         held.add(packet);
         if (held.size() == 1) {
