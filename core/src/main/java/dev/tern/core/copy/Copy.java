@@ -1,7 +1,6 @@
 package dev.tern.core.copy;
 
 import dev.tern.api.spi.ActorType;
-import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
@@ -22,7 +21,6 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.sight.Dossier;
 import dev.tern.core.state.Image;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,13 +103,18 @@ public final class Copy extends Activation {
   }
 
   /** Answers for a named update of which the region that issued the receipt left no trace. */
-  public void inquireInherited(
-      Attempt attempt, UpdateReceipt receipt, Supplier<@Nullable Answer> untraced) {
-    inquiries().answerNamed(attempt, receipt, untraced);
+  public void inquireInherited(Attempt attempt, UpdateReceipt receipt, long untilS) {
+    inquiries().answerNamed(attempt, receipt, untilS);
+  }
+
+  /** Starts to follow the sequencer, if the copy does not already. */
+  void follow() {
+    usedAtS = shard.clockS();
+    subscription.begin(prefix.version());
   }
 
   private Inquiries inquiries() {
-    return new Inquiries(shard, receipts, numbered, deliveries, saves, teller::stillQueued);
+    return new Inquiries(shard, receipts, numbered, deliveries, saves, teller);
   }
 
   /** Takes a hint of where the sequencer is. */

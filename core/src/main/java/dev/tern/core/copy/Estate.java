@@ -22,9 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,21 +44,27 @@ public final class Estate {
   /** Well short of a term, so that no sweep can have begun on what came with the clock. */
   private static final long WHOLE_S = Outcomes.KEPT_S - 180;
 
-  private static final Answer HELD_ELSEWHERE_TOO =
-      new Answer.Invalid(
-          Answer.Flaw.NOT_FOUND,
-          "this region has no trace of the update, and a region that has joined again may take its idempotency key; repeat the call with that key where you last sent it");
-
-  private static final Answer UNSURE_OF_NAMESAKE =
-      new Answer.Refused(
-          Answer.Cause.REGION_UNREACHABLE,
-          "the region that issued this receipt has left, and it or an heir may have joined again; try again");
-
   private Estate() {}
 
   /** Whether an outcome of an update accepted then, had there been one, would still be kept. */
   static boolean recent(long issuedAtS, long nowS) {
     return nowS - issuedAtS < RECENT_S;
+  }
+
+  /** When, on the shard's clock, one of its own receipts stops being {@link #recent}. */
+  static long recentUntilS(Shard shard, long issuedAtS) {
+    return shard.clockS() + RECENT_S - (judgingTimeS(shard) - issuedAtS);
+  }
+
+  /** Whether only the sequencer can decide this region's idempotency keys. */
+  static boolean sharesKeys(Shard shard) {
+    Cluster cluster = shard.site().cluster();
+    return cluster.topology().sharesKeys(cluster.region());
+  }
+
+  /** What a receipt says of a key's outcome. A caller would go on asking about a doubt. */
+  static Answer forReceipt(Memory outcome) {
+    return outcome.answer() instanceof Answer.InDoubt ? FORGOTTEN : outcome.answer();
   }
 
   /** What became of a numbered update that is not queued, or null if no epoch journaled it. */
@@ -157,15 +161,12 @@ public final class Estate {
   /**
    * Answers for a receipt that a region now gone issued. Its journals were empty when it left.
    *
-   * @param untraced is given a named update that left no trace there. Its key is this region's now,
-   *     so the copy here is asked. If that has no trace either, the supplier gives the answer, or
-   *     null if the update is to be rejected as lost.
+   * @param untraced is told of a named update that left no trace there. Its key is this region's
+   *     now, so the copy here is asked. It is given the time, on the shard's clock, before which a
+   *     sequencer that has no trace either proves the update lost.
    */
   public static void inquire(
-      Shard shard,
-      Attempt attempt,
-      UpdateReceipt receipt,
-      Consumer<Supplier<@Nullable Answer>> untraced) {
+      Shard shard, Attempt attempt, UpdateReceipt receipt, LongConsumer untraced) {
     shard.site().stats().add(Stats.Event.RECEIPT_INHERITED);
     Cluster cluster = shard.site().cluster();
     ActorId actor = receipt.actor();
@@ -230,7 +231,7 @@ public final class Estate {
       Attempt attempt,
       UpdateReceipt receipt,
       List<@Nullable Memory> found,
-      Consumer<Supplier<@Nullable Answer>> untraced) {
+      LongConsumer untraced) {
     Cluster cluster = shard.site().cluster();
     Topology topology = cluster.topology();
     // A backup may have caught an estate half bequeathed.
@@ -244,46 +245,11 @@ public final class Estate {
     if (!receipt.id().named()) {
       attempt.answerAfterCommit(numberedOutcome(receipt, found, leftAtS));
     } else if (found.getFirst() instanceof Memory own) {
-      attempt.answerAfterCommit(own.answer());
+      attempt.answerAfterCommit(forReceipt(own));
     } else {
       boolean wouldBeKept = leftAtS != null && recent(receipt.issuedAtS(), leftAtS);
-      passOnUntraced(shard, attempt, receipt.region(), wouldBeKept, untraced);
-    }
-  }
-
-  /**
-   * The bearer of the issuer's name may call a key lost, for it owes that name's clients a verdict.
-   * An heir may only while no other region could take the repeat. Its own topology cannot tell it
-   * that this is still so, and a namesake does not wait for it for ever.
-   */
-  private static void passOnUntraced(
-      Shard shard,
-      Attempt attempt,
-      int issuer,
-      boolean wouldBeKept,
-      Consumer<Supplier<@Nullable Answer>> untraced) {
-    Cluster cluster = shard.site().cluster();
-    Predicate<Topology> decidesHere =
-        it ->
-            it.keyHolders(issuer).stream()
-                .allMatch(id -> id == cluster.region() || it.is(id, Topology.Standing.LEFT));
-    // A namesake may fetch the keys while the copy is being loaded.
-    Runnable pass =
-        () ->
-            untraced.accept(() -> decidesHere.test(cluster.topology()) ? null : HELD_ELSEWHERE_TOO);
-    if (!wouldBeKept) {
-      untraced.accept(() -> FORGOTTEN);
-    } else if (cluster.topology().latestIncarnation(issuer) == cluster.region()) {
-      untraced.accept(() -> null);
-    } else if (!decidesHere.test(cluster.topology())) {
-      untraced.accept(() -> HELD_ELSEWHERE_TOO);
-    } else {
-      shard
-          .site()
-          .regionCheck()
-          .verify(
-              decidesHere,
-              sure -> shard.run(sure ? pass : () -> attempt.answer(UNSURE_OF_NAMESAKE)));
+      untraced.accept(
+          wouldBeKept ? Objects.requireNonNull(found.getLast()).keptAtS() + RECENT_S : 0);
     }
   }
 

@@ -4,18 +4,13 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.VerdictRun;
-import dev.tern.core.cluster.Cluster;
 import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers for a copy's receipts. A verdict is given only once it is saved, so a receipt that has
  * said one never says anything else.
- *
- * @param stillQueued the answer for a numbered update that is in the journal
  */
 record Inquiries(
     Shard shard,
@@ -23,35 +18,40 @@ record Inquiries(
     Bookkeeper numbered,
     Deliveries deliveries,
     Saves saves,
-    Supplier<Answer.Tentative> stillQueued) {
+    Teller teller) {
 
   void answer(Attempt attempt, UpdateReceipt receipt) {
     if (receipt.id().named()) {
-      answerNamed(
-          attempt,
-          receipt,
-          () ->
-              Estate.recent(receipt.issuedAtS(), Estate.judgingTimeS(shard))
-                  ? null
-                  : Estate.FORGOTTEN);
+      answerNamed(attempt, receipt, Estate.recentUntilS(shard, receipt.issuedAtS()));
     } else {
       numbered.lookUp(
           receipt.id(), archived -> tell(attempt, receipt, standing(receipt, archived)));
     }
   }
 
-  /**
-   * {@code untraced} gives the answer if there is no record, or null if the update is then lost.
-   */
-  void answerNamed(Attempt attempt, UpdateReceipt receipt, Supplier<@Nullable Answer> untraced) {
+  /** Before {@code untilS}, on the shard's clock, no record means that the update was lost. */
+  void answerNamed(Attempt attempt, UpdateReceipt receipt, long untilS) {
     receipts.recall(
         receipt.id(),
-        memory -> tell(attempt, receipt, memory != null ? memory.answer() : untraced.get()));
+        memory ->
+            tell(
+                attempt,
+                receipt,
+                memory != null ? Estate.forReceipt(memory) : untraced(receipt, untilS)));
+  }
+
+  private @Nullable Answer untraced(UpdateReceipt receipt, long untilS) {
+    if (shard.clockS() >= untilS) {
+      return Estate.FORGOTTEN;
+    }
+    return Estate.sharesKeys(shard) && !shard.sealed()
+        ? teller.withdraw(receipt.id(), receipt.method(), untilS)
+        : null;
   }
 
   private @Nullable Answer standing(UpdateReceipt receipt, @Nullable Runs archived) {
     return numbered.isQueued(receipt.id())
-        ? stillQueued.get()
+        ? teller.stillQueued()
         : numbered.outcomeOf(receipt, archived);
   }
 
@@ -61,6 +61,8 @@ record Inquiries(
     if (standing instanceof Answer.Tentative) {
       deliveries.watch(call, attempt.from());
       attempt.answer(standing, receipt.issuedAtS());
+    } else if (standing instanceof Answer.Refused) {
+      attempt.answer(standing);
     } else if (standing != null && call.named()) {
       attempt.answerAfterCommit(standing);
     } else if (standing != null) {
@@ -76,16 +78,6 @@ record Inquiries(
       attempt.answer(Bookkeeper.TOO_MANY_CLIENTS);
     } else {
       receipts.lose(call, receipt.method());
-      // In each estate too, from which a later incarnation of that region will take its keys.
-      Cluster cluster = shard.site().cluster();
-      for (int holder : cluster.topology().keyHolders(receipt.region())) {
-        boolean inherited =
-            holder == receipt.region() || cluster.topology().successor(holder) == cluster.region();
-        if (inherited && holder != cluster.region()) {
-          byte[] key = Keys.memory(receipt.actor(), holder, call);
-          shard.memories().keep(key, receipt.method(), VerdictRun.LOST);
-        }
-      }
       // Not paced, because a late repeat of the update must find the rejection from now on.
       saves.now();
       attempt.answerAfterCommit(VerdictRun.LOST);

@@ -97,7 +97,14 @@ final class Receipts {
 
   /** Records the ends of a page of updates. The copy must be saved afterwards. */
   void decide(Verdicts page) {
-    page.forEach(this::decide);
+    page.forEach((run, method) -> decide(believed(run), method));
+  }
+
+  /** By the time a withdrawal was ordered, the sequencer may have forgotten applying its key. */
+  private VerdictRun believed(VerdictRun run) {
+    return run.kind() == VerdictRun.Kind.LOST && shard.clockS() >= run.firstVersion()
+        ? VerdictRun.bare(VerdictRun.Kind.UNKNOWN, run.first(), 1)
+        : run;
   }
 
   /**

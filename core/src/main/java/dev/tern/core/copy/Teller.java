@@ -34,6 +34,9 @@ record Teller(
           Answer.Cause.OVERLOADED,
           "too many clients and sockets have sent this actor several updates at once lately; share clients, or await each verdict");
 
+  private static final String WITHDRAWN =
+      "the update was lost with its host or overtaken, and will be rejected unless another region has taken its idempotency key";
+
   void serve(Attempt attempt) {
     CallId call = attempt.call().id();
     StreamPosition position = attempt.call().position();
@@ -59,6 +62,16 @@ record Teller(
   Answer.Tentative stillQueued() {
     return new Answer.Tentative(
         prefix.version(), null, null, shard.epoch(), 0, subscription.staleMs(), null);
+  }
+
+  /**
+   * Asks the sequencer to reject a key as lost. A region that shares keys cannot do so itself, for
+   * another may have taken the same one. The answer is tentative, or a refusal.
+   */
+  Answer withdraw(CallId named, int method, long untilS) {
+    shard.site().stats().add(Stats.Event.KEY_WITHDRAWN);
+    copy.follow();
+    return accept(Update.withdrawal(named, method, untilS), null);
   }
 
   /** The lookup starts at once, so that a stream's lookups are under way side by side. */
@@ -175,8 +188,12 @@ record Teller(
     if (earlier != null) {
       shard.site().stats().add(Stats.Event.CALL_REPEATED);
     } else if (position != null && journal.marks().overtaken(position)) {
-      rejectOvertaken(attempt);
-      return;
+      CallMessage.Call call = attempt.call();
+      if (!call.id().named() || !Estate.sharesKeys(shard)) {
+        rejectOvertaken(attempt);
+        return;
+      }
+      answer = withdraw(call.id(), call.method(), Long.MAX_VALUE);
     } else {
       answer = accept(Update.of(attempt.call(), shard.site().loop().wallMs()), position);
     }
@@ -220,7 +237,10 @@ record Teller(
     switch (view.apply(update)) {
       case Answer.Confirmed it -> answer = tentative(it.result(), null, journal.accepted() + 1);
       // The view may be behind, so only the sequencer can reject for good.
-      case Answer.Rejected it -> answer = tentative(null, it.reason(), journal.accepted() + 1);
+      case Answer.Rejected it ->
+          answer =
+              tentative(
+                  null, update.isWithdrawal() ? WITHDRAWN : it.reason(), journal.accepted() + 1);
       case Answer invalid -> {
         return invalid;
       }

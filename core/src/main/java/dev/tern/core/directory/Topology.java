@@ -132,22 +132,17 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
   }
 
   /**
-   * Every region in which this one's idempotency keys hold or have held: itself, its heir and the
-   * next bearer of its name, and in turn theirs.
+   * Whether an idempotency key that this region takes may be sent to another as well. That is so at
+   * the heir of a region that leaves, and at the next bearer of its name.
    */
-  public List<Integer> keyHolders(int id) {
-    List<Integer> holders = new ArrayList<>(List.of(id));
-    for (int i = 0; i < holders.size(); i++) {
-      if (region(holders.get(i)) instanceof Region from && from.standing().gone()) {
-        for (Region to : regions) {
-          boolean follows = to.id() == from.heir() || previousIncarnation(to.id()) == from.id();
-          if (follows && !holders.contains(to.id())) {
-            holders.add(to.id());
-          }
-        }
+  public boolean sharesKeys(int id) {
+    for (Region from : regions) {
+      boolean leaves = from.standing() == Standing.LEAVING || from.standing() == Standing.LEFT;
+      if (leaves && (from.heir() == id || (from.id() < id && sameName(from.id(), id)))) {
+        return true;
       }
     }
-    return holders;
+    return false;
   }
 
   private boolean sameName(int one, int other) {

@@ -135,9 +135,8 @@ final class Tenancy {
           shard,
           attempt,
           receipt,
-          untraced ->
-              visitCopy(
-                  receipt.actor(), copy -> copy.inquireInherited(attempt, receipt, untraced)));
+          untilS ->
+              visitCopy(receipt.actor(), copy -> copy.inquireInherited(attempt, receipt, untilS)));
     } else if (cluster.topology().is(receipt.region(), Topology.Standing.LEAVING)) {
       attempt.refuse(
           Answer.Cause.REGION_LEAVING,

@@ -261,7 +261,8 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     }
   }
 
-  byte[] outcomeKey(CallId call) {
+  @Override
+  public byte[] outcomeKey(CallId call) {
     return Keys.outcome(id, home.location().era(), call);
   }
 

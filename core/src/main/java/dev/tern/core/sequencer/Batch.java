@@ -18,6 +18,8 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
   private static final int CONDITIONAL = Packing.FIRST_FREE_FLAG;
   private static final int NEW_TIME = 2 * Packing.FIRST_FREE_FLAG;
 
+  private static final int SHARED_AT = Long.BYTES + Integer.BYTES;
+
   public static Batch of(byte[] bytes) {
     Input in = new Input(bytes);
     return new Batch(in.readLong(), in.readInt(), bytes);
@@ -25,6 +27,11 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
 
   public long last() {
     return first + count - 1;
+  }
+
+  /** Whether it has idempotency keys that another region may submit too; see {@link SharedKeys}. */
+  boolean sharesKeys() {
+    return bytes[SHARED_AT] != 0;
   }
 
   /** What the batch's own region keeps with it; see {@link Builder#close}. */
@@ -37,7 +44,7 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
   @Override
   public void forEach(ObjIntConsumer<Update> action) {
     Input in = new Input(bytes);
-    in.skip(Long.BYTES + Integer.BYTES);
+    in.skip(SHARED_AT + 1);
     Packing entry = new Packing();
     long wallMs = 0;
     for (int i = 0; i < count; i++) {
@@ -60,7 +67,12 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
 
     public Builder(long first) {
       this.first = first;
-      out.writeLong(first).writeInt(0);
+      out.writeLong(first).writeInt(0).writeByte(0);
+    }
+
+    /** Has the sequencer look up and remember each named update of the batch. */
+    public void shareKeys() {
+      out.array()[SHARED_AT] = 1;
     }
 
     public void add(Update update) {

@@ -3,10 +3,12 @@ package dev.tern.core.sequencer;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One batch being run for its verdicts. It touches only the state and the page that it is given, so
- * it can be done on any thread that has those to itself.
+ * it can be done on any thread that has those to itself, unless the batch shares keys.
  */
 final class Ruling {
   /** A copy ends a batch well before this, unless the results that it foresaw were far smaller. */
@@ -15,11 +17,22 @@ final class Ruling {
   private static final Answer TOO_MUCH_AT_ONCE =
       new Answer.Rejected("the updates before this one returned too much; submit it again", false);
 
+  /** Gives a named update the verdict that its key has, or else has it run. */
+  interface KeyJudge {
+    Answer decide(Update update, Supplier<Answer> run);
+  }
+
   final Follower from;
   final Batch batch;
+  private final @Nullable KeyJudge judge;
   private boolean metUnknownMethod;
 
   Ruling(Follower from, Batch batch) {
+    this(from, batch, null);
+  }
+
+  Ruling(Follower from, Batch batch, @Nullable KeyJudge judge) {
+    this.judge = judge;
     this.from = from;
     this.batch = batch;
   }
@@ -36,14 +49,24 @@ final class Ruling {
     int bytesBefore = page.weightBytes();
     batch.forEach(
         (update, index) -> {
-          if (page.weightBytes() - bytesBefore > MAX_VERDICT_BYTES) {
-            page.add(update, TOO_MUCH_AT_ONCE);
-          } else if (checkingSize) {
-            page.add(update, verdict(live, update, live.applyAndEncode(update)));
-          } else {
-            page.add(update, verdict(live, update, live.apply(update, batch, index)));
-          }
+          boolean full = page.weightBytes() - bytesBefore > MAX_VERDICT_BYTES;
+          page.add(
+              update,
+              judge != null && update.id().named()
+                  ? judge.decide(update, () -> apply(live, update, index, full, checkingSize))
+                  : apply(live, update, index, full, checkingSize));
         });
+  }
+
+  private Answer apply(
+      LiveState live, Update update, int index, boolean full, boolean checkingSize) {
+    if (full) {
+      return TOO_MUCH_AT_ONCE;
+    }
+    return verdict(
+        live,
+        update,
+        checkingSize ? live.applyAndEncode(update) : live.apply(update, batch, index));
   }
 
   private Answer verdict(LiveState live, Update update, Answer answer) {

@@ -1,6 +1,7 @@
 package dev.tern.core.sequencer;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Pace;
@@ -34,6 +35,9 @@ public final class Sequencer {
     long savedVersion();
 
     Location location();
+
+    /** The key of an outcome that moves with the state. */
+    byte[] outcomeKey(CallId call);
 
     /** Adds the running state to the open batch, under a header that includes this sequencer's. */
     void saveLive(byte[] state, byte @Nullable [] change);
@@ -81,6 +85,7 @@ public final class Sequencer {
   private final Seat seat;
   private final Pace pace;
   private final Feed feed;
+  private final SharedKeys sharedKeys;
 
   /** What has been ordered since the last save, in case it has to be done again. */
   private final List<Ruling> unsaved = new ArrayList<>();
@@ -103,6 +108,7 @@ public final class Sequencer {
     this.seat = seat;
     this.pace = new Pace(activation, this::publish);
     this.feed = new Feed(shard, id, seat, pace);
+    this.sharedKeys = new SharedKeys(shard, seat);
   }
 
   public Feed feed() {
@@ -155,6 +161,7 @@ public final class Sequencer {
     }
     publish();
     retired = true;
+    sharedKeys.close();
   }
 
   private void submit(Follower follower, Submit message) {
@@ -194,7 +201,7 @@ public final class Sequencer {
     for (int idle = 0; idle < followers.size(); ) {
       Follower follower = followers.get(nextFollower);
       nextFollower = (nextFollower + 1) % followers.size();
-      if (!ready(follower)) {
+      if (!ready(follower) || awaitsKeys(follower)) {
         idle++;
         continue;
       }
@@ -202,12 +209,14 @@ public final class Sequencer {
         shard.afterCommit(activation.pinned(this::scheduleSlice));
         return;
       }
-      if (follower.waitingUpdates() >= shard.site().thresholds().offloadedUpdates()) {
+      boolean shared = follower.inbox.element().sharesKeys();
+      if (!shared && follower.waitingUpdates() >= shard.site().thresholds().offloadedUpdates()) {
         startStint(follower);
         return;
       }
       idle = 0;
-      Ruling next = new Ruling(follower, follower.inbox.remove());
+      Ruling next =
+          shared ? sharedKeys.take(follower) : new Ruling(follower, follower.inbox.remove());
       order(next, false);
       keep(next);
       requestSave();
@@ -224,6 +233,11 @@ public final class Sequencer {
         && !saveIsDue(follower)
         && follower.owedBytes()
             <= (shard.sealed() ? MAX_UNTAKEN_BYTES_WHEN_LEAVING : MAX_UNTAKEN_BYTES);
+  }
+
+  private boolean awaitsKeys(Follower follower) {
+    return follower.inbox.element().sharesKeys()
+        && !sharedKeys.known(follower, () -> activation.pinned(this::scheduleSlice));
   }
 
   private void startStint(Follower first) {
@@ -309,6 +323,7 @@ public final class Sequencer {
   private void orderAgain(boolean checkingSize) {
     seat.revert();
     feed.revertVerdicts();
+    sharedKeys.revert();
     unsaved.forEach(each -> order(each, checkingSize));
   }
 
@@ -355,6 +370,7 @@ public final class Sequencer {
       state = Objects.requireNonNull(seat.live().encode());
     }
     feed.saveVerdicts();
+    sharedKeys.save();
     long versionBefore = seat.savedVersion();
     byte[] change = changeTo(state);
     seat.saveLive(state, change);

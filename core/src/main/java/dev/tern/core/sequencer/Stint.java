@@ -43,8 +43,10 @@ final class Stint {
     ready.forEach(follower -> queues.add(new Queue(follower, follower.inbox.iterator())));
     while (plannedUpdates < updates && !queues.isEmpty()) {
       Queue queue = queues.remove();
-      if (queue.batches().hasNext()) {
-        planned.add(new Ruling(queue.from(), queue.batches().next()));
+      Batch batch = queue.batches().hasNext() ? queue.batches().next() : null;
+      // Shared keys are looked up on the loop.
+      if (batch != null && !batch.sharesKeys()) {
+        planned.add(new Ruling(queue.from(), batch));
         plannedUpdates += planned.getLast().batch.count();
         queues.add(queue);
       }

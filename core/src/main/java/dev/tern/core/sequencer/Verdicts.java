@@ -9,6 +9,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.call.VerdictRun.Kind;
+import dev.tern.core.state.Image;
 import dev.tern.core.state.Update;
 import java.util.Objects;
 
@@ -70,6 +71,9 @@ public record Verdicts(int region, long first, int count, int weightBytes, byte[
       CallId id = update.id();
       if (verdict instanceof Answer.Confirmed it) {
         add(Kind.CONFIRMED, id, it.version(), Objects.requireNonNull(it.result()));
+      } else if (((Answer.Rejected) verdict).lost()) {
+        long untilS = update.isWithdrawal() ? update.withdrawnUntilS() : Long.MAX_VALUE;
+        add(Kind.LOST, id, untilS, Image.NO_BYTES);
       } else {
         add(Kind.REJECTED, id, 0, ((Answer.Rejected) verdict).reason().getBytes(UTF_8));
       }

@@ -27,6 +27,25 @@ public record Update(
         call.arguments().length);
   }
 
+  /**
+   * Takes the place of a named update that is to be rejected as lost, unless the sequencer has had
+   * it from another region. It is conditional on a version that never comes, so it changes nothing.
+   *
+   * @param untilS until when, on its shard's clock, the sequencer would still remember the update
+   */
+  public static Update withdrawal(CallId id, int method, long untilS) {
+    return new Update(id, method, Long.MAX_VALUE, untilS, Image.NO_BYTES, 0, 0);
+  }
+
+  public boolean isWithdrawal() {
+    return ifVersion == Long.MAX_VALUE && argumentsLength == 0 && id.named();
+  }
+
+  /** A {@link #withdrawal} never runs, so it has this in place of a time of day. */
+  public long withdrawnUntilS() {
+    return wallMs;
+  }
+
   Input arguments() {
     return new Input(bytes, argumentsAt, argumentsLength);
   }

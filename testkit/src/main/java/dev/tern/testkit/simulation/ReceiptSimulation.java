@@ -19,7 +19,6 @@ import dev.tern.testkit.world.Links.Cut;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -208,16 +207,25 @@ public final class ReceiptSimulation {
       askers.put(region.entry().orElseThrow().id(), workload.connect(region));
     }
     world.runForMs(1000);
+    for (int id = Topology.FIRST_REGION; id <= topology.regions().size(); id++) {
+      if (askers.get(topology.successor(id)) instanceof SimClient atHeir
+          && askers.get(topology.latestIncarnation(id)) instanceof SimClient atNamesake
+          && atHeir != atNamesake) {
+        workload.sendToBoth(atHeir, atNamesake);
+      }
+    }
     List<Runnable> checks = new ArrayList<>();
     for (TrackedUpdate update : workload.updates) {
       if (update.receipt instanceof UpdateReceipt receipt) {
         int heir = topology.successor(receipt.region());
         int namesake = topology.latestIncarnation(receipt.region());
         boolean fetched = topology.previousIncarnation(namesake) == receipt.region();
-        boolean shared = update.keyed() && anyRejoined(topology, receipt.region());
-        checks.add(inquire(askers.get(heir), update, shared, askers.values()));
+        if (fetched && !topology.gone(namesake) && namesake != heir && world.chance(0.7)) {
+          workload.repeatAtHolders(update, List.of(askers.get(heir), askers.get(namesake)));
+        }
+        checks.add(inquire(askers.get(heir), update));
         if (fetched && !topology.gone(namesake)) {
-          checks.add(inquire(askers.get(namesake), update, false, askers.values()));
+          checks.add(inquire(askers.get(namesake), update));
         }
       }
       workload.withAny(workload.clients(), client -> workload.repeat(client, update));
@@ -228,28 +236,8 @@ public final class ReceiptSimulation {
     await(() -> unanswered() == null, () -> "the verdict of " + unanswered());
   }
 
-  /** Whether a region's name, or that of any of its line of heirs, has been used again. */
-  private static boolean anyRejoined(Topology topology, int id) {
-    return topology.latestIncarnation(id) != id
-        || (topology.region(id) instanceof Topology.Region it
-            && it.standing() == Topology.Standing.LEFT
-            && anyRejoined(topology, it.heir()));
-  }
-
-  /**
-   * Asks, and returns the check of what is then heard. A key that is {@code shared} by an heir and
-   * a namesake may be unknown to an heir that does not have its verdict, but a repeat must then get
-   * one.
-   */
-  private Runnable inquire(
-      @Nullable SimClient client,
-      TrackedUpdate update,
-      boolean shared,
-      Collection<SimClient> askers) {
-    boolean owed =
-        !shared
-            || (update.decidedIn instanceof SimRegion knowing
-                && turnover.hasKeysOf(Objects.requireNonNull(client).region(), knowing));
+  /** Asks, and returns the check of what is then heard. */
+  private Runnable inquire(@Nullable SimClient client, TrackedUpdate update) {
     Supplier<Asking> ask =
         () ->
             workload.inquire(
@@ -269,22 +257,10 @@ public final class ReceiptSimulation {
         world.count("receipt unknown");
       }
       require(
-          TrackedUpdate.isVerdict(answer) || (unknown && !(owed && update.youngAt(world.millis()))),
+          TrackedUpdate.isVerdict(answer) || (unknown && !update.youngAt(world.millis())),
           "ReceiptsResolve",
           update);
-      if (unknown && shared) {
-        askers.forEach(it -> repeatUntilDecided(it, update));
-      }
     };
-  }
-
-  private void repeatUntilDecided(SimClient client, TrackedUpdate update) {
-    long endMs = world.millis() + PATIENCE_MS;
-    while (update.decidedIn == null && workload.mayRepeat(client, update)) {
-      require(world.millis() < endMs, "ReceiptsResolve", update);
-      workload.repeat(client, update);
-      world.runUntil(() -> update.decidedIn != null, 2000);
-    }
   }
 
   /** An update that an open client has heard nothing of, or only that it is tentative. */

@@ -141,6 +141,24 @@ final class ReceiptWorkload {
     }
   }
 
+  /** Repeats a key that nobody has heard a verdict on at an heir, a namesake or both. */
+  void repeatAtHolders(TrackedUpdate update, List<SimClient> holders) {
+    if (update.keyed() && update.decidedIn == null && update.youngAt(world.millis())) {
+      world.count("undecided key repeated at an heir or a namesake");
+      holders.stream().filter(_ -> world.chance(0.7)).forEach(it -> call(it, update));
+    }
+  }
+
+  /** Sends keys that never reached a region to its heir and to its namesake, side by side. */
+  void sendToBoth(SimClient atHeir, SimClient atNamesake) {
+    for (int i = world.random().nextInt(1, 4); i > 0; i--) {
+      world.count("key sent to an heir and a namesake");
+      update(atHeir, subjects.getFirst(), true);
+      call(atNamesake, updates.getLast());
+      world.runForMs(world.random().nextLong(200));
+    }
+  }
+
   Asking inquire(SimClient client, TrackedUpdate update, UpdateReceipt receipt) {
     Asking asking = begin(client, update, true);
     client.caller().inquire(receipt.token(), answer -> hear(update, asking, answer));

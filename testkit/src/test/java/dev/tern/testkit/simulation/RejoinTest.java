@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.call.VerdictRun;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.link.Envelope;
@@ -106,7 +107,7 @@ final class RejoinTest {
     List<Answer> lost = loseWithItsClient(keyed);
     leave(scenario.west, "east");
 
-    assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Rejected.class);
+    assertThat(verdict(scenario.inEast, lost)).isInstanceOf(Answer.Rejected.class);
     assertThat(scenario.settled(scenario.inEast, keyed)).isInstanceOf(Answer.Rejected.class);
     assertThat(scenario.settled(connect(join("west")), keyed)).isInstanceOf(Answer.Rejected.class);
     assertThat(scenario.latestLog("m")).containsExactly(1L);
@@ -120,7 +121,7 @@ final class RejoinTest {
     SimClient again = connect(join("west"));
 
     assertThat(version(scenario.settled(again, keyed))).isEqualTo(2);
-    assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Invalid.class);
+    assertThat(version(verdict(scenario.inEast, lost))).isEqualTo(2);
     assertThat(version(scenario.inquire(again, lost))).isEqualTo(2);
   }
 
@@ -133,9 +134,94 @@ final class RejoinTest {
     leave(north, "east");
     SimClient again = connect(join("north"));
 
-    assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Invalid.class);
     assertThat(version(scenario.settled(again, keyed))).isEqualTo(2);
-    assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Invalid.class);
+    assertThat(version(verdict(scenario.inEast, lost))).isEqualTo(2);
+  }
+
+  @Test
+  void aKeyThatAnHeirCallsLostIsRejectedAtANamesakeThatHasAlreadyJoined() {
+    SimRegion north = join("north");
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "north");
+    leave(north, "east");
+    SimClient again = connect(join("north"));
+
+    assertThat(verdict(scenario.inEast, lost)).isEqualTo(VerdictRun.LOST);
+    assertThat(scenario.settled(again, keyed)).isEqualTo(VerdictRun.LOST);
+    assertThat(scenario.latestLog("m")).containsExactly(1L);
+  }
+
+  @Test
+  void aNamesakeDoesNotCallAKeyLostThatTheHeirHasSinceApplied() {
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "east");
+    SimClient again = connect(join("west"));
+
+    assertThat(version(scenario.settled(scenario.inEast, keyed))).isEqualTo(2);
+    assertThat(version(verdict(again, lost))).isEqualTo(2);
+  }
+
+  @Test
+  void aKeyThatANamesakeCalledLostIsRejectedAtTheHeir() {
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "east");
+
+    assertThat(verdict(connect(join("west")), lost)).isEqualTo(VerdictRun.LOST);
+    assertThat(scenario.settled(scenario.inEast, keyed)).isEqualTo(VerdictRun.LOST);
+    assertThat(scenario.latestLog("m")).containsExactly(1L);
+  }
+
+  @Test
+  void aKeyThatAnHeirAndACutOffNamesakeBothTakeIsAppliedOnceThoughTheSequencerRestarts() {
+    Request keyed = append(2).withIdempotencyKey("k");
+    loseWithItsClient(keyed);
+    leave(scenario.west, "east");
+    SimClient again = connect(join("west"));
+    Links.Cut apart = cutOff("west");
+    List<Answer> atNamesake = scenario.call(again, keyed);
+    assertThat(version(scenario.settled(scenario.inEast, keyed))).isEqualTo(2);
+    scenario.east.nodes().forEach(SimNode::crash);
+    scenario.east.nodes().forEach(SimNode::start);
+    world.runForMs(5000);
+    assertThat(atNamesake).hasExactlyElementsOfTypes(Answer.Tentative.class);
+    scenario.cluster.links().remove(apart);
+    world.runForMs(15_000);
+
+    assertThat(version(atNamesake.getLast())).isEqualTo(2);
+    assertThat(scenario.latestLog("m")).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aSharedKeyMovesWithItsSequencer() {
+    join("north");
+    SimClient inSouth = connect(join("south"));
+    Request keyed = append(2).withIdempotencyKey("k");
+    loseWithItsClient(keyed);
+    leave(scenario.west, "south");
+    SimClient again = connect(join("west"));
+    assertThat(version(scenario.settled(inSouth, keyed))).isEqualTo(2);
+    leave(scenario.east, "north");
+
+    assertThat(version(scenario.settled(again, keyed))).isEqualTo(2);
+  }
+
+  @Test
+  void aNamesakeDoesNotBelieveASequencerThatMayHaveForgottenTheKey() {
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "east");
+    SimClient again = connect(join("west"));
+    Links.Cut apart = cutOff("west");
+    assertThat(version(scenario.settled(scenario.inEast, keyed))).isEqualTo(2);
+    assertThat(scenario.inquire(again, lost)).isInstanceOf(Answer.Tentative.class);
+    world.runForMs(35 * 60_000);
+    scenario.cluster.links().remove(apart);
+    world.runForMs(30_000);
+
+    assertThat(scenario.inquire(again, lost)).isInstanceOf(Answer.Invalid.class);
   }
 
   @Test
@@ -146,7 +232,7 @@ final class RejoinTest {
     leave(scenario.west, "north");
     leave(north, "east");
 
-    assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Rejected.class);
+    assertThat(verdict(scenario.inEast, lost)).isInstanceOf(Answer.Rejected.class);
     assertThat(scenario.settled(connect(join("north")), keyed)).isInstanceOf(Answer.Rejected.class);
     assertThat(scenario.latestLog("m")).containsExactly(1L);
   }
@@ -158,7 +244,7 @@ final class RejoinTest {
     leave(scenario.west, "east");
     leave(join("west"), "east");
 
-    assertThat(scenario.inquire(scenario.inEast, lost)).isInstanceOf(Answer.Rejected.class);
+    assertThat(verdict(scenario.inEast, lost)).isInstanceOf(Answer.Rejected.class);
     assertThat(scenario.settled(connect(join("west")), keyed)).isInstanceOf(Answer.Rejected.class);
     assertThat(scenario.latestLog("m")).containsExactly(1L);
   }
@@ -183,14 +269,11 @@ final class RejoinTest {
     Request keyed = append(2).withIdempotencyKey("k");
     List<Answer> lost = loseWithItsClient(keyed);
     leave(scenario.west, "north");
-    scenario
-        .cluster
-        .links()
-        .add((from, to) -> from.region().equals("north") != to.region().equals("north"));
+    cutOff("north");
     SimClient again = connect(join("west"));
     world.runForMs(12 * 60_000);
 
-    assertThat(scenario.inquire(inNorth, lost)).isInstanceOf(Answer.Refused.class);
+    assertThat(scenario.inquire(inNorth, lost)).isInstanceOf(Answer.Tentative.class);
     world.runForMs(9 * 60_000);
     assertThat(version(scenario.settled(again, keyed))).isEqualTo(2);
   }
@@ -274,6 +357,19 @@ final class RejoinTest {
     node.start();
     world.runForMs(5000);
     return answers;
+  }
+
+  /** The first question only starts to ask the sequencer. */
+  private Answer verdict(SimClient client, List<Answer> answers) {
+    scenario.inquire(client, answers);
+    world.runForMs(2000);
+    return scenario.inquire(client, answers);
+  }
+
+  private Links.Cut cutOff(String region) {
+    Links.Cut apart = (from, to) -> from.region().equals(region) != to.region().equals(region);
+    scenario.cluster.links().add(apart);
+    return apart;
   }
 
   private void keepApart(SimProcess one, SimProcess other) {
