@@ -170,7 +170,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | store seed 6156282, on d34b641 | A lone founder came back empty after its group had grown, and both other logs were damaged. It salvaged the group's first entries, which name it alone, and they reached its log just after the guard had checked its disk. JRaft elected it, and **the group forked**. | The disk is checked again just before JRaft starts, when no salvage can be under way. | `StoreRegressionTest` |
 | store seed 7068394, on f19276f0 | A group had grown from two members to three. One disk came back old and another damaged, both from before the growth, while the third was down. The old one passed for the sound half of two, and **confirmed entries were lost**, although the damaged one knew that it had held more. | Sound disks that have restarted must be a majority before what damage took is given up. | `GuardTest` |
 | store seed 8071913, on 7a708b64 | Two disks were emptied just after a move, and the loss was accepted. The survivor was admitted, but the member that had left won with a shorter log. The survivor's log was overwritten while its machine kept the entries that were given up, and **the group forked** when it came to lead. | A replica ends its run when a leader has an entry from after a loss in the place of one of its own from before it. The next run sets the disk aside. | `StoreRegressionTest` |
-| seed 11022214, on 1a1b2d35 | A key was **called lost, and applied all the same**. Its region left, then so did the heir, and the heir's name joined again. | An heir calls a key lost only [while it alone holds it](receipts.md#a-key-that-two-regions-hold), and stores the rejection in the estate of every earlier holder. | `RejoinTest` |
+| seed 11022214, on 1a1b2d35 | A key was **called lost, and applied all the same**. Its region left, then so did the heir, and the heir's name joined again. | An heir [leaves that verdict to the sequencer](receipts.md#a-key-that-two-regions-hold). | `RejoinTest` |
 | seed 11075949, on 1a1b2d35 | A key that named a region which had only just joined was refused, and its repeat was then rejected as overtaken with no fault. | The host holds such calls in order while it reads the directory. | `UnknownRegionTest` |
 | store seed 12100682, on f3236513 | Two replicas were admitted to catch up from a third, whose log was then lost too. When the loss was accepted they took the lower mark of the guard's second verdict, but not its term. So the group went on in its old terms, and **an epoch was granted twice**. | A replica whose later verdict passes a loss reopens, and is admitted anew in the term after it. | `StoreRegressionTest` |
 | seed 10012608, the one failure in 100,000 on 7ae3d1bd | A host was isolated while a shard left it and came back. It saw the shard as still its own, could not reach the store, and on its peers' word answered from the old epoch: a confirmed view at version 84 after the region had given 94. | Peers do not vouch for the epochs of a host that missed assignments while it was away. Only the store does. | `TouchTest` for the rule; only that seed for the whole |
@@ -187,15 +187,14 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading the status | It advised accepting a loss while a salvage was making progress, and when no copy was left to go on from. | It says to wait until the best log has stopped growing, and to restore a backup if there is none. | `StoreRegressionTest`, `GuardTest` |
 | recovery seed 14076795, on ae463ec8 | Not Tern but the scenario. It asked a region to leave, named it as heir 200 ms later while it was still active, and counted the restore's correct refusal as a failure that nothing had caused. Two backups had just been refused, also correctly, so the repeats ran out. | That refusal is not counted if the scenario asked for the leave and the directory shows it. If nobody asked, it now fails the seed at once. The limit on repeats and what each seed deals are unchanged. | the seed |
 | seed 14002497, on ae463ec8 | The simulator was wrong, and blamed a healthy node for not answering a read that never reached it. Once told to lose what cuts stop, a connection that still held older messages also lost those sent just after the cut had healed. | A message sent over a healed link queues behind those that are held. | `InternetTest` |
+| reading `Estate` | A region that had joined again **called a key lost that its heir had applied**, and a key that was sent to both was **applied twice**. | [The sequencer decides](receipts.md#a-key-that-two-regions-hold) the keys of heirs and namesakes. | `RejoinTest` |
 
 ## Known, and not fixed
 
 ### These can give a wrong answer
 
-These were found by reading. Only the first has been reproduced.
+These were found by reading.
 
-- **A region that has joined again calls a key lost that its heir has applied.** The update was lost with its host, the region left, the key was repeated at the heir,
-  and the receipt was then shown to the namesake. [Both must store the rejection](receipts.md#a-key-that-two-regions-hold) before either tells of it.
 - **A host may still serve copies from an epoch that has ended,** while the store is away, if a shard left it and came back in assignments that it
   never saw. It casts doubt only if it learns of the gap while it is out of touch or just back. A host that made itself coordinator meanwhile counts
   its followers' heartbeats as being in touch, and so does half of an even split. Views are then stale, and nothing confirmed is lost.
@@ -205,8 +204,8 @@ These were found by reading. Only the first has been reproduced.
 - A first attempt at a task, with no idempotency key, that a paused host holds across a region's whole loss and restore is not known for a repeat.
 - While two builds run, an old client or task that reads a record and passes it on zeroes a component that only the new build has.
 - A restore that is cut short, and repeated with a backup of another cluster alone, is not refused.
-- An undecided idempotency key that is sent both to an heir and to the region that has joined again can be applied twice, as [the promises](../docs/promises.md) warn.
-  The mend is for [the sequencer to remember keys](receipts.md#a-key-that-two-regions-hold).
+- The sequencer [remembers a key that an heir and a namesake share](receipts.md#a-key-that-two-regions-hold) for 20 minutes. If one of them applies it, and the other has accepted it too and stays
+  cut off or down for longer, it is applied twice. A region whose shard clock stood still for that long could likewise call it lost. An heir's host that has yet to hear of the leave does not mark its keys as shared.
 
 ### These cost time, or need an operator's word to lose anything
 

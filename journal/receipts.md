@@ -28,33 +28,43 @@ at the cost of a byte. An unanswered attempt under a numbered id stays bound to 
 | --- | --- |
 | Look under each predecessor's id as well | More lookups for every keyed update, and it needs a current topology. |
 | Have the new region ask the heir about each key | Every keyed update would wait for another region for 20 minutes, against promise 5. |
-| Have the sequencer remember keys, so that they hold everywhere | A read and a write for each keyed update inside the ordering, and a region could no longer call an update lost on its own. Not built. |
+| Have the sequencer remember keys, so that they hold everywhere | A read and a write for each keyed update inside the ordering, and a region could no longer call an update lost on its own. Built later, but [only for heirs and namesakes](#a-key-that-two-regions-hold). |
 | **Store inherited keys as one's own, and have the new region fetch them once** | A call does nothing new, and chains of heirs need no special case. |
 
 The price is that a region which joins again needs its heir before it is ready.
 
-A keyed update that was never journaled leaves nothing to inherit. Only one region may then call it lost, or another could apply its
-repeat. That is the region itself until its shard is sealed, then the heir until [a name has a new bearer](#a-key-that-two-regions-hold), and the bearer of its own name afterwards.
-We at first let a sealed shard go on giving that verdict, and let the heir go by its own topology. Both could reject a key that another
-region applied. So a sealed shard now refuses the question, and the heir first reads the directory. A new region that gives up on its heir
-after 20 minutes has then outwaited every such verdict.
+A keyed update that was never journaled leaves nothing to inherit. Only one place may then call it lost, or another could apply its
+repeat. That is the region itself until its shard is sealed, and [the sequencer](#a-key-that-two-regions-hold) afterwards.
+We at first let a sealed shard go on giving that verdict, and it could reject a key that the heir applied. So a sealed shard now refuses the question.
 
 ## A key that two regions hold
 
-A region's keys pass to its heir and to the next bearer of its name, and from each of those in the same way (`Topology.keyHolders`). We at first
+A region's keys pass to its heir and to the next bearer of its name, and from each of those in the same way. We at first
 followed only the issuer's name, and let its latest bearer call a key lost. In seed 11022214 the heir left too and its name came back, so the last heir
 rejected a key that this namesake applied. Scripted tests then showed two more faults. The issuer's namesake called a key lost that the heir had applied.
 And a rejection was stored only in the issuer's estate, so a later namesake of any other holder never fetched it.
 
-Now an heir calls a key lost only if the directory says that every other holder has left. It stores the rejection in the estate of each.
-Otherwise it gives the outcome that it has, or says that it does not know, and a repeat of the call decides.
+Our second rule let an heir call a key lost only if the directory said that every other holder had left. We tried the same for the issuer's namesake, and took it
+back: in seed 844193380052 a client that had outlived the leave was left in doubt, against promise 5. So the namesake could still call a key lost that the heir had
+applied, and a key that was sent to both was applied twice.
 
-We tried the same rule for the issuer's namesake, and took it back. In seed 844193380052 a client that had outlived the leave was then left in doubt about its
-tentative update, against promise 5. So the namesake can still call a key lost that was repeated at the heir. The mend is for both to store the rejection. That
-needs two phases between regions, since either may accept the key in between, and we have not built it.
+| option | why not, or why |
+| --- | --- |
+| Both holders store a rejection before either tells of it | It needs two phases between regions, and does nothing about a key that both accept. |
+| One holder has the key, and the other passes it on | The other could not take a keyed update while it is cut off, against promise 5. |
+| The sequencer remembers every key | A second lookup and a second write for every keyed update, in every cluster. |
+| **The sequencer remembers the keys of heirs and namesakes** | Only it sees both. A cluster from which no region has left pays one byte a batch. |
 
-A key with no verdict that is sent to both holders is still applied twice. Neither can tell it from a new key without asking the other, which promise 5 forbids.
-Only the sequencer sees both. It would have to look up each keyed update while it orders, and to carry the outcomes with it when it moves. That is possible, and not built.
+Such a region (`Topology.sharesKeys`) marks each batch that has a keyed update. The sequencer looks those keys up before it orders the batch, and saves their
+verdicts with the state (`SharedKeys`), so they move with it. The region never calls a key lost itself, whether a receipt asks or a later update has overtaken it. It journals a
+withdrawal, which the sequencer orders like the update. Whichever comes first decides the key. The read of the directory, the walk over all holders and the rejections
+in each estate are gone, and an heir now always gives a verdict, so the seeds demand one.
+
+A withdrawal can wait behind a cut link until the sequencer has forgotten applying the key. So it carries the time until which absence proves something, and a
+copy that hears "lost" after that says that the receipt has expired.
+
+Two things remain. A region stays an heir for good, since the topology has no times, so its keyed updates go on costing the sequencer a lookup and a write, and those batches are
+ordered on the loop and not in a stint. We have not measured that. And the sequencer forgets a key after 20 minutes, so a twin that is held up for longer is applied again.
 
 ## When absence does prove something
 

@@ -45,6 +45,7 @@ final class SimulationTest {
             "region left and was deleted",
             "region left and joined again",
             "key repeated at an heir",
+            "key sent to an heir and a namesake",
             "client closed with updates open",
             "client crashed with updates open",
             "jump of over 20 minutes",
