@@ -179,6 +179,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | review | Beside an old disk and a laggard, a damaged disk did not know what was **confirmed in its last second**, and that was lost. | Each batch of the log names an entry that is committed. | `OldDisksTest` |
 | reading `Admission` | Two disks that were both copies from before a group grew from two members to three **lost all that came since**, while the third was down. | Like a lone disk, they first ask every node onto which the group may have grown. | `OldDisksTest` |
 | the audit's `rejoin` scenario, on 7ae3d1bd, 1a1b2d35 and f3236513 | Just after a region joined again, on healthy links, its cold copies **showed the empty actor**, without what the earlier region had confirmed. They gave up on the sequencer after 900 ms, and first contact took longer. | A copy that never had a prefix [waits through first contact](sequencing.md#a-late-first-answer-is-not-an-outage), unless a link is found down. | `FirstContactTest` |
+| the audit's `secure` and `combined` scenarios, on ae463ec8 | A node that returned to a region that was cut off **refused actors that the region had never seen** for 2 to 4 s, against promise 5. It began the wait for first contact anew. | A host [takes from its neighbours](sequencing.md#a-late-first-answer-is-not-an-outage) how long the region has served. | `ReturningHostTest` |
 | review | While a sequencer's store was away, a failover made the surviving hosts **refuse tentative calls for 10 s** to actors that the region had never seen, against promise 5. The wait for first contact began again with each epoch. | The wait is counted from the host's first shard (`ServingTime`). | `ColdFailoverTest` |
 | seed 10012608, the one failure in 100,000 on 7ae3d1bd | A host was isolated while a shard left it and came back. It saw the shard as still its own, could not reach the store, and on its peers' word answered from the old epoch: a confirmed view at version 84 after the region had given 94. | An assignment says since when each shard has had its owner, and a host reopens a shard whose epoch is older. Our first mend, to doubt every shard after any gap in the numbers, missed some cases and refused warm copies that had never moved. | `MissedAssignmentsTest` |
 | reading the first mend of seed 10012608 | A coordinator without its store took itself to be in touch when it heard followers who knew of its replacement, or the half of an even split that it was in. It and its followers **showed views from epochs that had ended**. | Over half of the region must be heard, knowing no later assignment. A coordinator asks a follower that knows one for it. | `FailoverTest`, `MissedAssignmentsTest` |

@@ -58,12 +58,16 @@ show the empty actor, on healthy links. We suspected that the sequencer's region
 milliseconds. The records pointed to the timer instead: an actor's first caller waited 0.9 to 1.2 s, and the quick answers went to later callers, since the wait
 is counted for the copy and not for each call. A region that starts asks for all its actors at once, over new connections, and that takes over a second.
 
-Now a copy that never had a prefix keeps its callers waiting, until they are refused if need be, during the first 10 s for which its host serves (`FirstContact`).
-Only a link that is found down ends this sooner: one that answered and has been silent for 1 s, or one that has not answered in the host's first 3 s.
+Now a copy that never had a prefix keeps its callers waiting, until they are refused if need be, during the first 10 s for which its region serves (`FirstContact`).
+Only a link that is found down ends this sooner: one that answered and has been silent for 1 s, or one that has not answered in the region's first 3 s.
 The time was at first counted for each shard, so every failover in a remote store's outage refused unseen actors for 10 s (`ColdFailoverTest`).
 We first took the 1.5 s after which a region counts as unreachable. `WaywardActorTest` then failed, because a call made as a partition began ran out of time first.
 While the copy does not know its sequencer's region, any region's link counts. So does a claim that the directory has just failed, as `RegressionTest` required, except in a
-region that has joined again, which has its own earlier updates to hide. A host that restarts in a partition refuses actors that it has never seen for 3 s, and then serves them.
+region that has joined again, which has its own earlier updates to hide. A region whose hosts all restart in a partition refuses actors that it has never seen for 3 s, and then serves them.
+
+The time was next counted for each host. The audit's `secure` and `combined` scenarios then saw unseen actors refused for 2 to 4 s whenever a node returned to a region that was cut off.
+Now each report between a region's hosts says for how long the region has served, and a host takes the longest time that it hears (`ReturningHostTest`).
+Passing on which links are down would not have covered a sequencer whose store is away. The price is that a returning host gives a sequencer only the usual 900 ms, though its connections are new.
 
 In one run of `rejoin` before the change, the region that joins again gave 58 answers with no prefix, at its first start and after its return, and 4 of them broke `own-updates-shown`.
 In one run after it there were none.

@@ -219,6 +219,7 @@ final class Attendance {
         office(),
         officeAgeMs,
         touch.silenceMs(),
+        tenant.servedMs(),
         chart.topology().version(),
         chart.assignment().number(),
         chart.newsFor(known),
@@ -297,6 +298,7 @@ final class Attendance {
   }
 
   void heard(Report report) {
+    tenant.neighbourServed(report.servedMs());
     // A summons has no news. If its sender has a later assignment, this host may be replaced in it.
     if (report.news().assignment() != null
         || report.assignmentNumber() <= chart.assignment().number()) {

@@ -120,6 +120,7 @@ sealed interface ClusterMessage extends Message {
    * @param office the coordinator that the sender is or has just heard from
    * @param officeAgeMs how long ago the coordinator was heard
    * @param outOfTouchMs since the sender last had evidence of being with the bulk of its region
+   * @param servedMs for how long the sender knows its region to have served without a break
    * @param abroad assignments of other regions that a heartbeat wanted
    */
   record Report(
@@ -127,6 +128,7 @@ sealed interface ClusterMessage extends Message {
       @Nullable Office office,
       int officeAgeMs,
       int outOfTouchMs,
+      int servedMs,
       long topologyVersion,
       long assignmentNumber,
       News news,
@@ -138,6 +140,7 @@ sealed interface ClusterMessage extends Message {
       return new Report(
           Address.read(in),
           in.readBoolean() ? Office.read(in) : null,
+          in.readVarInt(),
           in.readVarInt(),
           in.readVarInt(),
           in.readVarLong(),
@@ -162,7 +165,7 @@ sealed interface ClusterMessage extends Message {
       if (office != null) {
         office.write(out);
       }
-      out.writeVarLong(officeAgeMs).writeVarLong(outOfTouchMs);
+      out.writeVarLong(officeAgeMs).writeVarLong(outOfTouchMs).writeVarLong(servedMs);
       news.write(out.writeVarLong(topologyVersion).writeVarLong(assignmentNumber));
       out.writeList(abroad, Assignment::write);
     }

@@ -43,6 +43,14 @@ public interface Tenant {
     return Schema.EMPTY;
   }
 
+  /** For how long its region is known to have served without a break, or 0. */
+  default int servedMs() {
+    return 0;
+  }
+
+  /** Gives it the {@link #servedMs} of another host of its region. */
+  default void neighbourServed(int servedMs) {}
+
   /** Whether this host's commits have stopped going through. */
   boolean stalled();
 }

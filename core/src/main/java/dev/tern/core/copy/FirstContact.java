@@ -4,13 +4,13 @@ import dev.tern.core.cluster.Cluster;
 import dev.tern.core.shard.Shard;
 
 /**
- * Tells a slow start from an outage, for a copy that has never had a prefix. A host that has just
+ * Tells a slow start from an outage, for a copy that has never had a prefix. A region that has just
  * started or joined asks for all its actors at once, over new connections, so a late answer says
  * nothing of the link. Only the heartbeats do.
  */
 final class FirstContact {
   /**
-   * Once a host has served for so long, a sequencer that is late is taken to have lost its store.
+   * Once a region has served for so long, a sequencer that is late is taken to have lost its store.
    */
   private static final long LASTS_MS = 10_000;
 
@@ -45,7 +45,7 @@ final class FirstContact {
         && cluster.topology().previousIncarnation(cluster.region()) == 0;
   }
 
-  /** A shard that fails over to a host which has long been serving begins no new wait. */
+  /** Neither a failover nor a host that returns to a serving region begins a new wait. */
   private static long servedMs(Shard shard) {
     return shard.site().servingTime().elapsedMs();
   }

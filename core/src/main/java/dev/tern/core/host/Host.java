@@ -199,6 +199,16 @@ public final class Host implements Tenant {
     return slots.stalled();
   }
 
+  @Override
+  public int servedMs() {
+    return site.servingTime().elapsedMs();
+  }
+
+  @Override
+  public void neighbourServed(int servedMs) {
+    site.servingTime().learn(servedMs);
+  }
+
   /** Takes what one of this host's shards has sent to its own region. */
   private void receiveOwn(Envelope envelope) {
     door.receive(_ -> false, envelope);

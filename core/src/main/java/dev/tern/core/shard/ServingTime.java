@@ -2,7 +2,10 @@ package dev.tern.core.shard;
 
 import dev.tern.core.port.Loop;
 
-/** The time since a host took its first shard. */
+/**
+ * For how long a region has served without a break: since this host took its first shard, or since
+ * a neighbour did, if that was earlier.
+ */
 public final class ServingTime {
   private final Loop loop;
   private long beganAtMs = Long.MAX_VALUE;
@@ -15,8 +18,16 @@ public final class ServingTime {
     beganAtMs = Math.min(beganAtMs, loop.millis());
   }
 
-  /** Only meaningful once a shard has been taken. */
-  public long elapsedMs() {
-    return loop.millis() - beganAtMs;
+  /** Takes in a neighbour's {@link #elapsedMs}. */
+  public void learn(int elapsedMs) {
+    if (elapsedMs > 0) {
+      beganAtMs = Math.min(beganAtMs, loop.millis() - elapsedMs);
+    }
+  }
+
+  /** 0 until the region is known to serve. */
+  public int elapsedMs() {
+    long nowMs = loop.millis();
+    return beganAtMs > nowMs ? 0 : (int) Math.min(nowMs - beganAtMs, Integer.MAX_VALUE);
   }
 }

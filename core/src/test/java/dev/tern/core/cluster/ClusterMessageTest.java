@@ -59,7 +59,7 @@ final class ClusterMessageTest {
         new News(
             null, new Assignment(1, 1, members, owners, ShardMap.EMPTY, ShardNumbers.of(_ -> 1)));
     Output out = new Output();
-    new Report(members.getFirst().address(), null, 0, 0, 1, 0, news, List.of()).write(out);
+    new Report(members.getFirst().address(), null, 0, 0, 0, 1, 0, news, List.of()).write(out);
     return out.toBytes();
   }
 }
