@@ -104,6 +104,9 @@ Two sound disks of three used to settle it. But an old copy looks sound, and if 
 | **A commit index in each batch of the log** | Added later. The first frame of a batch names the last entry applied, for 16 bytes and no further write. It is the freshest, but is lost when the whole log is. |
 | **A commit mark in a file of its own** | Chosen first, and kept for a log of which nothing is left. `CommitMark` is the last entry applied, fsynced about once a second and away from the path of a write. |
 
+The mark at first counted only what the machine was given. That left out the entry with which a leader begins its term, a change of members, and an installed snapshot,
+however long ago they were committed. Store seed 14063116 found the first of these. The file now counts all three; the batches still name only what the machine was given.
+
 The mark never asks for an operator needlessly: a committed entry that no member has is lost for certain, unless it can be salvaged or a newer disk is put back.
 The guard hears the newer of the file and the batches that damage has set aside. What remains is the entries that the disk had not yet applied when it wrote its last sound batch.
 If no batch is left, it is about a second's worth, or more if the file is damaged too. We did not measure what the 16 bytes cost.

@@ -62,17 +62,45 @@ final class OldDisksTest {
         });
   }
 
+  /** The one entry of the new term names the members, so no machine is ever given it. */
+  @Test
+  void aDamagedDiskKnowsOfATermInWhichNothingWasWritten() {
+    play(
+        (cluster, episodes) -> {
+          cluster.quiet = true;
+          cluster.world.runForMs(6_000);
+          episodes.operator.awaitReplication();
+          List<StoreMachine> order = leaderFirst(cluster);
+          StoreMachine old = order.get(1);
+          StoreMachine damaged = order.get(2);
+          long end = damaged.logEnd(GROUP);
+          SimDisk copy = old.disk.copy();
+          order.getFirst().halt(true);
+          cluster.world.runForMs(5_000);
+          assertThat(damaged.logEnd(GROUP)).isEqualTo(end + 1);
+          order.forEach(machine -> machine.halt(true));
+          SimDisk newer = old.disk;
+          old.disk = copy;
+          new DiskFaults(cluster).destroyLogs(damaged);
+          order.forEach(StoreMachine::start);
+          cluster.world.runForMs(10_000);
+
+          assertThat(old.health().get(GROUP).detail()).contains("some disk is an old copy");
+
+          old.halt(false);
+          old.disk = newer;
+          old.start();
+          cluster.quiet = false;
+          episodes.operator.heal();
+        });
+  }
+
   /** A flipped bit at the start of each segment leaves the batches after it to speak. */
   @Test
   void aDamagedLogKnowsWhatWasConfirmedSinceItsCommitMarkWasWritten() {
     play(
         (cluster, episodes) -> {
-          List<StoreMachine> order =
-              cluster.machines.stream()
-                  .sorted(
-                      Comparator.comparing(
-                          it -> it.health().get(GROUP).phase() != Health.Phase.LEADING))
-                  .toList();
+          List<StoreMachine> order = leaderFirst(cluster);
           StoreMachine damaged = order.get(0);
           StoreMachine old = order.get(1);
           StoreMachine laggard = order.get(2);
@@ -167,6 +195,12 @@ final class OldDisksTest {
           cluster.machines.forEach(StoreMachine::start);
           episodes.operator.heal();
         });
+  }
+
+  private static List<StoreMachine> leaderFirst(StoreCluster cluster) {
+    return cluster.machines.stream()
+        .sorted(Comparator.comparing(it -> it.health().get(GROUP).phase() != Health.Phase.LEADING))
+        .toList();
   }
 
   private static List<StoreMachine> holders(StoreCluster cluster) {

@@ -226,6 +226,11 @@ final class Disk {
     return newest == null ? Position.NONE : newest.position();
   }
 
+  /** The last entry that the machine was given, singly or in a snapshot. */
+  Position applied() {
+    return log.applied().max(snapshotPosition());
+  }
+
   /** The last entry that is durable here. */
   Position end() {
     return log.last().max(snapshotPosition());
@@ -254,10 +259,10 @@ final class Disk {
   }
 
   /** The marks only help to judge later damage, so a disk that refuses them has not failed. */
-  void markLog() {
+  void markLog(Position committed) {
     try {
       log.markSynced();
-      commitMark.advanceTo(log.applied());
+      commitMark.advanceTo(committed);
     } catch (IOException e) {
       LOG.debug("The log of group {} was not marked", settings.name(), e);
     }
@@ -302,7 +307,7 @@ final class Disk {
 
   void close() throws IOException {
     background.await(ballot.saved().exceptionally(alreadyReported -> null));
-    markLog();
+    markLog(applied());
     try {
       machine.close();
     } finally {

@@ -64,7 +64,7 @@ final class DiskUpkeep {
       return;
     }
     nextRoundMs = wire.nowMs() + ROUND_MS;
-    markLog();
+    markLog(committed(member));
     if (scrubber.finding() instanceof Scrubber.Finding found) {
       problem = found.problem() + "; the replica is rebuilt once all other members are sound";
       if (!found.inTables() && !snapshottedFor.equals(found.problem())) {
@@ -105,11 +105,22 @@ final class DiskUpkeep {
     }
   }
 
-  private void markLog() {
-    boolean committedMore = !disk.commitMark.position().reaches(disk.log.applied());
+  /**
+   * The machine is not told of an entry that begins a term or changes the members, and JRaft gives
+   * only its index. The disk may still hold an overwritten entry there, but not one of the present
+   * term, so the term is read after the index.
+   */
+  private Position committed(Member member) {
+    long index = member.engine.appliedIndex();
+    Position ofThisTerm = new Position(disk.ballot.getTerm(), index);
+    return disk.log.holds(ofThisTerm) ? disk.applied().max(ofThisTerm) : disk.applied();
+  }
+
+  private void markLog(Position committed) {
+    boolean committedMore = !disk.commitMark.position().reaches(committed);
     if (marking.isDone() && (committedMore || !marked.equals(disk.log.last()))) {
       marked = disk.log.last();
-      marking = CompletableFuture.runAsync(disk::markLog, wire.background());
+      marking = CompletableFuture.runAsync(() -> disk.markLog(committed), wire.background());
     }
   }
 }
