@@ -190,6 +190,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | recovery seed 14076795, on ae463ec8 | Not Tern but the scenario. It asked a region to leave, named it as heir 200 ms later while it was still active, and counted the restore's correct refusal as a failure that nothing had caused. Two backups had just been refused, also correctly, so the repeats ran out. | That refusal is not counted if the scenario asked for the leave and the directory shows it. If nobody asked, it now fails the seed at once. The limit on repeats and what each seed deals are unchanged. | the seed |
 | seed 14002497, on ae463ec8 | The simulator was wrong, and blamed a healthy node for not answering a read that never reached it. Once told to lose what cuts stop, a connection that still held older messages also lost those sent just after the cut had healed. | A message sent over a healed link queues behind those that are held. | `InternetTest` |
 | reading `Estate` | A region that had joined again **called a key lost that its heir had applied**, and a key that was sent to both was **applied twice**. | [The sequencer decides](receipts.md#a-key-that-two-regions-hold) the keys of heirs and namesakes. | `RejoinTest` |
+| review | A keyed update without arguments that was conditional on version 2⁶³ − 1 passed for a withdrawal. At an heir it was called lost, and not rejected for its version. | A caller's condition is never that number. | `RejoinTest` |
 
 ## Known, and not fixed
 

@@ -16,11 +16,14 @@ public record Update(
   /** The method that only deletes its actor. No generated method has this id. */
   public static final int DELETE = 1;
 
+  private static final long WITHDRAWAL = Long.MAX_VALUE;
+
   public static Update of(CallMessage.Call call, long wallMs) {
     return new Update(
         call.id(),
         call.method(),
-        call.ifVersion(),
+        // Neither version ever comes, and only a withdrawal may name the last.
+        Math.min(call.ifVersion(), WITHDRAWAL - 1),
         wallMs,
         call.arguments(),
         0,
@@ -34,11 +37,11 @@ public record Update(
    * @param untilS until when, on its shard's clock, the sequencer would still remember the update
    */
   public static Update withdrawal(CallId id, int method, long untilS) {
-    return new Update(id, method, Long.MAX_VALUE, untilS, Image.NO_BYTES, 0, 0);
+    return new Update(id, method, WITHDRAWAL, untilS, Image.NO_BYTES, 0, 0);
   }
 
   public boolean isWithdrawal() {
-    return ifVersion == Long.MAX_VALUE && argumentsLength == 0 && id.named();
+    return ifVersion == WITHDRAWAL;
   }
 
   /** A {@link #withdrawal} never runs, so it has this in place of a time of day. */

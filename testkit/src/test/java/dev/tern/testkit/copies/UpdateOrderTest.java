@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.call.VerdictRun;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.world.Links;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +137,59 @@ final class UpdateOrderTest {
     assertThat(repeat.getLast()).isInstanceOf(Answer.Rejected.class);
     assertThat(next.getLast()).isInstanceOf(Answer.Confirmed.class);
     assertThat(it.latest(LATE)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatIsOvertakenAtAnHeirIsDecidedByTheSequencer(boolean appliedByNamesake) {
+    TickerCluster it = new TickerCluster(1, 1);
+    SimClient atNamesake = makeNearAnHeir(it);
+    Request first = it.tick(true);
+    SimNode node = it.near.nodes().getFirst();
+    node.crash();
+    assertThat(it.call(it.client, first).getFirst()).isNotInstanceOf(Answer.Tentative.class);
+    node.start();
+    it.world.runForMs(6000);
+    if (appliedByNamesake) {
+      it.call(atNamesake, first);
+      it.world.runForMs(2000);
+    }
+    it.call(it.client, it.tick(false));
+    it.world.runForMs(2000);
+
+    Links.Cut partition = it.cut((from, to) -> !from.region().equals(to.region()));
+    List<Answer> atHeir = it.call(it.client, first);
+    it.world.runForMs(1000);
+    restart(it);
+    assertThat(atHeir).hasExactlyElementsOfTypes(Answer.Tentative.class);
+    it.cluster.links().remove(partition);
+    it.world.runForMs(15_000);
+    List<Answer> repeat = it.call(atNamesake, first);
+    it.world.runForMs(2000);
+
+    assertThat(List.of(atHeir.getLast(), repeat.getLast()))
+        .allMatch(
+            end ->
+                appliedByNamesake
+                    ? end instanceof Answer.Confirmed confirmed && confirmed.version() == 2
+                    : end.equals(VerdictRun.LOST));
+    assertThat(it.latest(TICKS)).isEqualTo(appliedByNamesake ? 2 : 1);
+    assertThat(it.latest(LATE)).isZero();
+  }
+
+  /** Returns a client of the namesake of the region that left. */
+  private static SimClient makeNearAnHeir(TickerCluster it) {
+    RegionShape shape = new RegionShape("third", 1, 1, 1, 1 << 30);
+    SimRegion third = it.cluster.start(shape);
+    it.world.runForMs(10_000);
+    third.nodes().getFirst().requestLeave("near");
+    assertThat(it.world.runUntil(() -> third.is(Standing.LEFT), 60_000)).isTrue();
+    third.nodes().getFirst().crash();
+    third.store().process().kill();
+    it.world.runForMs(3000);
+    SimClient client = it.cluster.start(shape).connect(CallerSettings.defaults());
+    it.world.runForMs(15_000);
+    return client;
   }
 
   private static void restart(TickerCluster it) {

@@ -2,6 +2,7 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
@@ -192,6 +193,17 @@ final class RejoinTest {
 
     assertThat(version(atNamesake.getLast())).isEqualTo(2);
     assertThat(scenario.latestLog("m")).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aClientCannotSendAWithdrawal() {
+    leave(scenario.west, "east");
+    Request bare =
+        new Request(
+            append(2).method(), "m", new byte[0], View.TENTATIVE, "k", Long.MAX_VALUE, false);
+
+    assertThat(scenario.settled(scenario.inEast, bare))
+        .isInstanceOfSatisfying(Answer.Rejected.class, it -> assertThat(it.lost()).isFalse());
   }
 
   @Test
