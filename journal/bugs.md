@@ -173,7 +173,6 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | seed 11022214, on 1a1b2d35 | A key was **called lost, and applied all the same**. Its region left, then so did the heir, and the heir's name joined again. | An heir [leaves that verdict to the sequencer](receipts.md#a-key-that-two-regions-hold). | `RejoinTest` |
 | seed 11075949, on 1a1b2d35 | A key that named a region which had only just joined was refused, and its repeat was then rejected as overtaken with no fault. | The host holds such calls in order while it reads the directory. | `UnknownRegionTest` |
 | store seed 12100682, on f3236513 | Two replicas were admitted to catch up from a third, whose log was then lost too. When the loss was accepted they took the lower mark of the guard's second verdict, but not its term. So the group went on in its old terms, and **an epoch was granted twice**. | A replica whose later verdict passes a loss reopens, and is admitted anew in the term after it. | `StoreRegressionTest` |
-| seed 10012608, the one failure in 100,000 on 7ae3d1bd | A host was isolated while a shard left it and came back. It saw the shard as still its own, could not reach the store, and on its peers' word answered from the old epoch: a confirmed view at version 84 after the region had given 94. | Peers do not vouch for the epochs of a host that missed assignments while it was away. Only the store does. | `TouchTest` for the rule; only that seed for the whole |
 | reading `Guard` | One old disk, one damaged disk and a lagging third **lost what the third lacked**, since two disks that looked sound were a majority. | Each replica notes what it knows to be committed, and the group [waits if no member has that](replica-guard.md#an-old-disk-beside-a-damaged-one). | `OldDisksTest` |
 | review | One old disk, a lagging second, and a third that had lost both copies of its identity **lost what the second lacked**, though the third had only set it aside. | The third [takes its replicas back](identity.md#the-design) once the neighbours have named their store. | `LostIdentityTest` |
 | review | Beside an old disk and a laggard, a damaged disk did not know what was **confirmed in its last second**, and that was lost. | Each batch of the log names an entry that is committed. | `OldDisksTest` |
@@ -198,27 +197,16 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 
 These were found by reading.
 
-- **A host may still serve copies from an epoch that has ended,** while the store is away, if a shard left it and came back in assignments that it
-  never saw. It casts doubt only if it learns of the gap while it is out of touch or just back. A host that made itself coordinator meanwhile counts
-  its followers' heartbeats as being in touch, and so does half of an even split. Views are then stale, and nothing confirmed is lost.
-  The mend is for an assignment to say, for each shard, since which number its owner has held it, and for a host to reopen a shard whose epoch is older.
 - **One old disk, one damaged disk and a lagging third** can still lose what was confirmed after the damaged disk's last sound batch was written, which includes that batch.
   If no batch of its log is left, that is about its last second, or more if its [commit mark](replica-guard.md#an-old-disk-beside-a-damaged-one) is damaged too.
   If the newer disk is put back after such a loss, `Callee` joins the leader's entries onto its snapshot without seeing that they differ, so that replica may stop or diverge.
-- A first attempt at a task, with no idempotency key, that a paused host holds across a region's whole loss and restore is not known for a repeat.
-- While two builds run, an old client or task that reads a record and passes it on zeroes a component that only the new build has.
-- A restore that is cut short, and repeated with a backup of another cluster alone, is not refused.
 - The sequencer [remembers a key that an heir and a namesake share](receipts.md#a-key-that-two-regions-hold) for 20 minutes. If one of them applies it, and the other has accepted it too and stays
-  cut off or down for longer, it is applied twice. A region whose shard clock stood still for that long could likewise call it lost. An heir's host that has yet to hear of the leave does not mark its keys as shared.
+  cut off or down for longer, it is applied twice. A region whose shard clock stood still for that long could likewise call it lost.
+- An heir's host that hears nothing of a leave until the name has joined again does not mark its keys as shared, so a key that is sent to both regions could be applied twice.
+  Making the leave wait for the heir's hosts would narrow this, but a shard could still fail over to a host that has not heard.
 
 ### These cost time, or need an operator's word to lose anything
 
-- **Just after a region joins again, its cold copies can show the empty actor** for about a second, on healthy links, marked as stale. That is a prefix of the order,
-  but it lacks what the earlier region had confirmed, and the audit's `rejoin` scenario fails on it (on 7ae3d1bd and on 1a1b2d35).
-- After a host has missed assignments, its idle shards stay in doubt until their next commit or fence check. If the store goes away before that, their
-  warm copies are refused although none has moved. The mend in the first entry above would end this too.
-- **Just after a region joins again, its cold copies can show the empty actor** for about a second, on healthy links, marked as stale. That is a prefix of the order,
-  but it lacks what the earlier region had confirmed, and the audit's `rejoin` scenario fails on it (on 7ae3d1bd and on 1a1b2d35).
 - **A node that has just restarted can answer late.** On 2-core machines with five minutes of data, 2,660 answers of 1.7 million
   took over 2 s, the worst 3.7 s, all in the first seconds after a region resumed. On 1a1b2d35, 124 of 682,131 did, the worst 2.5 s. None was wrong. We have no profile of it.
   A node that comes back empty is also given shards some seconds before it is ready.
