@@ -52,6 +52,9 @@ final class Bookkeeper {
   /** Whether the outbox holds the mark that keeps the copy awake until its archive is swept. */
   private boolean marked;
 
+  /** Whether a journaled update has had its verdict since the last save. */
+  private boolean dequeued;
+
   Bookkeeper(
       Shard shard,
       ActorId id,
@@ -136,6 +139,7 @@ final class Bookkeeper {
   /** Records a run and queues it for its client. The copy must be saved afterwards. */
   void decide(VerdictRun run) {
     Account account = accounts.touch(run.first().client(), shard.clockS());
+    dequeued = dequeued || queued.contains(run.first());
     queued.remove(run.first(), run.count());
     account.add(run);
     deliveries.add(run, account);
@@ -170,11 +174,15 @@ final class Bookkeeper {
     // A sealed shard keeps everything, so that its heir can tell what it would have known.
     boolean forgets = !shard.sealed();
     accounts.all().removeIf(it -> forgets && it.tidy(nowS, queued.lowest(it.client)));
+    // Once its journal has drained it moves nothing either. The header and the pages are bequeathed
+    // one by one, by each owner in turn, and the heir may be left with any mixture of them.
+    boolean archives = forgets || dequeued;
+    dequeued = false;
     int share =
         Math.clamp(VERDICTS_IN_HEADER / (accounts.all().size() + 1), 2, Account.MOST_IN_HEADER);
     int mostInHeader = shard.site().queued().exceeded() ? 0 : share;
     for (Account account : accounts.all()) {
-      List<VerdictRun> overflow = account.takeOverflow(mostInHeader);
+      List<VerdictRun> overflow = archives ? account.takeOverflow(mostInHeader) : List.of();
       if (!overflow.isEmpty()) {
         archive.add(overflow);
       }

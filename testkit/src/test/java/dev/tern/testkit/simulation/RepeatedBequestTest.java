@@ -1,0 +1,115 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.CallId;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardMessage.Bequest;
+import dev.tern.core.port.Address;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.store.Store;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Two owners of a leaving shard each bequeath its receipts, and the heir keeps some of each. */
+final class RepeatedBequestTest {
+  private static final Request APPEND = MultiProbeRef.Requests.append("m", 1, 0);
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final World world = scenario.world;
+  private final SimNode leaver = scenario.west.nodes().getFirst();
+
+  @Test
+  void aVerdictSurvivesThoughItsAccountOverflowsBetweenTheTwo() {
+    scenario.settled(scenario.inEast, APPEND);
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.look("m"));
+    // The first lot is too many for the copy's header, and the second stays there.
+    submit(70, APPEND.withIfVersion(0));
+    world.runForMs(3000);
+    List<Answer> declined = scenario.call(scenario.inWest, APPEND.withIfVersion(0));
+    world.runForMs(3000);
+    assertThat(declined.getLast())
+        .isInstanceOfSatisfying(Answer.Rejected.class, it -> assertThat(it.lost()).isFalse());
+
+    Links.Cut noStore = cut(leaver.process(), scenario.west.store().process());
+    List<Answer> lost = submit(70, APPEND);
+    Links.Cut away = (from, _) -> from == scenario.inWest.process();
+    scenario.cluster.links().add(away);
+    leaver.crash();
+    scenario.cluster.links().remove(noStore);
+    leaver.start();
+    world.runForMs(5000);
+
+    Envelope firstOwnersPage = leaveUntilAPageIsSent();
+    scenario.partition();
+    leaver.crash();
+    leaver.start();
+    scenario.cluster.links().remove(away);
+    assertThat(world.runUntil(() -> lost.getLast() instanceof Answer.Rejected, 30_000)).isTrue();
+    scenario.heal();
+    assertThat(world.runUntil(() -> scenario.west.is(Standing.LEFT), 60_000)).isTrue();
+    scenario.west.destroy();
+    deliverLate(firstOwnersPage);
+    world.runForMs(3000);
+
+    assertThat(scenario.inquire(scenario.inEast, declined)).isEqualTo(declined.getLast());
+    assertThat(scenario.inquire(scenario.inEast, lost)).isEqualTo(lost.getLast());
+  }
+
+  /** Returns the answers to the last update. */
+  private List<Answer> submit(int count, Request update) {
+    for (int i = 1; i < count; i++) {
+      scenario.inWest.caller().call(update, _ -> {});
+    }
+    return scenario.call(scenario.inWest, update);
+  }
+
+  private Envelope leaveUntilAPageIsSent() {
+    List<Envelope> pages = new ArrayList<>();
+    scenario
+        .cluster
+        .internet()
+        .onSend(
+            (_, message) -> {
+              if (message instanceof Envelope it
+                  && it.body() instanceof Bequest bequest
+                  && bequest.memories().stream().anyMatch(RepeatedBequestTest::isPage)) {
+                pages.add(it);
+              }
+            });
+    leaver.requestLeave("east");
+    assertThat(world.runUntil(() -> !pages.isEmpty(), 60_000)).isTrue();
+    return pages.getFirst();
+  }
+
+  private static boolean isPage(Store.Entry memory) {
+    return !Keys.isMemoryOfRegion(memory.key())
+        && !Keys.callOfMemory(memory.key()).equals(CallId.NONE);
+  }
+
+  private Links.Cut cut(SimProcess one, SimProcess other) {
+    Links.Cut cut = (from, to) -> from == one && to == other;
+    scenario.cluster.links().add(cut);
+    return cut;
+  }
+
+  private void deliverLate(Envelope message) {
+    SimProcess process = new SimProcess(world, "west", "straggler", SimProcess.Role.NODE);
+    scenario
+        .cluster
+        .internet()
+        .bind(process, new Address("west", "straggler", 1, 0))
+        .peer(scenario.east.seeds().getFirst())
+        .send(message);
+  }
+}
