@@ -177,6 +177,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | review | One old disk, a lagging second, and a third that had lost both copies of its identity **lost what the second lacked**, though the third had only set it aside. | The third [takes its replicas back](identity.md#the-design) once the neighbours have named their store. | `LostIdentityTest` |
 | review | Beside an old disk and a laggard, a damaged disk did not know what was **confirmed in its last second**, and that was lost. | Each batch of the log names an entry that is committed. | `OldDisksTest` |
 | store seed 14063116, on ae463ec8 | A term's only entry named the members, so no machine was given it and the commit mark left it out. An old disk and a laggard **overwrote that committed entry**. When the newer disk was put back, its replica stopped on an invariant. | The mark also counts entries that name the members, and the snapshot. | `OldDisksTest` |
+| store seed 14041129, on ae463ec8 | A log's last entry and its sync mark were both damaged, so what was set aside was named after the entry before. After an accepted loss the replica had that entry again, and **deleted the folder, with the last copy** of the write that was given up. | The name is only a lower bound, so all that was set aside before an accepted loss is kept. | `KeptDataTest` |
 | reading `Admission` | Two disks that were both copies from before a group grew from two members to three **lost all that came since**, while the third was down. | Like a lone disk, they first ask every node onto which the group may have grown. | `OldDisksTest` |
 | the audit's `rejoin` scenario, on 7ae3d1bd, 1a1b2d35 and f3236513 | Just after a region joined again, on healthy links, its cold copies **showed the empty actor**, without what the earlier region had confirmed. They gave up on the sequencer after 900 ms, and first contact took longer. | A copy that never had a prefix [waits through first contact](sequencing.md#a-late-first-answer-is-not-an-outage), unless a link is found down. | `FirstContactTest` |
 | the audit's `secure` and `combined` scenarios, on ae463ec8 | A node that returned to a region that was cut off **refused actors that the region had never seen** for 2 to 4 s, against promise 5. It began the wait for first contact anew. | A host [takes from its neighbours](sequencing.md#a-late-first-answer-is-not-an-outage) how long the region has served. | `ReturningHostTest` |
@@ -221,5 +222,6 @@ These were found by reading.
   unless an operator follows it. A node's hint that two members came back empty also names the command when no copy is left.
 - **An accepted loss can give up more than it must** (store seed 8071913, on 7a708b64). If the emptied members hear from a node that the group has just left,
   while the survivor is silent, they go on from that node's shorter log. The survivor's replica is then set aside and kept, but the group does not use it.
+- If the only damage to a log is in its last batch, and its sync mark is damaged too, the batch is taken for a torn write and cut off, not set aside. That matters only if no other member has it.
 - One unanswered append can stall a follower's feed for 15 s while its heartbeats succeed.
 - An old build that meets a record with a component which it lacks logs a warning for each update that it refuses.

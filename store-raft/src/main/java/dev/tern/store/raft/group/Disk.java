@@ -247,15 +247,13 @@ final class Disk {
     return found;
   }
 
-  /** For a replica that has caught up. Deletes what was set aside, unless it may be a last copy. */
+  /**
+   * For a replica that has caught up. Deletes what was set aside, unless a loss was accepted since.
+   * To hold its last known entry is not enough then, for damage may hide later ones.
+   */
   void forgetDamage() throws IOException {
     long groupTerm = term();
-    Position saved = snapshotPosition();
-    damage.forget(
-        end ->
-            !KeptData.mayBeLastCopy(end, groupTerm)
-                || log.holds(end)
-                || (saved.term() == end.term() && saved.reaches(end)));
+    damage.forget(end -> !KeptData.mayBeLastCopy(end, groupTerm));
   }
 
   /** The marks only help to judge later damage, so a disk that refuses them has not failed. */

@@ -38,10 +38,19 @@ record Folder(Path path) {
 
   /** Damages the log's copy of an entry. */
   void flipBitIn(byte[] entry) throws IOException {
+    flipBitNear(entry, entry.length / 2);
+  }
+
+  /** Damages the frame around the log's copy of an entry, and leaves the entry itself whole. */
+  void flipBitBefore(byte[] entry) throws IOException {
+    flipBitNear(entry, -1);
+  }
+
+  private void flipBitNear(byte[] entry, int offset) throws IOException {
     for (Path file : Folders.list(path.resolve("log"))) {
       int at = Files.readString(file, ISO_8859_1).indexOf(new String(entry, ISO_8859_1));
       if (at >= 0) {
-        flipBit(file, at + entry.length / 2);
+        flipBit(file, at + offset);
         return;
       }
     }

@@ -44,6 +44,35 @@ class KeptDataTest {
     }
   }
 
+  /** Its folder is named after an entry that the group has, and yet it holds one more. */
+  @Test
+  void aDamagedLogThatCannotTellHowFarItWentOutlivesAnAcceptedLoss() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      group.start();
+      group.write(20);
+      group.write(1);
+      group.assertNothingLost(group.nodes);
+      group.cutPower();
+      byte[] givenUp = Ledger.entry(group.confirmed.removeLast(), 100);
+      Folder unsure = group.nodes.getFirst().folder;
+      unsure.flipBitIn(Ledger.entry(group.confirmed.get(5), 100));
+      Files.delete(unsure.path().resolve("log/synced"));
+      for (Node node : group.nodes) {
+        node.folder.flipBitBefore(givenUp);
+        node.start();
+      }
+      group.assertWaits("accept-loss");
+
+      group.nodes.forEach(node -> node.tell(replica -> replica.acceptLoss(60_000)));
+      group.assertNothingLost(group.nodes);
+
+      group.await(() -> !Files.exists(unsure.path().resolve("damaged")));
+      assertThat(KeptData.folderFor(unsure.path()))
+          .isDirectory()
+          .matches(it -> Folder.holds(it, givenUp));
+    }
+  }
+
   @Test
   void aReplicaThatIsRetiredIsKeptOnlyIfALossWasAcceptedAfterIt() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 1)) {
