@@ -178,6 +178,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | review | Beside an old disk and a laggard, a damaged disk did not know what was **confirmed in its last second**, and that was lost. | Each batch of the log names an entry that is committed. | `OldDisksTest` |
 | store seed 14063116, on ae463ec8 | A term's only entry named the members, so no machine was given it and the commit mark left it out. An old disk and a laggard **overwrote that committed entry**. When the newer disk was put back, its replica stopped on an invariant. | The mark also counts entries that name the members, and the snapshot. | `OldDisksTest` |
 | store seed 14041129, on ae463ec8 | A log's last entry and its sync mark were both damaged, so what was set aside was named after the entry before. After an accepted loss the replica had that entry again, and **deleted the folder, with the last copy** of the write that was given up. | The name is only a lower bound, so all that was set aside before an accepted loss is kept. | `KeptDataTest` |
+| review | A commit mark, a sync mark or a set-aside segment that could not be opened **kept a sound replica closed** for good. | Each says nothing, as it does when it is damaged. | `DamagedDiskTest` |
 | reading `Admission` | Two disks that were both copies from before a group grew from two members to three **lost all that came since**, while the third was down. | Like a lone disk, they first ask every node onto which the group may have grown. | `OldDisksTest` |
 | the audit's `rejoin` scenario, on 7ae3d1bd, 1a1b2d35 and f3236513 | Just after a region joined again, on healthy links, its cold copies **showed the empty actor**, without what the earlier region had confirmed. They gave up on the sequencer after 900 ms, and first contact took longer. | A copy that never had a prefix [waits through first contact](sequencing.md#a-late-first-answer-is-not-an-outage), unless a link is found down. | `FirstContactTest` |
 | the audit's `secure` and `combined` scenarios, on ae463ec8 | A node that returned to a region that was cut off **refused actors that the region had never seen** for 2 to 4 s, against promise 5. It began the wait for first contact anew. | A host [takes from its neighbours](sequencing.md#a-late-first-answer-is-not-an-outage) how long the region has served. | `ReturningHostTest` |
@@ -202,6 +203,11 @@ These were found by reading.
 - **One old disk, one damaged disk and a lagging third** can still lose what was confirmed after the damaged disk's last sound batch was written, which includes that batch.
   If no batch of its log is left, that is about its last second, or more if its [commit mark](replica-guard.md#an-old-disk-beside-a-damaged-one) is damaged too.
   If the newer disk is put back after such a loss, `Callee` joins the leader's entries onto its snapshot without seeing that they differ, so that replica may stop or diverge.
+- A disk that loses its identity while its only marked replica is the directory's, and another folder lies beside that (a first replica of shards that has yet to catch up), takes nothing back.
+  For the directory it then counts as empty, so an old disk and a laggard could go on without what it keeps.
+- A first attempt at a task, with no idempotency key, that a paused host holds across a region's whole loss and restore is not known for a repeat.
+- While two builds run, an old client or task that reads a record and passes it on zeroes a component that only the new build has.
+- A restore that is cut short, and repeated with a backup of another cluster alone, is not refused.
 - The sequencer [remembers a key that an heir and a namesake share](receipts.md#a-key-that-two-regions-hold) for 20 minutes. If one of them applies it, and the other has accepted it too and stays
   cut off or down for longer, it is applied twice. A region whose shard clock stood still for that long could likewise call it lost.
 - An heir's host that hears nothing of a leave until the name has joined again does not mark its keys as shared, so a key that is sent to both regions could be applied twice.

@@ -8,7 +8,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.log.Folders;
-import dev.tern.store.raft.group.log.SegmentLog;
+import dev.tern.store.raft.group.log.Salvage;
 import dev.tern.store.raft.group.scrub.UncachedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,8 +19,8 @@ import java.nio.file.Path;
 /**
  * A note of an entry that is known to be committed. It lies beside the log and the snapshot, so it
  * outlives damage to them. If no member then has that entry, another disk is old. It is written
- * about once a second, so it may lag, and one that is missing or damaged says nothing. Each batch
- * of the log has a fresher note, which is read once damage has set that batch aside.
+ * about once a second, so it may lag, and one that is missing or unreadable says nothing. Each
+ * batch of the log has a fresher note, which is read once damage has set that batch aside.
  */
 final class CommitMark {
   private static final String FILE = "committed";
@@ -33,17 +33,17 @@ final class CommitMark {
     this.folder = folder;
     Position newest = read(folder.resolve(FILE));
     for (Path log : new Damage(folder).logs()) {
-      newest = newest.max(SegmentLog.committed(log));
+      newest = newest.max(Salvage.committed(log));
     }
     position = newest;
   }
 
-  private static Position read(Path file) throws IOException {
+  private static Position read(Path file) {
     try {
       return Files.exists(file)
           ? Position.read(Sealed.open(new Input(UncachedFile.readAll(file))))
           : Position.NONE;
-    } catch (Malformed _) {
+    } catch (IOException | Malformed _) {
       return Position.NONE;
     }
   }

@@ -8,8 +8,12 @@ import dev.tern.store.raft.group.log.Folders;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +44,32 @@ class DamagedDiskTest {
   @AfterEach
   void stop() {
     group.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "committed",
+        "log/synced",
+        "damaged/term-1-index-1-0/0000000000000000001-00000000.log"
+      })
+  void aFileThatOnlyAdvisesAndCannotBeOpenedKeepsNoReplicaClosed(String name) throws IOException {
+    group.start();
+    group.write(20);
+    group.assertNothingLost(group.nodes);
+    group.cutPower();
+    // Not even root can open a socket as a file.
+    Path socket = root.resolve("socket");
+    try (ServerSocketChannel channel = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      channel.bind(UnixDomainSocketAddress.of(socket));
+    }
+    Path file = node(0).folder.path().resolve(name);
+    Files.createDirectories(file.getParent());
+    Files.move(socket, file, StandardCopyOption.REPLACE_EXISTING);
+
+    group.start();
+
+    group.assertNothingLost(group.nodes);
   }
 
   @ParameterizedTest

@@ -8,6 +8,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the entries that follow a position in a copy of a log, however damaged. Two logs that share
@@ -16,6 +18,7 @@ import java.util.List;
  * both.
  */
 public final class Salvage {
+  private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
   private static final int CHUNK_BYTES = 4 << 20;
 
   private Salvage() {}
@@ -30,7 +33,7 @@ public final class Salvage {
       if (i + 1 < paths.size() && Segment.firstIndex(paths.get(i + 1)) <= end.index()) {
         continue;
       }
-      for (Frame frame : Segment.soundFrames(paths.get(i))) {
+      for (Frame frame : readableFrames(paths.get(i))) {
         if (frame.position().index() <= end.index()) {
           joined = frame.position().equals(end);
         } else if ((joined || out.size() > 0 || frame.position().term() == end.term())
@@ -46,6 +49,32 @@ public final class Salvage {
       }
     }
     return out.toBytes();
+  }
+
+  /**
+   * The newest entry that a sound batch in a folder's segments knew to be committed. What cannot be
+   * read says nothing.
+   */
+  public static Position committed(Path folder) {
+    try {
+      return Folders.list(folder).stream()
+          .filter(Segment::isSegment)
+          .flatMap(path -> readableFrames(path).stream())
+          .map(Frame::committed)
+          .reduce(Position.NONE, Position::max);
+    } catch (IOException e) {
+      LOG.warn("Cannot read {}; check the disk: {}", folder, e.toString());
+      return Position.NONE;
+    }
+  }
+
+  private static List<Frame> readableFrames(Path segment) {
+    try {
+      return Segment.soundFrames(segment);
+    } catch (IOException e) {
+      LOG.warn("Cannot read {}; check the disk: {}", segment, e.toString());
+      return List.of();
+    }
   }
 
   /** Decodes what {@link #after} found for a position. */

@@ -115,19 +115,6 @@ public final class SegmentLog implements LogStorage, Closeable {
     return furthest;
   }
 
-  /** The newest entry that a sound batch in a folder's segments knew to be committed. */
-  public static Position committed(Path folder) throws IOException {
-    Position committed = Position.NONE;
-    for (Path path : Folders.list(folder)) {
-      if (Segment.isSegment(path)) {
-        for (Frame frame : Segment.soundFrames(path)) {
-          committed = committed.max(frame.committed());
-        }
-      }
-    }
-    return committed;
-  }
-
   /** The last fsynced entry, or {@code NONE}. */
   public Position last() {
     return last;

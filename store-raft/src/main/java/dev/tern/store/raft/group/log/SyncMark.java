@@ -23,10 +23,13 @@ final class SyncMark {
 
   private SyncMark() {}
 
-  static Position read(Path folder) throws IOException {
-    Path file = folder.resolve(FILE);
-    ByteBuffer bytes =
-        ByteBuffer.wrap(Files.exists(file) ? UncachedFile.readAll(file) : new byte[0]);
+  static Position read(Path folder) {
+    ByteBuffer bytes;
+    try {
+      bytes = ByteBuffer.wrap(UncachedFile.readAll(folder.resolve(FILE)));
+    } catch (IOException missingOrUnreadable) {
+      return Position.NONE;
+    }
     if (bytes.limit() != POSITION_BYTES + Integer.BYTES
         || bytes.getInt(POSITION_BYTES) != checksum(bytes)) {
       return Position.NONE;
