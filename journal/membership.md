@@ -67,6 +67,11 @@ anyone.) The 16 elections are harmless, since the majority takes the post back b
 host. Forbidding a minority altogether would remove them, but a region with its store on other nodes could then
 never recover from losing most hosts.
 
+A host that is deposed again and again waits longer each time before it stands. In seed 15004306 a region's only node did so
+because its own old fences landed late, and was out of touch while it waited. Now a reign counts towards that wait only if the
+assignment that it found, or the one that it ended with, names another process. The last alone would not do, since each side of a
+duel drops the other. Nor may the host count as in touch while it waits, since a real rival would be moving its shards.
+
 A candidate answers heartbeats before it has fenced. Otherwise an fsync of 3 s would look like a second death.
 
 ## Knowing that an epoch has ended, without the store

@@ -192,7 +192,7 @@ final class Attendance {
   private void stepDown(Coordinator reign) {
     reign.stop();
     coordinator = null;
-    election.steppedDown(reign.office(), reign.reignMs(), reign.deposed());
+    election.steppedDown(reign.office(), reign.reignMs(), reign.deposed(), reign.mayHaveRival());
   }
 
   /** Passes a change of the chart on to the hosts whose heartbeats come here. */

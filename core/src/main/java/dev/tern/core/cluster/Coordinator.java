@@ -69,6 +69,7 @@ final class Coordinator {
   private long lastNumber;
   private boolean saving;
   private boolean booting;
+  private boolean succeededOthers;
   private boolean vacancy = true;
   private long openedAtMs;
   private long plannedAtMs = Pace.NEVER;
@@ -110,6 +111,7 @@ final class Coordinator {
   private void opened(Charter saved, Assignment known) {
     LOG.info("{} coordinates its region, in epoch {}", settings.self(), systemShard.epoch());
     charter = saved;
+    succeededOthers = namesOthers(saved.assignment());
     // After an accepted loss, hosts may know of assignments that the store has forgotten.
     long sinceLoss = systemShard.epoch() - systemShard.epoch() % Store.EPOCHS_BETWEEN_LOSSES;
     lastNumber = Math.max(saved.assignment().number(), sinceLoss);
@@ -142,6 +144,19 @@ final class Coordinator {
 
   boolean deposed() {
     return systemShard.deposed();
+  }
+
+  /**
+   * Whether this reign has seen any sign of another process. If not, what deposed it is most likely
+   * a fence of its own that landed late. A real rival leaves an assignment for the next reign to
+   * find.
+   */
+  boolean mayHaveRival() {
+    return succeededOthers || chart.region() == 0 || namesOthers(chart.assignment());
+  }
+
+  private boolean namesOthers(Assignment assignment) {
+    return assignment.processes().stream().anyMatch(it -> !Member.sameProcess(it, settings.self()));
   }
 
   boolean helpless() {

@@ -126,7 +126,7 @@ final class Election {
   }
 
   /** Notes that this host has stopped being the coordinator. */
-  void steppedDown(Office last, long reignMs, boolean deposed) {
+  void steppedDown(Office last, long reignMs, boolean deposed, boolean mayHaveRival) {
     office = last;
     officeGivenUp = true;
     highestEpoch = Math.max(highestEpoch, last.epoch());
@@ -134,7 +134,8 @@ final class Election {
     reignEndedAtMs = clock.nowMs();
     answered.clear();
     if (deposed) {
-      shortReigns = reignMs < SHORT_REIGN_MS ? Math.min(shortReigns + 1, MOST_SHORT_REIGNS) : 0;
+      boolean duel = mayHaveRival && reignMs < SHORT_REIGN_MS;
+      shortReigns = duel ? Math.min(shortReigns + 1, MOST_SHORT_REIGNS) : 0;
     }
   }
 
