@@ -76,6 +76,11 @@ record HttpEntrance(LocalNode node, HttpClient http, Map<String, String> headers
     return send(actor(path).POST(BodyPublishers.ofString("[]")));
   }
 
+  /** Calls any method whose arguments are strings, with no idempotency key. */
+  Reply call(String path, String... arguments) {
+    return send(actor(path).POST(BodyPublishers.ofString(JSON.valueToTree(arguments).toString())));
+  }
+
   private HttpRequest.Builder actor(String path) {
     return HttpRequest.newBuilder(node.http().resolve("/v1/actors/" + path));
   }

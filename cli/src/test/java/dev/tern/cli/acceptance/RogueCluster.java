@@ -1,0 +1,91 @@
+package dev.tern.cli.acceptance;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.local.ClusterSpec;
+import dev.tern.local.FileTrees;
+import dev.tern.local.LocalNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+
+/**
+ * Real nodes that host the actors in {@code src/test/resources/misbehaving}. Each node has one
+ * loop, so all its actors are neighbours.
+ */
+final class RogueCluster implements AutoCloseable {
+  private static final Path SOURCES = Path.of("src/test/resources/misbehaving");
+
+  private final TestCluster cluster;
+  private final Path app;
+
+  /**
+   * @param options for {@code tern up}, such as {@code --regions 1 --nodes 3}
+   */
+  RogueCluster(Class<?> test, String options) throws IOException {
+    app = compile();
+    cluster = new TestCluster(test);
+    cluster.run(
+        "up --loops 1 --heap-mib 256 --app %s --base-port %d %s"
+            .formatted(app, ClusterSpec.freeBasePort(), options));
+  }
+
+  TestCluster cluster() {
+    return cluster;
+  }
+
+  /** The first node of Virginia. */
+  HttpEntrance http() {
+    return cluster.http("virginia").getFirst();
+  }
+
+  /** Asks until it is served. The actor is given as {@code Rogue/key}. */
+  int count(String actor) {
+    return Patience.until(actor, () -> http().call(actor + "/count"), Reply::served).length();
+  }
+
+  /** The logs of all nodes, one after the other. */
+  String logs() {
+    return cluster.local().nodes().stream().map(RogueCluster::log).collect(joining());
+  }
+
+  void assertNoNodeDied() {
+    assertThat(cluster.local().crashed()).as("nodes that exited by themselves").isEmpty();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      cluster.close();
+    } finally {
+      FileTrees.delete(app);
+    }
+  }
+
+  private static String log(LocalNode node) {
+    try {
+      return Files.readString(node.log());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Path compile() throws IOException {
+    Path classes = Files.createTempDirectory("tern-misbehaving-");
+    var arguments = new ArrayList<>(List.of("-proc:full", "-d", classes.toString()));
+    try (Stream<Path> sources = Files.list(SOURCES)) {
+      sources.map(Path::toString).forEach(arguments::add);
+    }
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, arguments.toArray(String[]::new)))
+        .isZero();
+    return classes;
+  }
+}

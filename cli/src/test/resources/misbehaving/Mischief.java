@@ -1,0 +1,78 @@
+package misbehaving;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
+
+/** The mistakes that an actor's code can make, each under a name. */
+final class Mischief {
+  private static final Queue<byte[]> LEAKED = new ConcurrentLinkedQueue<>();
+  private static volatile Object sink;
+
+  private Mischief() {}
+
+  /**
+   * @param how a name below; after "2nd-", it is harmless to an actor whose count is under 2
+   */
+  static void make(String how, long count, List<byte[]> hoard) {
+    if (how.startsWith("2nd-") && count < 2) {
+      return;
+    }
+    switch (how.replace("2nd-", "")) {
+      case "nothing" -> {}
+      case "spin" -> spin();
+      case "spinInJdk" -> sink = LongStream.range(0, Long.MAX_VALUE).sum();
+      case "spinAndCatch" -> persist(Mischief::spin);
+      case "sleep" -> sleep();
+      case "sleepAndCatch" -> persist(Mischief::sleep);
+      case "join" -> sink = new CompletableFuture<>().join();
+      case "throw" -> throw new NullPointerException("a secret of the studio");
+      case "throwError" -> throw new AssertionError("a secret of the studio");
+      case "throwOom" -> throw new OutOfMemoryError("a secret of the studio");
+      case "hugeArray" -> sink = new long[2_000_000_000];
+      case "hugeString" -> sink = "ab".repeat(1_000_000_000);
+      case "fillHeap" -> fill(hoard);
+      case "fillHeapAndCatch" -> persist(() -> fill(hoard));
+      case "overflow" -> sink = descend(count);
+      case "leak" -> LEAKED.add(new byte[6 << 20]);
+      default -> throw new IllegalArgumentException("there is no mischief called " + how);
+    }
+  }
+
+  private static void spin() {
+    long odd = 1;
+    while (odd != 0) {
+      odd += 2;
+    }
+  }
+
+  private static void sleep() {
+    try {
+      Thread.sleep(Long.MAX_VALUE);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static void fill(List<byte[]> hoard) {
+    while (true) {
+      hoard.add(new byte[4000]);
+    }
+  }
+
+  private static void persist(Runnable mischief) {
+    while (true) {
+      try {
+        mischief.run();
+      } catch (Throwable ignored) {
+        // Tries again, as careless code does.
+      }
+    }
+  }
+
+  private static long descend(long depth) {
+    return 1 + descend(depth + 1);
+  }
+}
