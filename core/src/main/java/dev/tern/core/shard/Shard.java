@@ -43,6 +43,7 @@ public final class Shard {
   private boolean touched;
   private long sealedSequence;
   private long confirmedSequence;
+  private final StoppedRuns stoppedRuns = new StoppedRuns(this);
   private boolean closed;
   private long lastTicket;
   private Commit.@Nullable Visitor tap;
@@ -255,6 +256,10 @@ public final class Shard {
             to,
             maxBytes,
             result -> resume(result, then, () -> scan(from, to, maxBytes, then)));
+  }
+
+  public StoppedRuns stoppedRuns() {
+    return stoppedRuns;
   }
 
   /** Runs a turn later, unless the shard is lost by then. */

@@ -1,0 +1,58 @@
+package dev.tern.core.shard;
+
+import dev.tern.core.ActorId;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * What one shard knows of its actors' stopped runs. Each has held the loop for a long time, so its
+ * actor pauses before it runs again.
+ */
+public final class StoppedRuns {
+  private static final long LEAST_PAUSE_MS = 10;
+  private static final long LONGEST_PAUSE_MS = 30_000;
+
+  /** A stop that comes this soon after a pause is taken to have the same cause as the last. */
+  private static final long RELAPSE_MS = 3000;
+
+  private record Key(ActorId actor, boolean copy) {}
+
+  private record Pause(long lengthMs, long untilMs) {}
+
+  private final Shard shard;
+  private final Map<Key, Pause> pauses = new HashMap<>();
+
+  StoppedRuns(Shard shard) {
+    this.shard = shard;
+  }
+
+  /**
+   * Hears, once and on the loop, of each update, query, letter or task that the actor's owner or
+   * sequencer rejects because it was stopped. The verdict is not committed yet.
+   */
+  public void convicted(Conviction conviction) {
+    shard.site().stats().add(Stats.Event.RUN_CONVICTED);
+  }
+
+  /**
+   * Starts a pause. A stop with no culprit leaves its cause in place, so each in a row doubles it.
+   */
+  public void pause(ActorId actor, boolean copy, boolean culpritFound) {
+    Key key = new Key(actor, copy);
+    Pause last = pauses.get(key);
+    long lengthMs =
+        culpritFound || last == null
+            ? LEAST_PAUSE_MS
+            : Math.min(2 * last.lengthMs(), LONGEST_PAUSE_MS);
+    Pause next = new Pause(lengthMs, shard.site().loop().millis() + lengthMs);
+    pauses.put(key, next);
+    shard.site().stats().add(copy ? Stats.Event.STOPPED_AT_COPY : Stats.Event.STOPPED_AT_OWNER);
+    shard.schedule(lengthMs + RELAPSE_MS, () -> pauses.remove(key, next));
+  }
+
+  /** For how much longer an actor, or its copy, must not run; or 0. */
+  public long pauseMs(ActorId actor, boolean copy) {
+    Pause pause = pauses.isEmpty() ? null : pauses.get(new Key(actor, copy));
+    return pause == null ? 0 : Math.max(0, pause.untilMs() - shard.site().loop().millis());
+  }
+}
