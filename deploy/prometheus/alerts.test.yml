@@ -25,6 +25,7 @@ tests:
       - { series: 'tern_tentative_backlog', values: 0+10000x70 }
       - { series: 'tern_host_checksum_mismatch_total', values: 0x60 1x10 }
       - { series: 'tern_host_shard_crashed_total', values: 0x60 1x10 }
+      - { series: 'tern_host_actor_failures_total', values: 0x62 1x8 }
       - { series: 'tern_store_disk_problems', values: 1x70 }
       - { series: 'tern_replica_failed_checks_total', values: 0x60 1x10 }
       - { series: 'tern_store_kept_folders', values: 1x70 }
@@ -50,6 +51,7 @@ tests:
           - { labels: '{alertname="TernBacklogNotDraining"}', value: 1 }
           - { labels: '{alertname="TernCopyDiverged"}', value: 1 }
           - { labels: '{alertname="TernShardCrashed"}', value: 1 }
+          - { labels: '{alertname="TernActorCodeFailing"}', value: 1 }
           - { labels: '{alertname="TernDiskFilling"}', value: 1 }
           - { labels: '{alertname="TernDiskFailing"}', value: 1 }
           - { labels: '{alertname="TernReplicaStopped"}', value: 1 }

@@ -91,6 +91,11 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "A shard on {{ $labels.instance }} failed, and was opened afresh" }
 
+      - alert: TernActorCodeFailing
+        expr: increase(tern_host_actor_failures_total[5m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "An actor's code on {{ $labels.instance }} threw, or was stopped" }
+
       - alert: TernDiskFilling
         expr: disk_free_bytes{job="tern"} / disk_total_bytes < 0.15
         for: 5m

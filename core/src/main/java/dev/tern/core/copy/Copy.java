@@ -61,8 +61,8 @@ public final class Copy extends Activation {
 
   public Copy(Activations<?> among, ActorType<?> type, ActorId id) {
     super(among, type, id);
-    prefix = new Prefix(type, id, site.scratch());
-    Prefix shown = new Prefix(type, id, site.scratch());
+    prefix = new Prefix(type, id, site.scratch(), site.failures());
+    Prefix shown = new Prefix(type, id, site.scratch(), site.failures());
     subscription = new Subscription(shard, id);
     journal =
         new Journal(

@@ -7,6 +7,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Step;
+import dev.tern.core.state.ActorFailures;
 import dev.tern.core.state.Delta;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
@@ -23,6 +24,7 @@ final class Prefix {
   private final ActorType<?> type;
   private final ActorId id;
   private final Output scratch;
+  private final ActorFailures failures;
   private long version;
   private byte[] state = Image.NO_BYTES;
 
@@ -32,7 +34,8 @@ final class Prefix {
   private byte @Nullable [] onlyDelta = Image.NO_BYTES;
   private @Nullable LiveState live;
 
-  Prefix(ActorType<?> type, ActorId id, Output scratch) {
+  Prefix(ActorType<?> type, ActorId id, Output scratch, ActorFailures failures) {
+    this.failures = failures;
     this.type = type;
     this.id = id;
     this.scratch = scratch;
@@ -67,7 +70,7 @@ final class Prefix {
 
   /** A new instance, for updates to be applied to. */
   LiveState instantiate() {
-    return new LiveState(type, id, state, version, scratch);
+    return new LiveState(type, id, state, version, scratch, failures);
   }
 
   /** Whether a push carries on from here without a gap. */

@@ -3,7 +3,6 @@ package dev.tern.core.host;
 import dev.tern.api.InDoubt;
 import dev.tern.api.Refused;
 import dev.tern.api.Rejected;
-import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
@@ -13,28 +12,29 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A task's blocking work, seen as a call with an answer that a log can hold. A result of a type
  * that cannot be held is answered as confirmed with no result, and a retry does the work again.
  */
 final class BlockingCall<T> {
-  private static final Logger LOG = LoggerFactory.getLogger(BlockingCall.class);
 
   final CompletableFuture<T> future = new CompletableFuture<>();
   private final Loop loop;
-  private final ActorMethod task;
+
+  /** Notes an exception, and words it for a caller. */
+  private final Function<Throwable, String> reporter;
+
   private final Callable<T> work;
 
   /** Completes the future as the work ended, if this run did it. */
   private @Nullable Runnable ending;
 
-  BlockingCall(Loop loop, ActorMethod task, Callable<T> work) {
+  BlockingCall(Loop loop, Function<Throwable, String> reporter, Callable<T> work) {
     this.loop = loop;
-    this.task = task;
+    this.reporter = reporter;
     this.work = work;
   }
 
@@ -75,11 +75,12 @@ final class BlockingCall<T> {
   /** Only a {@link Rejected} is the work's last word. A retry may fare better with the rest. */
   private void failed(Throwable cause, Consumer<Answer> then) {
     ending = () -> future.completeExceptionally(cause);
-    if (cause instanceof Rejected) {
-      then.accept(LiveState.rejection(cause));
+    if (cause instanceof Rejected it) {
+      then.accept(LiveState.rejection(it));
+    } else if (cause instanceof Refused) {
+      then.accept(new Answer.InDoubt("blocking work was refused: " + cause.getMessage()));
     } else {
-      LOG.warn("blocking work of {} failed: {}", task, cause.toString());
-      then.accept(new Answer.InDoubt("blocking work threw " + cause.getClass().getName()));
+      then.accept(new Answer.InDoubt("in blocking work, " + reporter.apply(cause)));
     }
   }
 

@@ -32,6 +32,7 @@ import dev.tern.core.shard.Site;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.sight.Dossier;
 import dev.tern.core.sight.Meters;
+import dev.tern.core.state.ActorFailures;
 import dev.tern.core.store.Store;
 import java.util.List;
 import java.util.function.Consumer;
@@ -83,6 +84,7 @@ public final class Host implements Tenant {
             new RegionCheck(loop, directory),
             new ServingTime(loop),
             stats,
+            new ActorFailures(loop::wallMs),
             new Shelf(memory * 3 / 4),
             new Budget(memory / 4),
             new Budget(Math.min(memory / 16, MOST_LINGERING_BYTES)),
@@ -118,6 +120,10 @@ public final class Host implements Tenant {
 
   public Stats stats() {
     return site.stats();
+  }
+
+  public ActorFailures failures() {
+    return site.failures();
   }
 
   public Meters meters() {

@@ -5,7 +5,12 @@ import static dev.tern.core.host.TaskDoubts.DIVERGED;
 import static dev.tern.core.host.TaskDoubts.INTERRUPTED;
 import static dev.tern.core.host.TaskDoubts.STRANDED;
 
+import dev.tern.api.InDoubt;
+import dev.tern.api.Invalid;
+import dev.tern.api.Refused;
+import dev.tern.api.Rejected;
 import dev.tern.api.Services;
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
@@ -80,7 +85,15 @@ final class Task {
     this.first = attempt;
     this.log = log;
     this.onEnd = onEnd;
-    this.code = new TaskCalls(shard.site().loop(), caller, services, log, attempt, this::asked);
+    this.code =
+        new TaskCalls(
+            shard.site().loop(),
+            caller,
+            services,
+            log,
+            attempt,
+            this::asked,
+            thrown -> report(thrown, true));
     this.beganMs = shard.site().loop().millis();
   }
 
@@ -279,13 +292,31 @@ final class Task {
   private void returned(byte @Nullable [] value, @Nullable Throwable failure) {
     if (failure != null) {
       boolean wrapped = failure instanceof CompletionException && failure.getCause() != null;
-      result = LiveState.rejection(wrapped ? failure.getCause() : failure);
+      result = rejection(wrapped ? failure.getCause() : failure);
     } else if (value != null && value.length > Limits.RESULT_BYTES) {
       result = LiveState.RESULT_TOO_LARGE;
     } else {
       result = new Answer.Confirmed(code.version(), value);
     }
     advance();
+  }
+
+  private Answer rejection(Throwable thrown) {
+    return switch (thrown) {
+      case Rejected it -> LiveState.rejection(it);
+      case Refused _, InDoubt _, Invalid _ ->
+          LiveState.rejection(new Rejected("a call of the task failed: " + thrown.getMessage()));
+      // Blocking work that failed has been counted, and a run that has ended decides nothing.
+      default -> new Answer.Rejected(report(thrown, unloggedFailures == 0 && !ended), false);
+    };
+  }
+
+  private String report(Throwable thrown, boolean counted) {
+    ActorMethod task = first.method();
+    return shard
+        .site()
+        .failures()
+        .report(task.type().name(), task.name(), code.key(), thrown, counted);
   }
 
   /** In a turn of its own, so that answers which arrive together share a step. */

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,8 @@ final class TaskCalls implements TaskContext {
   private final Services services;
   private final TaskLog log;
   private final CallMessage.Call call;
-  private final ActorMethod method;
   private final Consumer<TaskCall> onCall;
+  private final Function<Throwable, String> reporter;
   private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
   private int count;
   private int mintedKeys;
@@ -52,13 +53,14 @@ final class TaskCalls implements TaskContext {
       Services services,
       TaskLog log,
       Attempt attempt,
-      Consumer<TaskCall> onCall) {
+      Consumer<TaskCall> onCall,
+      Function<Throwable, String> reporter) {
+    this.reporter = reporter;
     this.loop = loop;
     this.caller = caller;
     this.services = services;
     this.log = log;
     this.call = attempt.call();
-    this.method = attempt.method();
     this.onCall = onCall;
   }
 
@@ -148,7 +150,7 @@ final class TaskCalls implements TaskContext {
 
   @Override
   public <T> CompletableFuture<T> blocking(Callable<T> work) {
-    BlockingCall<T> blocking = new BlockingCall<>(loop, method, work);
+    BlockingCall<T> blocking = new BlockingCall<>(loop, reporter, work);
     add(Kind.BLOCKING, new Output(), blocking::start, blocking::tell);
     return blocking.future;
   }

@@ -194,7 +194,9 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         sequencer == null || !sequencer.stateIsLent(),
         "the loop touched a state that another thread is ordering");
     if (live == null) {
-      live = new LiveState(type, id, savedState(), version, shard.site().scratch());
+      live =
+          new LiveState(
+              type, id, savedState(), version, shard.site().scratch(), shard.site().failures());
     }
     live.keepEffects(Affairs.ROOM_BYTES - (affairs == null ? 0 : affairs.weightBytes()));
     return live;

@@ -6,6 +6,7 @@ import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.RegionCheck;
 import dev.tern.core.link.Links;
 import dev.tern.core.port.Loop;
+import dev.tern.core.state.ActorFailures;
 import dev.tern.core.store.Store;
 
 /**
@@ -33,6 +34,7 @@ public record Site(
     RegionCheck regionCheck,
     ServingTime servingTime,
     Stats stats,
+    ActorFailures failures,
     Shelf resting,
     Budget keyFilters,
     Budget lingering,

@@ -61,6 +61,7 @@ public final class LiveState {
 
   private final ActorType<Object> type;
   private final ActorId id;
+  private final ActorFailures failures;
   private Output scratch;
   private boolean ownsScratch;
   private final TurnContext context;
@@ -78,6 +79,14 @@ public final class LiveState {
   /** Why the state that was last written could not be read back, if it could not. */
   private @Nullable Throwable readBackFailure;
 
+  /** Why it could not be written, if its codec threw. */
+  private @Nullable Throwable writeFailure;
+
+  /** Whether the update under way has run before, so that its failure is not counted again. */
+  private boolean repeating;
+
+  private boolean loadFailed;
+
   /** Whether the object is yet to have its first update. */
   private boolean newborn;
 
@@ -94,7 +103,14 @@ public final class LiveState {
 
   /** Nothing is decoded until it is needed. The scratch buffer is used only within a call. */
   @SuppressWarnings("unchecked") // Only objects that the type itself made are passed back to it.
-  public LiveState(ActorType<?> type, ActorId id, byte[] state, long version, Output scratch) {
+  public LiveState(
+      ActorType<?> type,
+      ActorId id,
+      byte[] state,
+      long version,
+      Output scratch,
+      ActorFailures failures) {
+    this.failures = failures;
     this.type = (ActorType<Object>) type;
     this.id = id;
     this.checkpoint = state;
@@ -159,15 +175,16 @@ public final class LiveState {
       }
       return null;
     } catch (Throwable e) {
+      String where = failures.report(type.name(), ActorFailures.LOADING, id.key(), e, !loadFailed);
+      loadFailed = true;
       String reason =
           "this build of "
               + type.name()
               + " cannot read the state of '"
               + id.key()
               + "' ("
-              + e
+              + where
               + "); deploy one that can";
-      LOG.error(reason);
       return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, reason);
     }
   }
@@ -187,7 +204,7 @@ public final class LiveState {
     String reason =
         "this node's build lacks a field of a record or class within %s '%s', which an update could lose; try again once every node has the newer build"
             .formatted(type.name(), id.key());
-    LOG.warn(reason);
+    failures.warn(type.name(), "unwritable", reason);
     return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, reason);
   }
 
@@ -232,20 +249,25 @@ public final class LiveState {
           "another update left a state that cannot be saved, and too many came with it to try each; submit it again");
     }
     int effectsBefore = effects.size();
+    repeating = true;
     Answer answer = apply(update);
+    repeating = false;
     if (answer instanceof Answer.Confirmed && encode() == null) {
       effects = new ArrayList<>(effects.subList(0, effectsBefore));
       version--;
       sinceCheckpoint.removeLast();
       carefulBytes += scratch.size();
-      answer = whyUnsaved();
+      answer = whyUnsaved(update);
       undo();
     }
     return answer;
   }
 
-  private Answer whyUnsaved() {
+  private Answer whyUnsaved(Update update) {
     if (readBackFailure == null) {
+      if (writeFailure != null) {
+        report(update, writeFailure, true);
+      }
       return new Answer.Invalid(
           Answer.Flaw.TOO_LARGE,
           "the state would pass "
@@ -255,7 +277,7 @@ public final class LiveState {
     return rejection(
         new Rejected(
             "the update would leave a state that cannot be read back ("
-                + readBackFailure
+                + report(update, readBackFailure, true)
                 + "); have it check what the constructors and @OnLoad require"));
   }
 
@@ -314,6 +336,7 @@ public final class LiveState {
       return checkpoint.length <= maxBytes;
     }
     readBackFailure = null;
+    writeFailure = null;
     try {
       if (deleted) {
         scratch.truncate(0).writeRaw(DELETED);
@@ -323,6 +346,7 @@ public final class LiveState {
         type.writeState(whole, scratch.truncate(0));
       }
     } catch (Throwable e) {
+      writeFailure = e;
       return false;
     } finally {
       scratch.setUnknownFields(null);
@@ -364,6 +388,9 @@ public final class LiveState {
     } catch (NewerArgument _) {
       return NEWER_ARGUMENT;
     } catch (Malformed e) {
+      if (e.getCause() != null) {
+        report(turn, e, counts(updating));
+      }
       return new Answer.Invalid(
           Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
     } catch (Rejected e) {
@@ -372,8 +399,7 @@ public final class LiveState {
       context.tainted = hooked || method == null || !method.rejectsCleanly();
       return rejection(e);
     } catch (Throwable e) {
-      LOG.debug("{} '{}' threw", type.name(), id.key(), e);
-      return rejection(e);
+      return new Answer.Rejected(report(turn, e, counts(updating)), false);
     }
     return scratch.size() > Limits.RESULT_BYTES
         ? RESULT_TOO_LARGE
@@ -400,12 +426,20 @@ public final class LiveState {
     newborn = false;
   }
 
-  /** What a caller is told when an actor's code throws. */
-  public static Answer.Rejected rejection(Throwable thrown) {
-    String reason =
-        thrown instanceof Rejected
-            ? String.valueOf(thrown.getMessage())
-            : "the method threw " + thrown;
+  /** Every copy runs an update, but only its owner's first run is counted. */
+  private boolean counts(boolean updating) {
+    return !updating || (effectRoomBytes != DISCARDED && !repeating);
+  }
+
+  private String report(Update turn, Throwable thrown, boolean counted) {
+    String method = type.method(turn.method()) instanceof ActorMethod it ? it.name() : "(delete)";
+    String reason = failures.report(type.name(), method, id.key(), thrown, counted);
+    return thrown instanceof TurnContext.Objection ? reason + ": " + thrown.getMessage() : reason;
+  }
+
+  /** What a caller is told when an actor's code declines on purpose. */
+  public static Answer.Rejected rejection(Rejected thrown) {
+    String reason = String.valueOf(thrown.getMessage());
     return new Answer.Rejected(
         reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)), false);
   }

@@ -153,7 +153,16 @@ final class TurnContext implements UpdateContext {
 
   private static void require(boolean holds, String advice) {
     if (!holds) {
-      throw new IllegalArgumentException(advice);
+      throw new Objection(advice);
+    }
+  }
+
+  /** Its message is Tern's own and tells nothing of the actor's code, so a caller may see it. */
+  static final class Objection extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    Objection(String advice) {
+      super(advice);
     }
   }
 }

@@ -39,6 +39,8 @@ public final class JvmOptions {
         "-XX:MaxInlineLevel=9",
         // So that all the compiler's threads are there when the node lowers their priority.
         "-XX:-UseDynamicNumberOfCompilerThreads",
+        // Otherwise an actor's frequent exception soon comes without a stack.
+        "-XX:-OmitStackTraceInFastThrow",
         // A dead node is replaced in seconds; one that limps on is not.
         "-XX:+ExitOnOutOfMemoryError",
         // Otherwise the JVM writes its counters to a mapped file, and a slow disk stalls

@@ -3,6 +3,7 @@ package dev.tern.server.sight;
 import static dev.tern.server.sight.Overview.Severity.CRITICAL;
 import static dev.tern.server.sight.Overview.Severity.WARNING;
 
+import dev.tern.core.state.ActorFailures;
 import dev.tern.server.sight.Overview.Link;
 import dev.tern.server.sight.Overview.Node;
 import dev.tern.server.sight.Overview.Point;
@@ -128,6 +129,7 @@ final class Diagnosis {
       }
     }
     examineDisks(report);
+    examineActors(region, report);
     Map<String, Boolean> led =
         replicas(report)
             .filter(it -> !it.group().equals(DIRECTORY))
@@ -150,6 +152,31 @@ final class Diagnosis {
             "TernCallsRefused");
       }
     }
+  }
+
+  private void examineActors(String region, Report report) {
+    record Sighting(String node, ActorFailures.Count count) {}
+    Map<String, List<Sighting>> byMethod = new TreeMap<>();
+    for (Node node : report.nodes()) {
+      for (ActorFailures.Count it : node.failing()) {
+        String what = it.type() + "." + it.method() + (it.stopped() ? " was stopped" : " threw");
+        byMethod.computeIfAbsent(what, _ -> new ArrayList<>()).add(new Sighting(node.name(), it));
+      }
+    }
+    byMethod.forEach(
+        (what, seen) -> {
+          long runs = seen.stream().mapToLong(it -> it.count.runs()).sum();
+          add(
+              WARNING,
+              "%s %s in %s; look for %s in the log of %s"
+                  .formatted(
+                      what,
+                      runs == 1 ? "once" : runs + " times",
+                      region,
+                      listed(seen.stream().map(it -> it.count.reference()).distinct().toList()),
+                      listed(seen.stream().map(Sighting::node).distinct().toList())),
+              "TernActorCodeFailing");
+        });
   }
 
   private void examineDisks(Report report) {

@@ -5,6 +5,7 @@ import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.host.Host;
 import dev.tern.core.shard.Stats;
+import dev.tern.core.state.ActorFailures;
 import dev.tern.store.raft.group.DiskHealth;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.node.DiskStatus;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
@@ -57,6 +59,7 @@ public final class NodeMetrics implements AutoCloseable {
   private final JvmGcMetrics collections = new JvmGcMetrics();
   private final Set<String> knownRegions = new HashSet<>();
   private final Set<Integer> knownCodes = new HashSet<>();
+  private final Set<Tags> knownFailures = new HashSet<>();
   private final Set<String> countedGroups = new HashSet<>();
   private final Map<String, MultiGauge> gauges = new HashMap<>();
   private final Durations durations;
@@ -112,6 +115,7 @@ public final class NodeMetrics implements AutoCloseable {
     subject.responses().forEach(this::addCode);
     showLoops(await(subject.ask(Glance::of)));
     showReplicas();
+    subject.recorders().forEach(this::addFailures);
     Topology topology = await(subject.topology());
     show(
         "region.standing",
@@ -136,6 +140,10 @@ public final class NodeMetrics implements AutoCloseable {
   private void addHost(Recorder recorder) {
     Tags tags = Tags.of("loop", Integer.toString(recorder.loop().id()));
     Stats stats = recorder.host().stats();
+    // There from the start, so that an alert sees the first failure as an increase.
+    registry
+        .more()
+        .counter("tern.host.actor_failures", tags, recorder, it -> failures(it, _ -> true));
     for (Stats.Event event : Stats.Event.values()) {
       registry.more().counter("tern.host." + label(event), tags, stats, it -> it.count(event));
     }
@@ -152,6 +160,39 @@ public final class NodeMetrics implements AutoCloseable {
             tags,
             recorder,
             it -> ManagementFactory.getThreadMXBean().getThreadCpuTime(it.threadId()) / 1e9);
+  }
+
+  private void addFailures(Recorder recorder) {
+    for (ActorFailures.Count count : recorder.host().failures().counts()) {
+      Tags method = tagsOf(count);
+      Tags tags = method.and("loop", Integer.toString(recorder.loop().id()));
+      if (knownFailures.add(tags)) {
+        registry
+            .more()
+            .counter(
+                "tern.actor_failures",
+                tags,
+                recorder,
+                it -> failures(it, each -> tagsOf(each).equals(method)));
+      }
+    }
+  }
+
+  private static Tags tagsOf(ActorFailures.Count count) {
+    return Tags.of(
+        "type",
+        count.type(),
+        "method",
+        count.method(),
+        "kind",
+        count.stopped() ? "stopped" : "threw");
+  }
+
+  private static double failures(Recorder recorder, Predicate<ActorFailures.Count> wanted) {
+    return recorder.host().failures().counts().stream()
+        .filter(wanted)
+        .mapToDouble(ActorFailures.Count::runs)
+        .sum();
   }
 
   private void addRegion(String name, Traffic.Totals totals) {

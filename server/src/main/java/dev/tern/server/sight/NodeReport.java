@@ -38,7 +38,8 @@ record NodeReport(
             loops.stream().mapToLong(Recorder.Reading::actors).sum(),
             history.isEmpty() ? null : history.getLast().toPoint(),
             replicasOf(subject),
-            subject.disk().get());
+            subject.disk().get(),
+            subject.recorders().stream().flatMap(Recorder::recentFailures).toList());
     return new NodeReport(
         node,
         linksOf(loops.stream().map(Recorder.Reading::view).toList()),

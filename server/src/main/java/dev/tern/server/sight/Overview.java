@@ -2,6 +2,7 @@ package dev.tern.server.sight;
 
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.state.ActorFailures;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.node.DiskStatus;
 import java.util.Comparator;
@@ -49,6 +50,7 @@ public record Overview(
    *
    * @param waitingFor what keeps it from being ready
    * @param latest null until it has run for a few seconds
+   * @param failing the methods that have thrown or been stopped in the last few minutes
    */
   public record Node(
       String name,
@@ -59,7 +61,8 @@ public record Overview(
       long actors,
       @Nullable Point latest,
       List<Replica> replicas,
-      DiskStatus disk) {
+      DiskStatus disk,
+      List<ActorFailures.Count> failing) {
 
     /** The worst comes first. */
     public enum State {
@@ -69,7 +72,8 @@ public record Overview(
     }
 
     static Node silent(String name) {
-      return new Node(name, "", State.SILENT, List.of(), 0, 0, null, List.of(), DiskStatus.WELL);
+      return new Node(
+          name, "", State.SILENT, List.of(), 0, 0, null, List.of(), DiskStatus.WELL, List.of());
     }
   }
 

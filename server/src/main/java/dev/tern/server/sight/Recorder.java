@@ -6,10 +6,12 @@ import dev.tern.core.host.Host;
 import dev.tern.core.port.Address;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.sight.Heat;
+import dev.tern.core.state.ActorFailures;
 import dev.tern.store.raft.StoreAdapters;
 import dev.tern.transport.Endpoint;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Keeps one host loop's last few minutes, so that whoever comes to look after something went wrong
@@ -19,6 +21,8 @@ public final class Recorder {
   /** The loop at one instant. */
   record Reading(
       MembershipStatus view, long actors, List<Heat.Spot> hottest, List<Period> history) {}
+
+  private static final long FAILURE_SHOWN_MS = 5 * 60_000;
 
   private final Endpoint loop;
   private final Membership membership;
@@ -45,6 +49,12 @@ public final class Recorder {
 
   Host host() {
     return host;
+  }
+
+  /** Unlike the rest, this may be called on any thread. */
+  Stream<ActorFailures.Count> recentFailures() {
+    return host.failures().counts().stream()
+        .filter(it -> loop.wallMs() - it.lastAtMs() < FAILURE_SHOWN_MS);
   }
 
   long threadId() {

@@ -100,7 +100,8 @@ class CensusTest {
                 0,
                 null,
                 List.of(),
-                DiskStatus.WELL),
+                DiskStatus.WELL,
+                List.of()),
             List.of(),
             List.of(),
             LongStream.range(0, Period.KEPT)

@@ -56,7 +56,16 @@ class DiagnosisTest {
     var follower = new Overview.Replica("shards-0", Health.Phase.FOLLOWING, 7, "");
     var survivor =
         new Node(
-            "a-1", "", Node.State.READY, List.of(), 0, 0, null, List.of(follower), DiskStatus.WELL);
+            "a-1",
+            "",
+            Node.State.READY,
+            List.of(),
+            0,
+            0,
+            null,
+            List.of(follower),
+            DiskStatus.WELL,
+            List.of());
     var report =
         new Report(
             List.of(survivor, Node.silent("a-2"), Node.silent("a-3")),
@@ -91,7 +100,8 @@ class DiagnosisTest {
             0,
             null,
             List.of(replica),
-            DiskStatus.WELL);
+            DiskStatus.WELL,
+            List.of());
     return new Region(
         name, Topology.Standing.ACTIVE, new Report(List.of(node), List.of(), List.of(), List.of()));
   }
@@ -99,7 +109,8 @@ class DiagnosisTest {
   @Test
   void aFailingDiskAndKeptDataAreNamedThoughTheNodeIsReady() {
     var disk = new DiskStatus(true, List.of("shards-0: no space"), List.of("/data/shards-1.kept"));
-    var node = new Node("a-1", "", Node.State.READY, List.of(), 0, 0, null, List.of(), disk);
+    var node =
+        new Node("a-1", "", Node.State.READY, List.of(), 0, 0, null, List.of(), disk, List.of());
     var report = new Report(List.of(node), List.of(), List.of(), List.of());
 
     assertThat(problems(new Region("a", Topology.Standing.ACTIVE, report)))

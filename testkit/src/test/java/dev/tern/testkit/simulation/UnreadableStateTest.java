@@ -68,7 +68,8 @@ final class UnreadableStateTest {
 
     assertThat(together(scenario.inWest, method).getFirst())
         .isInstanceOfSatisfying(
-            Answer.Rejected.class, it -> assertThat(it.reason()).contains("read back", why));
+            Answer.Rejected.class,
+            it -> assertThat(it.reason()).contains("read back", "bug-").doesNotContain(why));
     deploy(kind);
     assertThat(coins()).isEqualTo(3);
   }

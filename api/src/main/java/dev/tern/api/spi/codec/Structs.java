@@ -1,5 +1,6 @@
 package dev.tern.api.spi.codec;
 
+import dev.tern.api.Rejected;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
@@ -40,9 +41,23 @@ public final class Structs {
     return fields;
   }
 
-  /** Reports that a record's constructor would not take the values that were read. */
+  /**
+   * Reports that a record's constructor would not take the values that were read. A caller sees the
+   * message, so it quotes only an objection that the constructor made on purpose. Any other
+   * exception becomes the cause.
+   */
   public static Malformed declined(String record, RuntimeException objection) {
-    return new Malformed("not a valid " + record + ": " + objection.getMessage());
+    StackTraceElement[] stack = objection.getStackTrace();
+    if (objection instanceof Rejected
+        || (objection instanceof IllegalArgumentException
+            && stack.length > 0
+            && stack[0].getMethodName().equals("<init>")
+            && stack[0].getClassName().endsWith(record))) {
+      return new Malformed("not a valid " + record + ": " + objection.getMessage());
+    }
+    Malformed malformed = new Malformed("not a valid " + record);
+    malformed.initCause(objection);
+    return malformed;
   }
 
   /** A way to a field that generated code may not name. */
