@@ -113,6 +113,11 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.group }} on {{ $labels.instance }} broke an invariant, and has stopped" }
 
+      - alert: TernCallsQuarantined
+        expr: max by (region) (tern_quarantine_bans) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.region }} declines some calls, because their like had to be stopped" }
+
       - alert: TernDataKept
         expr: tern_store_kept_folders > 0
         labels: { severity: warning }

@@ -39,6 +39,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       InitCommand.class,
       AcceptLossCommand.class,
+      QuarantineCommand.class,
       CertsCommand.class,
       TokenCommand.class,
       SimCommand.class,

@@ -14,10 +14,12 @@ final class BuildMark implements NodeBuild {
 
   private final DataFolder folder;
   private final String last;
+  private final long digest;
   private final AtomicBoolean marked = new AtomicBoolean();
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
 
-  BuildMark(DataFolder folder) {
+  BuildMark(DataFolder folder, long digest) {
+    this.digest = digest;
     this.folder = folder;
     try {
       this.last = folder.build().orElse("");
@@ -34,6 +36,11 @@ final class BuildMark implements NodeBuild {
   @Override
   public boolean lastServed(long fingerprint) {
     return last.equals(Long.toHexString(fingerprint));
+  }
+
+  @Override
+  public long digest() {
+    return digest;
   }
 
   @Override

@@ -56,6 +56,7 @@ record HostLoop(
             .withLeaseMs(config.host().leaseMs())
             .withLeaveS(config.host().leaveS());
     Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);
+    host.quarantine().setBuildDigest(build.digest());
     // A host that cannot reach the store must not be given shards.
     var _ = identity.known().thenRunAsync(() -> membership.start(host, build), loop::execute);
     return new HostLoop(

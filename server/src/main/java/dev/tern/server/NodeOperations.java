@@ -196,6 +196,20 @@ final class NodeOperations implements Operations {
         .thenApply(count -> new Progress(true, count + " idle actors were dropped from memory"));
   }
 
+  @Override
+  public CompletableFuture<Progress> releaseBan(String id) {
+    if (parts.hosts().isEmpty()) {
+      return wrong("this node hosts no actors; ask a host of the region");
+    }
+    return parts
+        .askHosts(loop -> loop.host().quarantine().release(id))
+        .thenApply(
+            lifted ->
+                lifted.contains(false)
+                    ? new Progress(false, "waiting for the region to store the release")
+                    : new Progress(true, "no such ban is in force here any more"));
+  }
+
   synchronized CompletableFuture<Void> drainHosts() {
     if (hostsDrained == null) {
       hostsDrained = parts.drainHosts();

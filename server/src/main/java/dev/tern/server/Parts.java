@@ -1,5 +1,6 @@
 package dev.tern.server;
 
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
@@ -42,7 +43,8 @@ record Parts(
     List<HostLoop> hosts,
     IdentityAgent identity,
     @Nullable StoreNode store,
-    List<Gateway> gateways) {
+    List<Gateway> gateways,
+    Endpoint storeLoop) {
   /** Not 0, or the region's hosts would take this node's gateway for one of them. */
   private static final int GATEWAY_ENDPOINT = 1001;
 
@@ -87,7 +89,7 @@ record Parts(
         hosts.isEmpty()
             ? List.of(startGateway(config, transport).join())
             : hosts.stream().map(HostLoop::gateway).toList();
-    return new Parts(hosts, identity, store, gateways);
+    return new Parts(hosts, identity, store, gateways, loop);
   }
 
   private static IdentityAgent startIdentity(
@@ -130,6 +132,12 @@ record Parts(
         hosts.stream().map(host -> host.endpoint().submit(() -> question.apply(host))).toList();
     return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Has the region ban a method whose run cannot be stopped. It waits for no host's loop. */
+  void condemn(ActorId actor, int method) {
+    storeLoop.execute(
+        () -> hosts.getFirst().host().quarantine().condemn(storeLoop, storeLoop, actor, method));
   }
 
   CompletableFuture<Void> drainHosts() {

@@ -64,7 +64,7 @@ public final class TernNode implements AutoCloseable {
       stops.push(backing::close);
       Transport transport = listen(config, access, backing);
       stops.push(transport::close);
-      BuildMark build = new BuildMark(folder);
+      BuildMark build = new BuildMark(folder, BuildDigest.of(config.host().apps()));
       Parts parts = Parts.start(config, transport, catalog, folder.store(), backing, build);
       if (parts.store() != null) {
         stops.push(() -> await("close the replicas", parts.store().stop(), 15));

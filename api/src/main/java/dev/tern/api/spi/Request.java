@@ -20,7 +20,8 @@ public record Request(
     @Nullable String idempotencyKey,
     long ifVersion,
     boolean moveHere,
-    @Nullable Trace trace) {
+    @Nullable Trace trace,
+    String caller) {
   public static final long ANY_VERSION = -1;
 
   /** A call that is not traced. */
@@ -32,7 +33,7 @@ public record Request(
       @Nullable String idempotencyKey,
       long ifVersion,
       boolean moveHere) {
-    this(method, key, arguments, view, idempotencyKey, ifVersion, moveHere, null);
+    this(method, key, arguments, view, idempotencyKey, ifVersion, moveHere, null, "");
   }
 
   /** A call with no options. */
@@ -41,24 +42,36 @@ public record Request(
   }
 
   public Request withView(View newView) {
-    return new Request(method, key, arguments, newView, idempotencyKey, ifVersion, moveHere, trace);
+    return new Request(
+        method, key, arguments, newView, idempotencyKey, ifVersion, moveHere, trace, caller);
   }
 
   public Request withIdempotencyKey(String name) {
-    return new Request(method, key, arguments, view, name, ifVersion, moveHere, trace);
+    return new Request(method, key, arguments, view, name, ifVersion, moveHere, trace, caller);
   }
 
   public Request withIfVersion(long version) {
-    return new Request(method, key, arguments, view, idempotencyKey, version, moveHere, trace);
+    return new Request(
+        method, key, arguments, view, idempotencyKey, version, moveHere, trace, caller);
   }
 
   public Request withMoveHere() {
-    return new Request(method, key, arguments, view, idempotencyKey, ifVersion, true, trace);
+    return new Request(
+        method, key, arguments, view, idempotencyKey, ifVersion, true, trace, caller);
+  }
+
+  /** For a node that passes a call on: whom to hold it against. A client may not name anyone. */
+  public Request withCaller(String name) {
+    return name.equals(caller)
+        ? this
+        : new Request(
+            method, key, arguments, view, idempotencyKey, ifVersion, moveHere, trace, name);
   }
 
   public Request withTrace(@Nullable Trace parent) {
     return parent == null
         ? this
-        : new Request(method, key, arguments, view, idempotencyKey, ifVersion, moveHere, parent);
+        : new Request(
+            method, key, arguments, view, idempotencyKey, ifVersion, moveHere, parent, caller);
   }
 }

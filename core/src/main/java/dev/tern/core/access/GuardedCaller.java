@@ -13,6 +13,7 @@ import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.port.Loop;
+import dev.tern.core.quarantine.Callers;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +61,9 @@ public final class GuardedCaller implements Tern {
     }
     if (needsScope(request)) {
       CallId id = idOf(request);
-      caller.call(request, scope.inward(id), stream, outward(id, listener));
+      caller.call(named(request), scope.inward(id), stream, outward(id, listener));
     } else {
-      caller.call(request, stream, listener);
+      caller.call(named(request), stream, listener);
     }
   }
 
@@ -75,9 +76,9 @@ public final class GuardedCaller implements Tern {
     }
     if (needsScope(request)) {
       CallId id = idOf(request);
-      caller.callOnce(request, scope.inward(id), awaitVerdict, outward(id, listener));
+      caller.callOnce(named(request), scope.inward(id), awaitVerdict, outward(id, listener));
     } else {
-      caller.callOnce(request, awaitVerdict, listener);
+      caller.callOnce(named(request), awaitVerdict, listener);
     }
   }
 
@@ -85,7 +86,7 @@ public final class GuardedCaller implements Tern {
   public void query(Request query, long leastVersion, Consumer<Answer> given) {
     if (admits(query, given)
         && charging(query.arguments().length, given) instanceof Consumer<Answer> listener) {
-      caller.query(query, leastVersion, listener);
+      caller.query(named(query), leastVersion, listener);
     }
   }
 
@@ -199,6 +200,10 @@ public final class GuardedCaller implements Tern {
     return !scope.isShared()
         && method.kind() != ActorMethod.Kind.QUERY
         && (request.idempotencyKey() != null || method.type().instances() == Instances.MULTI);
+  }
+
+  private Request named(Request request) {
+    return request.withCaller(Callers.of(pass.identity()));
   }
 
   private CallId idOf(Request request) {

@@ -15,6 +15,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.quarantine.Callers;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,15 @@ public final class Visit implements Peer {
     this.scope = new Scope(pass.identity().subject());
     this.watches = new Tab(loop, allowances, pass.identity().subject());
     this.numberedInward = scope.inward(numberedAs);
+  }
+
+  /** The token's subject, or with none, the client that numbered the call. */
+  public String callerOf(CallMessage.Call call) {
+    if (!scope.isShared()) {
+      return Callers.of(pass.identity());
+    }
+    CallId id = call.id();
+    return id.named() || id.equals(CallId.NONE) ? Callers.UNNAMED : Callers.ofClient(id.client());
   }
 
   public boolean lapsed() {
@@ -110,6 +120,9 @@ public final class Visit implements Peer {
   }
 
   private @Nullable CallMessage screen(CallMessage.Call call) {
+    if (!call.caller().isEmpty()) {
+      throw new Malformed("only nodes may say whose a call is");
+    }
     ActorMethod method = policy.catalog().method(call.actor(), call.method());
     if (method == null) {
       return decline(call.ticket(), policy.catalog().lacking(call.actor()));

@@ -39,6 +39,7 @@ public sealed interface CallMessage extends Message {
    * @param repeated whether this caller made an earlier attempt that may have been applied
    * @param era for a task, that of the latest restore of which the caller had heard when it sent
    *     this attempt; otherwise 0
+   * @param caller whose call a node is passing on, as the quarantine names them; otherwise empty
    */
   record Call(
       long ticket,
@@ -54,7 +55,8 @@ public sealed interface CallMessage extends Message {
       int region,
       @Nullable StreamPosition position,
       boolean repeated,
-      int era)
+      int era,
+      String caller)
       implements CallMessage {
     private static final View[] VIEWS = View.values();
     private static final int MOVE_HERE = 1;
@@ -62,6 +64,7 @@ public sealed interface CallMessage extends Message {
     private static final int ORDERED = 4;
     private static final int REPEATED = 8;
     private static final int HAS_ERA = 16;
+    private static final int HAS_CALLER = 32;
 
     /** A call that is not traced, for any region, with no order to keep. */
     public Call(
@@ -76,31 +79,37 @@ public sealed interface CallMessage extends Message {
         byte[] arguments) {
       this(
           ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, null, 0, null,
-          false, 0);
+          false, 0, "");
     }
 
     public Call withTrace(Trace other) {
       return new Call(
           ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, other, region,
-          position, repeated, era);
+          position, repeated, era, caller);
     }
 
     public Call withTicket(long other) {
       return new Call(
           other, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
-          position, repeated, era);
+          position, repeated, era, caller);
     }
 
     public Call withId(CallId other) {
       return new Call(
           ticket, actor, method, other, floor, view, ifVersion, moveHere, arguments, trace, region,
-          position, repeated, era);
+          position, repeated, era, caller);
+    }
+
+    public Call withCaller(String other) {
+      return new Call(
+          ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
+          position, repeated, era, other);
     }
 
     public Call withPosition(StreamPosition other) {
       return new Call(
           ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
-          other, repeated, era);
+          other, repeated, era, caller);
     }
 
     public static Call readFields(Input in) {
@@ -112,7 +121,7 @@ public sealed interface CallMessage extends Message {
       View view = in.readEnum(VIEWS);
       long ifVersion = in.readVarLong() - 1;
       int flags = in.readByte();
-      if ((flags & ~(MOVE_HERE | TRACED | ORDERED | REPEATED | HAS_ERA)) != 0) {
+      if ((flags & ~(MOVE_HERE | TRACED | ORDERED | REPEATED | HAS_ERA | HAS_CALLER)) != 0) {
         throw new Malformed("a call has unknown flags");
       }
       return new Call(
@@ -129,7 +138,8 @@ public sealed interface CallMessage extends Message {
           in.readVarInt(),
           (flags & ORDERED) == 0 ? null : StreamPosition.read(in),
           (flags & REPEATED) != 0,
-          (flags & HAS_ERA) == 0 ? 0 : in.readVarInt());
+          (flags & HAS_ERA) == 0 ? 0 : in.readVarInt(),
+          (flags & HAS_CALLER) == 0 ? "" : in.readString());
     }
 
     public void writeFields(Output out) {
@@ -143,7 +153,8 @@ public sealed interface CallMessage extends Message {
               | (trace == null ? 0 : TRACED)
               | (position == null ? 0 : ORDERED)
               | (repeated ? REPEATED : 0)
-              | (era == 0 ? 0 : HAS_ERA);
+              | (era == 0 ? 0 : HAS_ERA)
+              | (caller.isEmpty() ? 0 : HAS_CALLER);
       out.writeVarLong(ifVersion + 1).writeByte(flags).writeBytes(arguments);
       if (trace != null) {
         trace.write(out);
@@ -154,6 +165,9 @@ public sealed interface CallMessage extends Message {
       }
       if (era != 0) {
         out.writeVarLong(era);
+      }
+      if (!caller.isEmpty()) {
+        out.writeString(caller);
       }
     }
   }

@@ -66,7 +66,8 @@ class Submission extends Exchange {
         region,
         place == null ? null : place.sending(region),
         doubtful,
-        era);
+        era,
+        it.caller());
   }
 
   @Override

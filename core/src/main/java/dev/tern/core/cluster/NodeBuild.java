@@ -10,6 +10,11 @@ public interface NodeBuild {
     return false;
   }
 
+  /** Tells two builds apart even if they store the same schema. */
+  default long digest() {
+    return 0;
+  }
+
   default void admitted(long fingerprint) {}
 
   /** The host will never serve, and the node should stop. */

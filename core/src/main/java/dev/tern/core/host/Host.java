@@ -17,6 +17,7 @@ import dev.tern.core.ownership.Exodus;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.recovery.Desk;
 import dev.tern.core.recovery.RecoveryMessage;
 import dev.tern.core.schema.Schema;
@@ -85,6 +86,7 @@ public final class Host implements Tenant {
             new ServingTime(loop),
             stats,
             new ActorFailures(loop::wallMs),
+            new Quarantine(loop, network, cluster, catalog, stats),
             new Shelf(memory * 3 / 4),
             new Budget(memory / 4),
             new Budget(Math.min(memory / 16, MOST_LINGERING_BYTES)),
@@ -124,6 +126,10 @@ public final class Host implements Tenant {
 
   public ActorFailures failures() {
     return site.failures();
+  }
+
+  public Quarantine quarantine() {
+    return site.quarantine();
   }
 
   public Meters meters() {
@@ -234,6 +240,7 @@ public final class Host implements Tenant {
     @Override
     public Tenancy open(Shard shard, List<Outbox.Sender> senders) {
       Tenancy tenancy = new Tenancy(shard, catalog, caller, senders);
+      site.quarantine().shardOpened(shard);
       tenancy.departIfLeaving(exodus);
       return tenancy;
     }

@@ -36,6 +36,10 @@ final class TaskCalls implements TaskContext {
   private final Services services;
   private final TaskLog log;
   private final CallMessage.Call call;
+
+  /** The task's calls are held against whoever called the task. */
+  private final String callerName;
+
   private final Consumer<TaskCall> onCall;
   private final Function<Throwable, String> reporter;
   private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
@@ -61,6 +65,7 @@ final class TaskCalls implements TaskContext {
     this.services = services;
     this.log = log;
     this.call = attempt.call();
+    this.callerName = attempt.caller();
     this.onCall = onCall;
   }
 
@@ -103,7 +108,7 @@ final class TaskCalls implements TaskContext {
 
   @Override
   public void call(Request asked, Consumer<Answer> listener) {
-    Request request = asked.withTrace(call.trace());
+    Request request = asked.withTrace(call.trace()).withCaller(callerName);
     ActorId callee = ActorId.of(request.method().type().id(), request.key());
     Consumer<Answer> watched =
         answer -> {
@@ -174,15 +179,16 @@ final class TaskCalls implements TaskContext {
     }
     return new TaskCall.OwnUpdate(
         new CallMessage.Call(
-            0,
-            call.actor(),
-            it.method().id(),
-            id,
-            call.floor(),
-            it.view(),
-            it.ifVersion(),
-            false,
-            it.arguments()),
+                0,
+                call.actor(),
+                it.method().id(),
+                id,
+                call.floor(),
+                it.view(),
+                it.ifVersion(),
+                false,
+                it.arguments())
+            .withCaller(callerName),
         it.method());
   }
 

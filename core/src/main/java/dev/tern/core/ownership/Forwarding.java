@@ -114,7 +114,10 @@ final class Forwarding {
       return;
     }
     long ticket = shard.nextTicket();
-    if (shard.send(region, new ShardMessage.Forward(attempt.call().withTicket(ticket), believed))) {
+    if (shard.send(
+        region,
+        new ShardMessage.Forward(
+            attempt.call().withTicket(ticket).withCaller(attempt.caller()), believed))) {
       shard.site().stats().add(Stats.Event.CALL_FORWARDED);
       attempt.expose();
       forwarded.put(ticket, new Forwarded(attempt, region, hostIn(region), believed));

@@ -19,5 +19,7 @@ public enum Protocol {
   /** Between nodes, while an operator looks at the cluster. */
   SIGHT,
   /** Between nodes that are finding out which cluster and store they belong to. */
-  IDENTITY
+  IDENTITY,
+  /** Between the hosts of a region, about calls that are not to be run. */
+  QUARANTINE
 }

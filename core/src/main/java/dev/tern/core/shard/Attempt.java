@@ -2,6 +2,7 @@ package dev.tern.core.shard;
 
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
+import dev.tern.core.access.Visit;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Location;
@@ -9,6 +10,7 @@ import dev.tern.core.link.Envelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
+import dev.tern.core.quarantine.Callers;
 import dev.tern.core.sight.Meters;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -80,6 +82,14 @@ public final class Attempt implements Runnable {
 
   public Peer from() {
     return from;
+  }
+
+  /** Whom the call is held against, if its run has to be stopped. */
+  public String caller() {
+    if (!call.caller().isEmpty()) {
+      return call.caller();
+    }
+    return from instanceof Visit client ? client.callerOf(call) : Callers.UNNAMED;
   }
 
   public boolean isQuery() {

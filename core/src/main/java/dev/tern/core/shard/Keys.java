@@ -55,6 +55,11 @@ public final class Keys {
         || (key[0] == OUTBOX && roleOf(key) == Role.HOME);
   }
 
+  /** In one shard, the key of the region's bans. A backup leaves it out. */
+  public static byte[] quarantine() {
+    return new byte[] {'q'};
+  }
+
   public static byte[] outboxes() {
     return new byte[] {OUTBOX};
   }

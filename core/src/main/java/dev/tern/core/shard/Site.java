@@ -7,6 +7,7 @@ import dev.tern.core.directory.RegionCheck;
 import dev.tern.core.link.Links;
 import dev.tern.core.port.Loop;
 import dev.tern.core.state.ActorFailures;
+import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.store.Store;
 
 /**
@@ -35,6 +36,7 @@ public record Site(
     ServingTime servingTime,
     Stats stats,
     ActorFailures failures,
+    Quarantine quarantine,
     Shelf resting,
     Budget keyFilters,
     Budget lingering,

@@ -38,6 +38,7 @@ public final class Stats {
     REMINDER_FIRED,
     TIMER_FIRED,
     ACTOR_DELETED,
+    RUN_QUARANTINED,
     COMMIT,
     COMMIT_BYTES,
     COMMIT_MICROS,

@@ -43,6 +43,9 @@ public interface Operations {
 
   CompletableFuture<Progress> evictIdle();
 
+  /** Lifts one of the region's bans by its id, or "all". */
+  CompletableFuture<Progress> releaseBan(String id);
+
   CompletableFuture<Progress> declareGone(Address node);
 
   /** Founds the region's store, unless it has one. */

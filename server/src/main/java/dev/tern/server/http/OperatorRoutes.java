@@ -91,6 +91,15 @@ final class OperatorRoutes {
     return respond(operations.evictIdle(), OperatorRoutes::tell);
   }
 
+  CompletableFuture<Response> releaseBan(Target target) {
+    target.allowOnly(List.of("id"));
+    String id = target.parameters().getOrDefault("id", "");
+    if (!id.matches("all|[0-9a-f]{16}")) {
+      throw BadRequest.malformed("id must be 'all', or as 'tern quarantine list' shows it");
+    }
+    return respond(operations.releaseBan(id), OperatorRoutes::tell);
+  }
+
   CompletableFuture<Response> init(Target target) {
     target.allowOnly(List.of());
     return respond(operations.init(), OperatorRoutes::tell);

@@ -138,6 +138,7 @@ final class Router {
       case "/v1/admin/region/leave" -> operator.leaveRegion(target);
       case "/v1/admin/node/drain" -> operator.drainNode(target);
       case "/v1/admin/node/evict" -> operator.evictIdle(target);
+      case "/v1/admin/quarantine/release" -> operator.releaseBan(target);
       case "/v1/admin/init" -> operator.init(target);
       case "/v1/admin/replicas/accept-loss" -> operator.acceptLoss(target);
       case "/v1/admin/replicas/gone" -> operator.declareGone(target);

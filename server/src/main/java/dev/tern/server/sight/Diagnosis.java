@@ -130,6 +130,16 @@ final class Diagnosis {
     }
     examineDisks(report);
     examineActors(region, report);
+    if (!report.bans().isEmpty()) {
+      add(
+          WARNING,
+          "Quarantined in %s: %s%s; see 'tern quarantine list'"
+              .formatted(
+                  region,
+                  report.bans().getFirst().text(),
+                  report.bans().size() > 1 ? ", and " + (report.bans().size() - 1) + " more" : ""),
+          "TernCallsQuarantined");
+    }
     Map<String, Boolean> led =
         replicas(report)
             .filter(it -> !it.group().equals(DIRECTORY))

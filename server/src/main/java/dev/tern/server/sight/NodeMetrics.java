@@ -116,6 +116,16 @@ public final class NodeMetrics implements AutoCloseable {
     showLoops(await(subject.ask(Glance::of)));
     showReplicas();
     subject.recorders().forEach(this::addFailures);
+    show(
+        "quarantine.bans",
+        List.of(subject),
+        _ -> region,
+        it ->
+            it.recorders().stream()
+                .flatMap(Recorder::bans)
+                .map(Overview.Quarantined::id)
+                .distinct()
+                .count());
     Topology topology = await(subject.topology());
     show(
         "region.standing",

@@ -8,13 +8,24 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** What one node tells the node that is surveying their region. */
 record NodeReport(
     Overview.Node node,
     List<Overview.Link> links,
     List<Overview.HotActor> hottest,
-    List<Period> history) {
+    List<Period> history,
+    List<Overview.Quarantined> bans) {
+
+  NodeReport(
+      Overview.Node node,
+      List<Overview.Link> links,
+      List<Overview.HotActor> hottest,
+      List<Period> history) {
+    this(node, links, hottest, history, List.of());
+  }
 
   static NodeReport silent(String name) {
     return new NodeReport(Overview.Node.silent(name), List.of(), List.of(), List.of());
@@ -45,7 +56,8 @@ record NodeReport(
         linksOf(loops.stream().map(Recorder.Reading::view).toList()),
         Overview.HotActor.hottest(
             loops.stream().flatMap(it -> it.hottest().stream()).map(it -> describe(subject, it))),
-        history);
+        history,
+        subject.recorders().stream().flatMap(Recorder::bans).distinct().toList());
   }
 
   static List<Overview.Link> linksOf(List<MembershipStatus> views) {
@@ -81,7 +93,13 @@ record NodeReport(
                     .filter(it -> it.number() < settled))
             .stream()
             .map(Period::toPoint)
-            .toList());
+            .toList(),
+        List.copyOf(
+            nodes.stream()
+                .flatMap(it -> it.bans.stream())
+                .collect(
+                    Collectors.toMap(Overview.Quarantined::id, it -> it, (a, _) -> a, TreeMap::new))
+                .values()));
   }
 
   private static Overview.HotActor describe(Subject subject, Heat.Spot spot) {

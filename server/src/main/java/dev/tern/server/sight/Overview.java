@@ -43,7 +43,19 @@ public record Overview(
 
   /** What a region says of itself. */
   public record Report(
-      List<Node> nodes, List<Link> links, List<HotActor> hottest, List<Point> history) {}
+      List<Node> nodes,
+      List<Link> links,
+      List<HotActor> hottest,
+      List<Point> history,
+      List<Quarantined> bans) {
+    /** Of a region that has quarantined nothing. */
+    public Report(List<Node> nodes, List<Link> links, List<HotActor> hottest, List<Point> history) {
+      this(nodes, links, hottest, history, List.of());
+    }
+  }
+
+  /** Calls that a region does not run, in words, with the id that releases them. */
+  public record Quarantined(String id, String text, long sinceMs) {}
 
   /**
    * One node of a region.

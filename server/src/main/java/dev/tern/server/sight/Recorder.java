@@ -57,6 +57,12 @@ public final class Recorder {
         .filter(it -> loop.wallMs() - it.lastAtMs() < FAILURE_SHOWN_MS);
   }
 
+  /** Any thread may ask. */
+  Stream<Overview.Quarantined> bans() {
+    return host.quarantine().bans().stream()
+        .map(it -> new Overview.Quarantined(it.id(), host.quarantine().describe(it), it.sinceMs()));
+  }
+
   long threadId() {
     return threadId;
   }

@@ -150,6 +150,11 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Progress> releaseBan(String id) {
+    return CompletableFuture.completedFuture(new Progress(true, "released " + id));
+  }
+
+  @Override
   public CompletableFuture<Progress> evictIdle() {
     return CompletableFuture.completedFuture(new Progress(false, "evicting"));
   }

@@ -1,0 +1,57 @@
+package dev.tern.core.quarantine;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.CallId;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One method that some callers may not run, on one actor or on all of its type, in one build.
+ *
+ * @param caller one of {@link Callers}, or a group of them
+ * @param key null for every actor of the type
+ * @param sinceMs on the wall clock. Of a backlog, only what was accepted by then is banned.
+ */
+public record Ban(
+    long build, String caller, int type, int method, @Nullable String key, long sinceMs) {
+
+  /** What an operator releases it by. It is the same on every host, and in every region. */
+  public String id() {
+    Output out = new Output();
+    new Ban(build, caller, type, method, key, 0).write(out);
+    return HexFormat.of().toHexDigits(CallId.digestOf(out.toBytes()).client());
+  }
+
+  boolean covers(Offence offence) {
+    return build == offence.build()
+        && type == offence.actor().type()
+        && method == offence.method()
+        && (key == null || key.equals(offence.actor().key()))
+        && (caller.equals(offence.caller()) || caller.equals(Callers.groupOf(offence.caller())));
+  }
+
+  /** Equal for two bans of the same runs. */
+  Ban undated() {
+    return new Ban(build, caller, type, method, key, 0);
+  }
+
+  static Ban read(Input in) {
+    return new Ban(
+        in.readLong(),
+        in.readString(),
+        in.readInt(),
+        in.readInt(),
+        in.readBoolean() ? in.readString() : null,
+        in.readLong());
+  }
+
+  void write(Output out) {
+    out.writeLong(build).writeString(caller).writeInt(type).writeInt(method);
+    out.writeBoolean(key != null);
+    if (key != null) {
+      out.writeString(key);
+    }
+    out.writeLong(sinceMs);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.tern.core.quarantine;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import java.util.List;
+
+/**
+ * Counts the offences of a whole region, and stores its bans. It lives in one shard, for one epoch,
+ * so the shard's fence makes it the only one. While there is no ban it sends nothing.
+ */
+final class BanKeeper {
+  static final int SHARD = 0;
+
+  /** A host that has restarted knows of no ban, so it has no reason to ask. */
+  private static final long ANNOUNCE_EVERY_MS = 1000;
+
+  /** The bans of another build stay for as long as an upgrade may last, or be rolled back. */
+  private static final long OTHER_BUILDS_KEPT_MS = 24 * 3600_000;
+
+  private final Shard shard;
+  private final Network network;
+  private final OffenceLog log = new OffenceLog();
+  private boolean loaded;
+  private boolean announcing;
+
+  BanKeeper(Shard shard, Network network, long build) {
+    this.shard = shard;
+    this.network = network;
+    shard.read(
+        Keys.quarantine(),
+        stored -> {
+          stored.map(Input::new).ifPresent(log::read);
+          long nowMs = shard.site().loop().wallMs();
+          log.release(it -> it.build() != build && nowMs - it.sinceMs() > OTHER_BUILDS_KEPT_MS);
+          loaded = true;
+          startAnnouncing();
+        });
+  }
+
+  /** The sender repeats whatever is not answered. */
+  void count(Peer from, List<Offence> offences) {
+    shard.run(
+        () -> {
+          if (loaded) {
+            offences.forEach(log::add);
+            answer(from, offences, !offences.isEmpty());
+          }
+        });
+  }
+
+  void release(Peer from, String id) {
+    shard.run(
+        () -> {
+          if (loaded) {
+            log.release(it -> id.equals(Quarantine.ALL) || id.equals(it.id()));
+            answer(from, List.of(), true);
+          }
+        });
+  }
+
+  private void answer(Peer to, List<Offence> counted, boolean changed) {
+    if (changed) {
+      shard.put(Keys.quarantine(), log.toBytes());
+      startAnnouncing();
+    }
+    QuarantineMessage bans = bans(counted);
+    shard.afterCommit(() -> to.send(bans));
+  }
+
+  private QuarantineMessage bans(List<Offence> counted) {
+    return new QuarantineMessage.Bans(
+        shard.nextTicket(), log.bans(), counted.stream().map(Offence::id).toList());
+  }
+
+  private void startAnnouncing() {
+    if (!announcing) {
+      announce();
+    }
+  }
+
+  private void announce() {
+    announcing = !log.bans().isEmpty();
+    if (!announcing) {
+      return;
+    }
+    QuarantineMessage bans = bans(List.of());
+    shard.afterCommit(
+        () -> {
+          Quarantine.hostsIn(shard.site().cluster()).forEach(host -> network.peer(host).send(bans));
+          shard.schedule(ANNOUNCE_EVERY_MS, this::announce);
+        });
+  }
+}

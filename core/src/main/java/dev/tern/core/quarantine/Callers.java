@@ -1,0 +1,56 @@
+package dev.tern.core.quarantine;
+
+import dev.tern.api.Identity;
+import dev.tern.core.access.Role;
+
+/** The names under which runs are held against whoever asked for them. Operators read them. */
+public final class Callers {
+  /** In a ban, every caller. In an offence, that of a run which cost its node. */
+  public static final String ANYONE = "anyone";
+
+  /** A call that came with no token, or one that a host made, as it does for a watch. */
+  public static final String UNNAMED = "unnamed callers";
+
+  /** An actor's own reminders and timers. */
+  public static final String SCHEDULE = "the schedule";
+
+  /** An accepted update at its sequencer, which does not know who sent it. */
+  public static final String JOURNAL = "the journal";
+
+  /** An accepted update that a copy runs again for its tentative view. */
+  public static final String TENTATIVE_VIEW = "the tentative view";
+
+  private static final String LETTERS = "any letter";
+  private static final String PLAYER = "player ";
+  private static final String CLIENT = "client ";
+  private static final String ACTOR = "actor ";
+
+  private Callers() {}
+
+  /** Empty if the identity has no subject. */
+  public static String of(Identity identity) {
+    return identity.subject().isEmpty()
+        ? ""
+        : (Role.SERVICE.isHeldBy(identity) ? "service " : PLAYER) + identity.subject();
+  }
+
+  public static String ofClient(long client) {
+    return CLIENT + Long.toHexString(client);
+  }
+
+  public static String ofActor(String type, String key) {
+    return ACTOR + type + "/" + key;
+  }
+
+  /** Whom a ban names when many like this caller offend. One that speaks for many is its own. */
+  static String groupOf(String caller) {
+    if (caller.startsWith(PLAYER) || caller.startsWith(CLIENT)) {
+      return ANYONE;
+    }
+    return caller.startsWith(ACTOR) ? LETTERS : caller;
+  }
+
+  static boolean isBacklog(String caller) {
+    return caller.equals(JOURNAL) || caller.equals(TENTATIVE_VIEW);
+  }
+}

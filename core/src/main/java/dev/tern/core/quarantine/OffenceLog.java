@@ -1,0 +1,113 @@
+package dev.tern.core.quarantine;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The recent offences, and the bans that they have earned: the narrowest first. */
+final class OffenceLog {
+  /** So many offences ban a caller: everywhere if it is one, and on one actor if it is many. */
+  private static final int OFFENCES = 3;
+
+  /** A backlog holds the offences that each region let in before it banned their caller. */
+  private static final int OFFENCES_OF_JOURNAL = 8;
+
+  /** So many different callers close a method of one actor to their group. */
+  private static final int CALLERS_OF_ACTOR = 5;
+
+  /** So many different actors, and as many callers, close a method of a whole type to a group. */
+  private static final int ACTORS_OF_TYPE = 16;
+
+  private static final long COUNTED_FOR_MS = 10 * 60_000;
+  static final int MOST_OFFENCES = 256;
+  private static final int MOST_BANS = 1024;
+
+  private final List<Offence> offences = new ArrayList<>();
+
+  /** By {@link Ban#undated}, oldest first. */
+  private final Map<Ban, Ban> bans = new LinkedHashMap<>();
+
+  List<Ban> bans() {
+    return List.copyOf(bans.values());
+  }
+
+  /** Counts an offence, unless it has been counted. */
+  void add(Offence latest) {
+    if (offences.stream().anyMatch(it -> it.id() == latest.id())) {
+      return;
+    }
+    offences.removeIf(it -> latest.wallMs() - it.wallMs() > COUNTED_FOR_MS);
+    if (offences.size() == MOST_OFFENCES) {
+      offences.removeFirst();
+    }
+    offences.add(latest);
+    String caller = latest.caller();
+    String group = Callers.groupOf(caller);
+    String key = latest.actor().key();
+    Ban ofType = ban(latest, group, null);
+    if (caller.equals(Callers.ANYONE)) {
+      put(ban(latest, caller, key));
+    } else if (caller.equals(group)) {
+      int most = caller.equals(Callers.JOURNAL) ? OFFENCES_OF_JOURNAL : OFFENCES;
+      banIf(ban(latest, caller, key), Offence::id, most);
+      banIf(ofType, Offence::actor, ACTORS_OF_TYPE);
+    } else {
+      banIf(ban(latest, caller, null), Offence::id, OFFENCES);
+      banIf(ban(latest, group, key), Offence::caller, CALLERS_OF_ACTOR);
+      if (count(ofType, Offence::caller) >= ACTORS_OF_TYPE) {
+        banIf(ofType, Offence::actor, ACTORS_OF_TYPE);
+      }
+    }
+  }
+
+  /** Lifts bans, and forgets the offences that led to them. */
+  void release(Predicate<Ban> which) {
+    List<Ban> lifted = bans.values().stream().filter(which).toList();
+    bans.values().removeAll(lifted);
+    offences.removeIf(offence -> lifted.stream().anyMatch(it -> it.covers(offence)));
+  }
+
+  /** Takes the region's bans in place of its own. */
+  void adopt(List<Ban> ofRegion) {
+    List<Ban> kept = ofRegion.stream().map(Ban::undated).toList();
+    release(it -> !kept.contains(it.undated()));
+    ofRegion.forEach(this::put);
+  }
+
+  void read(Input in) {
+    offences.addAll(in.readList(Offence::read));
+    in.readList(Ban::read).forEach(this::put);
+  }
+
+  byte[] toBytes() {
+    return new Output().writeList(offences, Offence::write).writeList(bans(), Ban::write).toBytes();
+  }
+
+  private static Ban ban(Offence cause, String caller, @Nullable String key) {
+    return new Ban(
+        cause.build(), caller, cause.actor().type(), cause.method(), key, cause.wallMs());
+  }
+
+  private void banIf(Ban ban, Function<Offence, Object> distinct, int least) {
+    if (count(ban, distinct) >= least) {
+      put(ban);
+    }
+  }
+
+  private long count(Ban ban, Function<Offence, Object> distinct) {
+    return offences.stream().filter(ban::covers).map(distinct).distinct().count();
+  }
+
+  private void put(Ban ban) {
+    bans.merge(ban.undated(), ban, (a, b) -> a.sinceMs() > b.sinceMs() ? a : b);
+    if (bans.size() > MOST_BANS) {
+      bans.remove(bans.keySet().iterator().next());
+    }
+  }
+}

@@ -1,0 +1,256 @@
+package dev.tern.core.quarantine;
+
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
+import dev.tern.core.Limits;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What one host declines to run. Its own offences count at once, with no wait for a store or
+ * another host, and it reports them to the {@link BanKeeper}, whose bans then replace its own.
+ *
+ * <p>Any thread may ask for an objection, as one that orders updates beside the loop does.
+ */
+public final class Quarantine {
+  /** In place of a ban's id. */
+  public static final String ALL = "all";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
+  private static final long REPORT_EVERY_MS = 1000;
+
+  private final Loop loop;
+  private final Network network;
+  private final Routes routes;
+  private final Catalog catalog;
+  private final Stats stats;
+  private final OffenceLog log = new OffenceLog();
+  private final List<Offence> unreported = new ArrayList<>();
+  private volatile long build;
+  private volatile List<Address> hosts = List.of();
+  private long heardVersion;
+  private boolean reporting;
+  private @Nullable BanKeeper keeper;
+
+  /**
+   * This build's bans, by {@link Ban#undated}. Null if there is none, which is all a call tests.
+   */
+  private volatile @Nullable Map<Ban, Ban> inForce;
+
+  public Quarantine(Loop loop, Network network, Routes routes, Catalog catalog, Stats stats) {
+    this.loop = loop;
+    this.network = network;
+    this.routes = routes;
+    this.catalog = catalog;
+    this.stats = stats;
+    this.build = catalog.schema().fingerprint();
+    routes.onChange(() -> hosts = hostsIn(routes));
+    network.listen(Protocol.QUARANTINE, this::receive);
+  }
+
+  /** Tells builds apart that store the same schema. Call it before the host takes a shard. */
+  public void setBuildDigest(long digest) {
+    build = catalog.schema().fingerprint() ^ digest;
+  }
+
+  public void shardOpened(Shard shard) {
+    if (shard.number() == BanKeeper.SHARD) {
+      keeper = new BanKeeper(shard, network, build);
+    }
+  }
+
+  /** Whether any run may be declined. Test it before working out who a caller is. */
+  public boolean active() {
+    return inForce != null;
+  }
+
+  /** Null if the call may run. */
+  public @Nullable Answer objection(Attempt attempt) {
+    return inForce == null
+        ? null
+        : objection(attempt.caller(), attempt.call().actor(), attempt.call().method(), 0);
+  }
+
+  /**
+   * Null if the run may start.
+   *
+   * @param acceptedMs of an update in a backlog, its time on the wall clock
+   */
+  public @Nullable Answer objection(String caller, ActorId actor, int method, long acceptedMs) {
+    Map<Ban, Ban> bans = inForce;
+    if (bans == null) {
+      return null;
+    }
+    boolean backlog = Callers.isBacklog(caller);
+    for (String who : List.of(caller, Callers.groupOf(caller), Callers.ANYONE)) {
+      for (String key : new String[] {actor.key(), null}) {
+        Ban ban = bans.get(new Ban(build, who, actor.type(), method, key, 0));
+        if (ban != null && !(backlog && who.equals(caller) && acceptedMs > ban.sinceMs())) {
+          stats.add(Stats.Event.RUN_QUARANTINED);
+          return new Answer.Invalid(
+              Answer.Flaw.FORBIDDEN,
+              "this call is quarantined and was not run, because calls like it had to be stopped; a new build releases it, as does 'tern quarantine release %s'"
+                  .formatted(ban.id()));
+        }
+      }
+    }
+    return null;
+  }
+
+  public void stopped(Attempt attempt) {
+    stopped(attempt.caller(), attempt.call().actor(), attempt.call().method());
+  }
+
+  /** Holds a run that was stopped against its caller. */
+  public void stopped(String caller, ActorId actor, int method) {
+    count(new Offence(loop.random().nextLong(), build, caller, actor, method, loop.wallMs()));
+  }
+
+  /**
+   * Bans a method of one actor for everybody, at once. It is for a run that cannot be stopped and
+   * will cost this node, so it needs nothing of this host's loop: call it on another, with that
+   * one's network. Every host of the region is told, since the keeper may be the one that is stuck.
+   */
+  public void condemn(Loop other, Network ofOther, ActorId actor, int method) {
+    Offence offence =
+        new Offence(
+            other.random().nextLong(), build, Callers.ANYONE, actor, method, other.wallMs());
+    hosts.forEach(it -> ofOther.peer(it).send(new QuarantineMessage.Fatal(offence)));
+  }
+
+  static List<Address> hostsIn(Routes routes) {
+    return IntStream.range(0, Limits.SHARDS)
+        .mapToObj(routes::owner)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  private void count(Offence offence) {
+    if (unreported.size() == OffenceLog.MOST_OFFENCES) {
+      unreported.removeFirst();
+    }
+    unreported.add(offence);
+    log.add(offence);
+    enforce();
+    startReporting();
+  }
+
+  /** The bans that this host enforces, oldest first. Any thread may ask. */
+  public List<Ban> bans() {
+    Map<Ban, Ban> bans = inForce;
+    return bans == null
+        ? List.of()
+        : bans.values().stream()
+            .sorted(Comparator.comparingLong(Ban::sinceMs).thenComparing(Ban::id))
+            .toList();
+  }
+
+  /**
+   * Asks the keeper to lift a ban or {@link #ALL}. Repeat it until it returns that none is left.
+   */
+  public boolean release(String id) {
+    tellKeeper(new QuarantineMessage.Release(id));
+    return bans().stream().noneMatch(it -> id.equals(ALL) || id.equals(it.id()));
+  }
+
+  /** A ban in words, for an operator. */
+  public String describe(Ban ban) {
+    ActorType<?> type = catalog.type(ban.type());
+    String typeName = type == null ? Integer.toHexString(ban.type()) : type.name();
+    return "%s of %s, for %s"
+        .formatted(
+            type != null && type.method(ban.method()) instanceof ActorMethod it
+                ? it.name()
+                : "the deletion",
+            ban.key() == null ? "every " + typeName : typeName + " '" + ban.key() + "'",
+            ban.caller());
+  }
+
+  private void receive(Peer from, Input message) {
+    switch (QuarantineMessage.read(message)) {
+      case QuarantineMessage.Bans it -> adopt(it);
+      case QuarantineMessage.Fatal it -> count(it.offence());
+      case QuarantineMessage.Report it when keeper != null -> keeper.count(from, it.offences());
+      case QuarantineMessage.Release it when keeper != null -> keeper.release(from, it.id());
+      default -> {}
+    }
+  }
+
+  private void adopt(QuarantineMessage.Bans news) {
+    unreported.removeIf(it -> news.counted().contains(it.id()));
+    if (news.version() < heardVersion) {
+      return;
+    }
+    heardVersion = news.version();
+    List<Ban> bans = new ArrayList<>(news.bans());
+    // The keeper cannot have lifted what it has not heard of.
+    log.bans().stream().filter(it -> unreported.stream().anyMatch(it::covers)).forEach(bans::add);
+    log.adopt(bans);
+    enforce();
+    if (!reporting && active()) {
+      reporting = true;
+      loop.scheduleMs(REPORT_EVERY_MS, this::report);
+    }
+  }
+
+  private void enforce() {
+    Map<Ban, Ban> before = inForce;
+    Map<Ban, Ban> bans = new HashMap<>();
+    for (Ban ban : log.bans()) {
+      if (ban.build() == build) {
+        bans.put(ban.undated(), ban);
+        if (before == null || !before.containsKey(ban.undated())) {
+          LOG.warn("Quarantined {}; see 'tern quarantine list'", describe(ban));
+        }
+      }
+    }
+    inForce = bans.isEmpty() ? null : bans;
+  }
+
+  private void startReporting() {
+    if (!reporting) {
+      report();
+    } else if (!unreported.isEmpty()) {
+      tellKeeper(new QuarantineMessage.Report(List.copyOf(unreported)));
+    }
+  }
+
+  /**
+   * It goes on for as long as there is a ban, since the keeper does not announce the last's end.
+   */
+  private void report() {
+    reporting = active() || !unreported.isEmpty();
+    if (reporting) {
+      tellKeeper(new QuarantineMessage.Report(List.copyOf(unreported)));
+      loop.scheduleMs(REPORT_EVERY_MS, this::report);
+    }
+  }
+
+  private void tellKeeper(QuarantineMessage message) {
+    if (routes.owner(BanKeeper.SHARD) instanceof Address owner) {
+      network.peer(owner).send(message);
+    }
+  }
+}
