@@ -6,6 +6,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.core.Catalog;
 import dev.tern.core.schema.Schema;
 import dev.tern.server.config.BadConfig;
+import dev.tern.server.guard.WeavingLoader;
 import java.io.IOException;
 import java.net.MalformedURLException;
 import java.net.URL;
@@ -23,12 +24,20 @@ import java.util.ServiceLoader;
 public final class Apps {
   private Apps() {}
 
+  /** For a program that may use the actors on its class path itself, so those get no checks. */
   static Catalog load(List<Path> apps) {
-    ClassLoader parent = Apps.class.getClassLoader();
-    URL[] urls = apps.stream().map(Apps::url).toArray(URL[]::new);
+    return loadWoven(apps, List.of());
+  }
+
+  /** For a process that is only a node. */
+  static Catalog loadAllWoven(List<Path> apps) {
+    return loadWoven(apps, WeavingLoader.applicationOnClassPath());
+  }
+
+  private static Catalog loadWoven(List<Path> apps, List<URL> onClassPath) {
+    List<URL> jars = apps.stream().map(Apps::url).toList();
     // Never closed: actors load classes from it for as long as the process runs.
-    ClassLoader loader = apps.isEmpty() ? parent : new URLClassLoader(urls, parent);
-    return load(apps, loader);
+    return load(apps, new WeavingLoader(jars, onClassPath, Apps.class.getClassLoader()));
   }
 
   /** As a node would load these jars, but leaving out whatever actors the class path has. */

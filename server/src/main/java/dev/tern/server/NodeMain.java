@@ -7,6 +7,7 @@ import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.ConfigFile;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SightConfig;
+import dev.tern.server.guard.Watchdog;
 import dev.tern.server.security.Access;
 import dev.tern.server.sight.JsonLogs;
 import java.io.File;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeMain {
   /** The exit code when the node cannot run as configured, so that a restart would not help. */
   public static final int BAD_CONFIG = 2;
+
+  /** The exit code when an actor's code holds a thread and nothing else can end it. */
+  private static final int STUCK = 4;
 
   private static final Duration INIT_LIMIT = Duration.ofMinutes(10);
   private static final Duration SEEDS_CHECK = Duration.ofSeconds(1);
@@ -58,7 +62,8 @@ public final class NodeMain {
       if (config.sight().logFormat() == SightConfig.LogFormat.JSON) {
         JsonLogs.start(config);
       }
-      TernNode node = TernNode.start(config);
+      TernNode node = TernNode.start(config, Apps.loadAllWoven(config.host().apps()));
+      Watchdog.whenStuck(() -> Runtime.getRuntime().halt(STUCK));
       Thread hook = new Thread(() -> stop(node), "tern-stop");
       Runtime.getRuntime().addShutdownHook(hook);
       OptimizingCompiler.yieldToCalls();
@@ -111,7 +116,7 @@ public final class NodeMain {
    */
   public static String check(Path configFile) {
     NodeConfig config = ConfigFile.read(configFile);
-    Catalog catalog = Apps.load(config.host().apps());
+    Catalog catalog = Apps.loadAllWoven(config.host().apps());
     new Access(config, catalog).close();
     return "%s is valid: node %s of region %s in cluster %s, hosting %s."
         .formatted(

@@ -6,6 +6,7 @@ import dev.tern.core.port.Address;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NetworkConfig;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.guard.GuardedType;
 import dev.tern.server.http.HttpServer;
 import dev.tern.server.http.Operations.Progress;
 import dev.tern.server.security.Access;
@@ -50,7 +51,7 @@ public final class TernNode implements AutoCloseable {
 
   /** Starts a node with exactly these actors. */
   public static TernNode start(NodeConfig config, Catalog catalog) {
-    return new TernNode(config, catalog);
+    return new TernNode(config, GuardedType.guard(catalog, config.host().runLimitMs()));
   }
 
   private TernNode(NodeConfig config, Catalog catalog) {

@@ -1,10 +1,10 @@
 package dev.tern.core.host;
 
-import dev.tern.api.Services;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.shard.Attempt;
@@ -29,17 +29,17 @@ final class RunningTasks {
 
   private final Shard shard;
   private final Caller caller;
-  private final Services services;
+  private final Catalog catalog;
 
   /** Oldest first. */
   private final Map<Name, Task> runs = new LinkedHashMap<>();
 
   private boolean sweeping;
 
-  RunningTasks(Shard shard, Caller caller, Services services) {
+  RunningTasks(Shard shard, Caller caller, Catalog catalog) {
     this.shard = shard;
     this.caller = caller;
-    this.services = services;
+    this.catalog = catalog;
   }
 
   void call(Attempt attempt, Supplier<TaskStorage> storage) {
@@ -78,7 +78,7 @@ final class RunningTasks {
       earlier.abandon();
     }
     TaskLog log = new TaskLog(shard, records, call);
-    Task run = new Task(shard, caller, services, attempt, log, () -> runs.remove(name));
+    Task run = new Task(shard, caller, catalog, attempt, log, () -> runs.remove(name));
     runs.put(name, run);
     if (!sweeping) {
       sweeping = true;

@@ -9,12 +9,13 @@ import dev.tern.api.InDoubt;
 import dev.tern.api.Invalid;
 import dev.tern.api.Refused;
 import dev.tern.api.Rejected;
-import dev.tern.api.Services;
 import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.NewerArgument;
+import dev.tern.core.Catalog;
 import dev.tern.core.Check;
 import dev.tern.core.Limits;
 import dev.tern.core.caller.Caller;
@@ -56,6 +57,7 @@ final class Task {
 
   private final Shard shard;
   private final Attempt first;
+  private final ActorType<?> type;
   private final TaskLog log;
   private final TaskCalls code;
   private final Runnable onEnd;
@@ -79,17 +81,17 @@ final class Task {
   /** What the code's future came to. */
   private @Nullable Answer result;
 
-  Task(
-      Shard shard, Caller caller, Services services, Attempt attempt, TaskLog log, Runnable onEnd) {
+  Task(Shard shard, Caller caller, Catalog catalog, Attempt attempt, TaskLog log, Runnable onEnd) {
     this.shard = shard;
     this.first = attempt;
+    this.type = Objects.requireNonNull(catalog.type(attempt.call().actor().type()));
     this.log = log;
     this.onEnd = onEnd;
     this.code =
         new TaskCalls(
             shard.site().loop(),
             caller,
-            services,
+            catalog.services(),
             log,
             attempt,
             this::asked,
@@ -135,7 +137,7 @@ final class Task {
   private void run() {
     CompletableFuture<byte[]> running;
     try {
-      running = first.method().type().start(method(), new Input(first.call().arguments()), code);
+      running = type.start(method(), new Input(first.call().arguments()), code);
     } catch (NewerArgument _) {
       // Unless an earlier run has made calls, nothing has happened, and the refusal leaves no
       // doubt.

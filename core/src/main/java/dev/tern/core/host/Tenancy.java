@@ -54,7 +54,7 @@ final class Tenancy {
   Tenancy(Shard shard, Catalog catalog, Caller caller, List<Outbox.Sender> senders) {
     this.shard = shard;
     this.catalog = catalog;
-    this.tasks = new RunningTasks(shard, caller, catalog.services());
+    this.tasks = new RunningTasks(shard, caller, catalog);
     this.ownership = new Ownership(shard, catalog, caller, tasks::call);
     this.copies = new Activations<>(shard, Keys.Role.COPY, Copy::new);
     this.estate = new EstateTransfer(shard);

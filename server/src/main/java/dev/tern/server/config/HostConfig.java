@@ -9,6 +9,7 @@ import java.util.List;
  * @param memoryBytes for the actors of all loops together, on the heap
  * @param apps jars or class folders with actors, besides the class path
  * @param lingerNanos the least time between two rounds of a loop's sending
+ * @param runLimitMs for how long one run of an actor's code may compute or block
  */
 public record HostConfig(
     int loops,
@@ -17,7 +18,8 @@ public record HostConfig(
     long commitIntervalNanos,
     long lingerNanos,
     long leaseMs,
-    long leaveS) {
+    long leaveS,
+    long runLimitMs) {
   static HostConfig read(Settings settings, Path base) {
     // Half of the cores, up to a point: the store needs some, and fewer loops make fuller batches.
     int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
@@ -29,6 +31,7 @@ public record HostConfig(
         settings.number("host.commit_interval_us", 6000, 0, 1_000_000) * 1000L,
         settings.number("host.linger_us", 0, 0, 100_000) * 1000L,
         settings.number("host.lease_ms", 0, 0, 1000),
-        settings.number("host.leave_s", 30, 1, 86_400));
+        settings.number("host.leave_s", 30, 1, 86_400),
+        settings.number("host.run_limit_ms", 400, 10, 3_600_000));
   }
 }

@@ -1,0 +1,19 @@
+package dev.tern.server.guard;
+
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A way into the application's code.
+ *
+ * @param type if a run is of one of its methods, which then completes the name
+ * @param limitMs for how long one run may compute or block
+ */
+record ActorCode(String name, @Nullable ActorType<?> type, long limitMs) {
+  String nameWith(int methodId) {
+    return type != null && type.method(methodId) instanceof ActorMethod method
+        ? name + "." + method.name()
+        : name;
+  }
+}

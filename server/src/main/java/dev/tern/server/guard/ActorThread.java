@@ -1,0 +1,143 @@
+package dev.tern.server.guard;
+
+import dev.tern.api.Context;
+import dev.tern.api.TaskContext;
+import dev.tern.api.spi.RunStopped;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** A thread that runs the application's code from time to time, and the run that it is in. */
+final class ActorThread {
+  private static final ThreadLocal<ActorThread> CURRENT = new ThreadLocal<>();
+  private static final long IDLE = 0;
+  private static final long STOPPED = -1;
+
+  final Thread thread = Thread.currentThread();
+
+  /** The id that Linux has for the thread, or 0 on another system. */
+  final int linuxId = linuxId();
+
+  /** The number of the run, or else {@link #IDLE} or {@link #STOPPED}. */
+  private final AtomicLong run = new AtomicLong();
+
+  // Only the thread itself writes these, and `run` publishes them.
+  private long runs;
+  private int depth;
+  private ActorCode code = new ActorCode("nothing", null, 0);
+  private int methodId;
+  private @Nullable Object context;
+
+  private volatile @Nullable RunStopped stop;
+  private volatile boolean cleaningUp;
+  private boolean thrown;
+
+  private ActorThread() {}
+
+  /** Null if this thread has never run the application's code for a node. */
+  static @Nullable ActorThread current() {
+    return CURRENT.get();
+  }
+
+  /** Begins a run, to be ended by {@link #exit}. A run within a run is part of the outer one. */
+  static ActorThread enter(ActorCode code, int methodId, @Nullable Object context) {
+    ActorThread it = CURRENT.get();
+    if (it == null) {
+      it = new ActorThread();
+      CURRENT.set(it);
+      Watchdog.watch(it);
+    }
+    if (it.depth++ == 0) {
+      it.code = code;
+      it.methodId = methodId;
+      it.context = context;
+      it.run.setRelease(++it.runs);
+    }
+    return it;
+  }
+
+  /** Throws {@link RunStopped} if the run was stopped, even if the code has caught that. */
+  void exit() {
+    if (--depth > 0) {
+      return;
+    }
+    RunStopped stopped = run.getAndSet(IDLE) == STOPPED ? takeStop() : null;
+    // Whoever set it, an interrupt would close the next channel that the thread touches.
+    var _ = Thread.interrupted();
+    if (stopped != null) {
+      throw stopped;
+    }
+  }
+
+  private synchronized @Nullable RunStopped takeStop() {
+    RunStopped taken = stop;
+    stop = null;
+    thrown = false;
+    cleaningUp = false;
+    RunChecks.countStopping(-1);
+    return taken;
+  }
+
+  /** A number above 0 that no other run of this thread has, if one is under way and not stopped. */
+  long run() {
+    return run.get();
+  }
+
+  long limitMs() {
+    return code.limitMs();
+  }
+
+  /** What has stopped the run that is under way, if anything has. */
+  @Nullable RunStopped stop() {
+    return stop;
+  }
+
+  /** Stops that run, from any thread. Returns what it was of, or null if it is over. */
+  synchronized @Nullable String stop(long number, RunStopped reason) {
+    String name = name();
+    if (number <= IDLE || !run.compareAndSet(number, STOPPED)) {
+      return null;
+    }
+    stop = reason;
+    RunChecks.countStopping(1);
+    thread.interrupt();
+    return name;
+  }
+
+  /** Wakes a stopped run that carries on, and has every check throw from now on. */
+  synchronized void insist() {
+    if (stop != null) {
+      cleaningUp = false;
+      thread.interrupt();
+    }
+  }
+
+  /** After the first throw, checks pass until {@link #insist}, so that finally blocks can run. */
+  void check() {
+    if (stop instanceof RunStopped reason && !cleaningUp) {
+      cleaningUp = !thrown;
+      thrown = true;
+      throw reason;
+    }
+  }
+
+  String name() {
+    String name = code.nameWith(methodId);
+    return switch (context) {
+      case Context it -> name + " of '" + it.key() + "'";
+      case TaskContext it -> name + " of '" + it.key() + "'";
+      case null, default -> name;
+    };
+  }
+
+  private static int linuxId() {
+    try {
+      Path task = Files.readSymbolicLink(Path.of("/proc/thread-self"));
+      return Integer.parseInt(task.getFileName().toString());
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+}

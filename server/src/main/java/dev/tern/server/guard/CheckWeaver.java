@@ -1,0 +1,66 @@
+package dev.tern.server.guard;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Label;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Rewrites one method, so that it can neither loop, recurse nor join without a check. */
+final class CheckWeaver implements CodeTransform {
+  private static final ClassDesc CHECKS = ClassDesc.of(RunChecks.class.getName());
+  private static final ClassDesc FUTURE = ClassDesc.of(CompletableFuture.class.getName());
+
+  private final Set<Label> passed = new HashSet<>();
+
+  /** Throws {@link IllegalArgumentException} if the class cannot be woven. */
+  static byte[] weave(byte[] original, ClassHierarchyResolver hierarchy) {
+    ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
+    return files.transformClass(
+        files.parse(original),
+        ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(CheckWeaver::new)));
+  }
+
+  @Override
+  public void atStart(CodeBuilder code) {
+    poll(code);
+  }
+
+  @Override
+  public void accept(CodeBuilder code, CodeElement element) {
+    switch (element) {
+      case LabelTarget target -> {
+        passed.add(target.label());
+        code.with(element);
+      }
+      case BranchInstruction jump when passed.contains(jump.target()) -> poll(code).with(element);
+      case InvokeInstruction call when isJoin(call) ->
+          code.invokestatic(CHECKS, "join", MethodTypeDesc.of(CD_Object, FUTURE));
+      default -> code.with(element);
+    }
+  }
+
+  private static CodeBuilder poll(CodeBuilder code) {
+    return code.invokestatic(CHECKS, "poll", MTD_void);
+  }
+
+  private static boolean isJoin(InvokeInstruction call) {
+    return call.opcode() == Opcode.INVOKEVIRTUAL
+        && call.name().equalsString("join")
+        && call.owner().asSymbol().equals(FUTURE);
+  }
+}

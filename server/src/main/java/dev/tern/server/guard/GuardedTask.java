@@ -1,0 +1,135 @@
+package dev.tern.server.guard;
+
+import dev.tern.api.TaskContext;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Request;
+import dev.tern.api.spi.RunStopped;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes each step of a task a run of its own. If a later step than the first is stopped, the task's
+ * future fails with the stop, whatever the code made of it, and the code is told nothing more.
+ */
+final class GuardedTask implements TaskContext {
+  private final ActorCode code;
+  private final int methodId;
+  private final TaskContext context;
+  private final CompletableFuture<byte[]> outcome = new CompletableFuture<>();
+  private boolean stopped;
+
+  GuardedTask(ActorCode code, int methodId, TaskContext context) {
+    this.code = code;
+    this.methodId = methodId;
+    this.context = context;
+  }
+
+  CompletableFuture<byte[]> start(ActorType<?> type, Input arguments) {
+    CompletableFuture<byte[]> running;
+    ActorThread thread = ActorThread.enter(code, methodId, context);
+    try {
+      running = type.start(methodId, arguments, this);
+    } finally {
+      stopped = true;
+      thread.exit();
+      stopped = false;
+    }
+    var _ =
+        running.whenComplete(
+            (value, failure) -> {
+              if (currentStop() == null) {
+                settle(outcome, value, failure);
+              }
+            });
+    return outcome;
+  }
+
+  private <T> void step(Consumer<T> listener, T heard) {
+    if (stopped) {
+      return;
+    }
+    try {
+      ActorThread thread = ActorThread.enter(code, methodId, context);
+      try {
+        listener.accept(heard);
+      } finally {
+        thread.exit();
+      }
+    } catch (RunStopped e) {
+      stopped = true;
+      outcome.completeExceptionally(e);
+    }
+  }
+
+  @Override
+  public void call(Request request, Consumer<Answer> listener) {
+    refuseIfStopped();
+    context.call(request, answer -> step(listener, answer));
+  }
+
+  @Override
+  public void inquire(String receipt, Consumer<Answer> listener) {
+    refuseIfStopped();
+    context.inquire(receipt, answer -> step(listener, answer));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> blocking(Callable<T> work) {
+    refuseIfStopped();
+    CompletableFuture<T> told = new CompletableFuture<>();
+    BiConsumer<T, Throwable> tell = (value, e) -> step(it -> settle(it, value, e), told);
+    var _ = context.blocking(work).whenComplete(tell);
+    return told;
+  }
+
+  /** A handler that has caught the stop must not act on it: another host may not be stopped. */
+  private static void refuseIfStopped() {
+    if (currentStop() instanceof RunStopped stop) {
+      throw stop;
+    }
+  }
+
+  private static @Nullable RunStopped currentStop() {
+    return ActorThread.current() instanceof ActorThread thread ? thread.stop() : null;
+  }
+
+  private static <T> void settle(CompletableFuture<T> future, T value, @Nullable Throwable e) {
+    if (e == null) {
+      future.complete(value);
+    } else {
+      future.completeExceptionally(e);
+    }
+  }
+
+  @Override
+  public String key() {
+    return context.key();
+  }
+
+  @Override
+  public Instant now() {
+    return context.now();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return context.random();
+  }
+
+  @Override
+  public String mintKey() {
+    return context.mintKey();
+  }
+
+  @Override
+  public <S> S service(Class<S> type) {
+    return context.service(type);
+  }
+}

@@ -1,0 +1,181 @@
+package dev.tern.server.guard;
+
+import dev.tern.api.Context;
+import dev.tern.api.Instances;
+import dev.tern.api.Interceptor;
+import dev.tern.api.TaskContext;
+import dev.tern.api.UpdateContext;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Shape;
+import dev.tern.core.Catalog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An actor type whose code runs under the {@link Watchdog}. Its methods still name the bare type,
+ * so whoever runs code must take the type from the catalog.
+ */
+public final class GuardedType<A> implements ActorType<A> {
+  /** Reading or writing a large state is honest work, and an actor is of no use without it. */
+  private static final int CODEC_SLACK = 4;
+
+  private final ActorType<A> type;
+  private final ActorCode methods;
+  private final ActorCode creation;
+  private final ActorCode deletion;
+  private final ActorCode construction;
+  private final ActorCode coding;
+
+  GuardedType(ActorType<A> type, long limitMs) {
+    this.type = type;
+    methods = new ActorCode(type.name(), type, limitMs);
+    creation = new ActorCode(type.name() + "'s @OnCreate", null, limitMs);
+    deletion = new ActorCode(type.name() + "'s @OnDelete", null, limitMs);
+    construction = new ActorCode(type.name() + "'s constructor", null, limitMs);
+    coding = new ActorCode("Loading or saving a " + type.name(), null, CODEC_SLACK * limitMs);
+  }
+
+  /** The same actors and interceptors, none of which may hold a thread for longer than this. */
+  public static Catalog guard(Catalog bare, long limitMs) {
+    return new Catalog(
+        bare.types().stream().<ActorType<?>>map(it -> new GuardedType<>(it, limitMs)).toList(),
+        bare.interceptors().stream().map(it -> guard(it, limitMs)).toList(),
+        bare.services());
+  }
+
+  private static Interceptor guard(Interceptor bare, long limitMs) {
+    ActorCode code = new ActorCode(bare.getClass().getName(), null, limitMs);
+    return call -> {
+      ActorThread thread = ActorThread.enter(code, 0, null);
+      try {
+        bare.intercept(call);
+      } finally {
+        thread.exit();
+      }
+    };
+  }
+
+  @Override
+  public void invoke(A actor, int methodId, Input arguments, Context context, Output result) {
+    ActorThread thread = ActorThread.enter(methods, methodId, context);
+    try {
+      type.invoke(actor, methodId, arguments, context, result);
+    } finally {
+      thread.exit();
+    }
+  }
+
+  @Override
+  public CompletableFuture<byte[]> start(int methodId, Input arguments, TaskContext context) {
+    return new GuardedTask(methods, methodId, context).start(type, arguments);
+  }
+
+  @Override
+  public void onCreate(A actor, UpdateContext context) {
+    ActorThread thread = ActorThread.enter(creation, 0, context);
+    try {
+      type.onCreate(actor, context);
+    } finally {
+      thread.exit();
+    }
+  }
+
+  @Override
+  public void onDelete(A actor, UpdateContext context) {
+    ActorThread thread = ActorThread.enter(deletion, 0, context);
+    try {
+      type.onDelete(actor, context);
+    } finally {
+      thread.exit();
+    }
+  }
+
+  @Override
+  public A create() {
+    ActorThread thread = ActorThread.enter(construction, 0, null);
+    try {
+      return type.create();
+    } finally {
+      thread.exit();
+    }
+  }
+
+  @Override
+  public void writeState(A actor, Output out) {
+    ActorThread thread = ActorThread.enter(coding, 0, null);
+    try {
+      type.writeState(actor, out);
+    } finally {
+      thread.exit();
+    }
+  }
+
+  @Override
+  public A readState(Input in) {
+    ActorThread thread = ActorThread.enter(coding, 0, null);
+    try {
+      return type.readState(in);
+    } finally {
+      thread.exit();
+    }
+  }
+
+  @Override
+  public String name() {
+    return type.name();
+  }
+
+  @Override
+  public String storedName() {
+    return type.storedName();
+  }
+
+  @Override
+  public int id() {
+    return type.id();
+  }
+
+  @Override
+  public Instances instances() {
+    return type.instances();
+  }
+
+  @Override
+  public List<? extends ActorMethod> methods() {
+    return type.methods();
+  }
+
+  @Override
+  public @Nullable ActorMethod method(int id) {
+    return type.method(id);
+  }
+
+  @Override
+  public Shape.Struct state() {
+    return type.state();
+  }
+
+  @Override
+  public boolean hasDropped(int methodId) {
+    return type.hasDropped(methodId);
+  }
+
+  @Override
+  public boolean hasEffects() {
+    return type.hasEffects();
+  }
+
+  @Override
+  public long expiryMs() {
+    return type.expiryMs();
+  }
+
+  @Override
+  public boolean alwaysReadsBack() {
+    return type.alwaysReadsBack();
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tern.server.guard;
+
+import dev.tern.api.spi.RunStopped;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/** What woven code calls. It is public for that reason alone. */
+public final class RunChecks {
+  /** How many threads are in a stopped run. While none is, a check only reads this. */
+  private static volatile int stopping;
+
+  private RunChecks() {}
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Writers hold the lock.
+  static synchronized void countStopping(int change) {
+    stopping += change;
+  }
+
+  /** Throws {@link RunStopped} if this thread's run has been stopped. */
+  public static void poll() {
+    if (stopping != 0) {
+      check();
+    }
+  }
+
+  private static void check() {
+    if (ActorThread.current() instanceof ActorThread thread) {
+      thread.check();
+    }
+  }
+
+  /** Stands in for {@link CompletableFuture#join}, which an interrupt does not end. */
+  public static Object join(CompletableFuture<?> future) {
+    boolean interrupted = false;
+    while (!future.isDone()) {
+      try {
+        future.get();
+      } catch (InterruptedException _) {
+        interrupted = true;
+        poll();
+      } catch (ExecutionException | CancellationException _) {
+        break;
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+    return future.join();
+  }
+}

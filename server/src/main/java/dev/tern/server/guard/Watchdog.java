@@ -1,0 +1,160 @@
+package dev.tern.server.guard;
+
+import dev.tern.api.spi.RunStopped;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Judges the runs of one thread. It never reads the time of day: a run is charged for the CPU time
+ * that it uses, and for each tick at which it is seen waiting. So a pause of the process, a
+ * collection or a lack of cores costs it nothing.
+ */
+public final class Watchdog {
+  private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
+  private static final List<Watchdog> ALL = new CopyOnWriteArrayList<>();
+  private static final long MS = 1_000_000;
+  private static final long TICK_NANOS = 5 * MS;
+
+  /** A virtual machine that is paused may find the pause in its threads' CPU time. */
+  private static final long MOST_PER_TICK_NANOS = 100 * MS;
+
+  /** A class whose initializer is stopped cannot be used until the process restarts. */
+  private static final int INITIALIZER_SLACK = 4;
+
+  private static final int TICKS_TO_CLEAN_UP = 6;
+  private static final int TICKS_TO_FORCE = 12;
+  private static final int TICKS_TO_GIVE_UP = 2000;
+
+  private static volatile Runnable whenStuck = () -> {};
+
+  static {
+    Thread.ofPlatform().name("tern-watchdog").daemon().start(Watchdog::tickForEver);
+  }
+
+  private final ActorThread watched;
+  private long run;
+  private long cpuNanos;
+  private long spunNanos;
+  private long blockedNanos;
+  private @Nullable RunStopped stop;
+  private int ticksSinceStop;
+  private @Nullable ForcedStop forced;
+
+  private Watchdog(ActorThread watched) {
+    this.watched = watched;
+  }
+
+  /** Sets what the process does about a run that nothing has ended ten seconds after its stop. */
+  public static void whenStuck(Runnable action) {
+    whenStuck = action;
+  }
+
+  static void watch(ActorThread thread) {
+    ALL.add(new Watchdog(thread));
+  }
+
+  private static void tickForEver() {
+    // Loads the management classes now, and not while a loop waits to be freed.
+    var _ = ManagementFactory.getThreadMXBean();
+    while (true) {
+      LockSupport.parkNanos(TICK_NANOS);
+      for (Watchdog each : ALL) {
+        try {
+          each.tick();
+        } catch (RuntimeException | Error e) {
+          LOG.error("Could not watch {}", each.watched.thread.getName(), e);
+        }
+      }
+    }
+  }
+
+  private void tick() {
+    long now = watched.run();
+    if (!watched.thread.isAlive()) {
+      ALL.remove(this);
+    } else if (watched.stop() instanceof RunStopped reason) {
+      pursue(reason);
+    } else if (now != run) {
+      run = now;
+      cpuNanos = -1;
+      spunNanos = 0;
+      blockedNanos = 0;
+    } else if (now > 0) {
+      judge();
+    }
+  }
+
+  private void judge() {
+    long before = cpuNanos;
+    cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(watched.thread.threadId());
+    long usedNanos = before < 0 ? 0 : Math.min(cpuNanos - before, MOST_PER_TICK_NANOS);
+    StackTraceElement[] stack = watched.thread.getStackTrace();
+    if (has(stack, "loadClass")) {
+      return;
+    }
+    spunNanos += usedNanos;
+    if (watched.thread.getState() != Thread.State.RUNNABLE || waitsForInput(stack)) {
+      blockedNanos += Math.max(0, TICK_NANOS - usedNanos);
+    }
+    long limitMs = watched.limitMs() * (has(stack, "<clinit>") ? INITIALIZER_SLACK : 1);
+    if (spunNanos + blockedNanos < limitMs * MS) {
+      return;
+    }
+    RunStopped reason =
+        new RunStopped(
+            spunNanos > blockedNanos ? RunStopped.Kind.SPINNING : RunStopped.Kind.BLOCKED);
+    reason.setStackTrace(stack);
+    if (watched.stop(run, reason) instanceof String name) {
+      LOG.error(
+          "{} is stopped, having computed for {} ms and waited for {} ms. Mend it, move the work"
+              + " to TaskContext.blocking, or raise host.run_limit_ms.",
+          name,
+          spunNanos / MS,
+          blockedNanos / MS,
+          reason);
+    }
+  }
+
+  /** Goes on from asking to forcing, for as long as a stopped run has not ended. */
+  @SuppressWarnings("ReferenceEquality")
+  private void pursue(RunStopped reason) {
+    ticksSinceStop = reason == stop ? ticksSinceStop + 1 : 1;
+    stop = reason;
+    if (ticksSinceStop >= TICKS_TO_CLEAN_UP) {
+      watched.insist();
+    }
+    if (ticksSinceStop >= TICKS_TO_FORCE && (forced == null || !forced.isAlive())) {
+      forced = new ForcedStop(watched, reason);
+      forced.start();
+    }
+    if (ticksSinceStop == TICKS_TO_GIVE_UP) {
+      LOG.error(
+          "{} cannot be stopped, and {} is lost until the process restarts",
+          watched.name(),
+          watched.thread.getName(),
+          reason);
+      whenStuck.run();
+    }
+  }
+
+  /** The JVM calls a thread runnable while it waits for a socket, a name server or a pipe. */
+  private static boolean waitsForInput(StackTraceElement[] stack) {
+    if (stack.length == 0 || !stack[0].isNativeMethod()) {
+      return false;
+    }
+    String type = stack[0].getClassName();
+    return type.startsWith("sun.nio.ch.")
+        || type.startsWith("java.net.")
+        || type.equals("java.io.FileInputStream");
+  }
+
+  private static boolean has(StackTraceElement[] stack, String method) {
+    return Arrays.stream(stack).anyMatch(frame -> frame.getMethodName().equals(method));
+  }
+}

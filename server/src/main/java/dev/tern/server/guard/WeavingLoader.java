@@ -1,0 +1,150 @@
+package dev.tern.server.guard;
+
+import dev.tern.api.Interceptor;
+import dev.tern.api.spi.ActorType;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.net.JarURLConnection;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.net.URLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.CodeSigner;
+import java.security.CodeSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.jar.JarFile;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads the application's classes, with the checks woven in by which a run is stopped. */
+public final class WeavingLoader extends URLClassLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(WeavingLoader.class);
+  private static final String SERVICES = "META-INF/services/";
+
+  static {
+    registerAsParallelCapable();
+  }
+
+  /** The entries of the class path that this loader defines again, ahead of its parent. */
+  private final URLClassLoader takenOver;
+
+  private final ClassHierarchyResolver hierarchy =
+      ClassHierarchyResolver.ofResourceParsing(this).cached(ConcurrentHashMap::new);
+
+  /**
+   * A loader of these jars.
+   *
+   * @param takenOver entries of the class path, whose classes the program must not use itself
+   */
+  public WeavingLoader(List<URL> jars, List<URL> takenOver, ClassLoader parent) {
+    super(jars.toArray(URL[]::new), parent);
+    this.takenOver = new URLClassLoader(takenOver.toArray(URL[]::new), null);
+  }
+
+  /**
+   * The entries of the class path that have actors or interceptors, or provide a service that one
+   * of those declares. It is empty if one of them has Tern inside it too.
+   */
+  public static List<URL> applicationOnClassPath() {
+    List<Path> entries =
+        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(Path::of)
+            .toList();
+    try {
+      List<URL> found = new ArrayList<>();
+      List<List<String>> services = new ArrayList<>();
+      for (Path entry : entries) {
+        List<String> provided = servicesOf(entry);
+        services.add(provided);
+        if (provided.contains(ActorType.class.getName())
+            || provided.contains(Interceptor.class.getName())) {
+          found.add(entry.toUri().toURL());
+        }
+      }
+      try (var actors = new URLClassLoader(found.toArray(URL[]::new), null)) {
+        if (actors.findResource(fileOf(ActorType.class.getName())) != null) {
+          return List.of();
+        }
+        for (int i = 0; i < entries.size(); i++) {
+          if (services.get(i).stream().anyMatch(it -> actors.findResource(fileOf(it)) != null)) {
+            found.add(entries.get(i).toUri().toURL());
+          }
+        }
+      }
+      return found;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the class path", e);
+    }
+  }
+
+  private static List<String> servicesOf(Path entry) throws IOException {
+    if (Files.isRegularFile(entry)) {
+      try (JarFile jar = new JarFile(entry.toFile(), false)) {
+        return jar.stream()
+            .filter(it -> it.getName().startsWith(SERVICES))
+            .map(it -> it.getName().substring(SERVICES.length()))
+            .toList();
+      }
+    }
+    if (!Files.isDirectory(entry.resolve(SERVICES))) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(entry.resolve(SERVICES))) {
+      return files.map(it -> it.getFileName().toString()).toList();
+    }
+  }
+
+  @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    if (!(takenOver.findResource(fileOf(name)) instanceof URL file)) {
+      return super.loadClass(name, resolve);
+    }
+    synchronized (getClassLoadingLock(name)) {
+      return findLoadedClass(name) instanceof Class<?> loaded ? loaded : define(name, file);
+    }
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    return define(name, findResource(fileOf(name)));
+  }
+
+  private Class<?> define(String name, @Nullable URL file) throws ClassNotFoundException {
+    if (file == null) {
+      throw new ClassNotFoundException(name);
+    }
+    try {
+      URLConnection connection = file.openConnection();
+      byte[] bytes;
+      try (InputStream in = connection.getInputStream()) {
+        bytes = woven(name, in.readAllBytes());
+      }
+      URL source = connection instanceof JarURLConnection jar ? jar.getJarFileURL() : file;
+      return defineClass(name, bytes, 0, bytes.length, new CodeSource(source, (CodeSigner[]) null));
+    } catch (IOException e) {
+      throw new ClassNotFoundException(name, e);
+    }
+  }
+
+  private byte[] woven(String name, byte[] original) {
+    try {
+      return CheckWeaver.weave(original, hierarchy);
+    } catch (IllegalArgumentException e) {
+      LOG.info("{} gets no checks, so it can only be stopped by force: {}", name, e.getMessage());
+      return original;
+    }
+  }
+
+  private static String fileOf(String className) {
+    return className.replace('.', '/') + ".class";
+  }
+}
