@@ -1,0 +1,91 @@
+package dev.tern.server.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.tern.api.spi.RunStopped;
+import dev.tern.api.spi.RunStopped.Kind;
+import java.io.IOException;
+import java.net.URL;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WatchdogTest {
+  private static final ActorCode CODE = new ActorCode("a test", null, 50);
+
+  @ParameterizedTest
+  @CsvSource({
+    "LOOP, SPINNING",
+    "LOOP_THAT_CATCHES, SPINNING",
+    "RECURSION, SPINNING",
+    "SLEEP, BLOCKED",
+    "SLEEP_THAT_CATCHES, BLOCKED",
+    "SLEEP_THAT_SWALLOWS, BLOCKED",
+    "JOIN, BLOCKED",
+    "JOIN_THAT_CATCHES, BLOCKED"
+  })
+  void wovenCodeIsStoppedWhateverItCatches(String name, Kind kind)
+      throws IOException, ReflectiveOperationException {
+    URL classes = Runaway.class.getProtectionDomain().getCodeSource().getLocation();
+    try (var loader = new WeavingLoader(List.of(), List.of(classes), getClass().getClassLoader())) {
+      Class<?> woven = loader.loadClass(Runaway.class.getName());
+      assertStopped((Runnable) woven.getField(name).get(null), kind);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LOOP, SPINNING",
+    "REGEX, SPINNING",
+    "JOIN, BLOCKED",
+    "LOCK, BLOCKED",
+    "SOCKET, BLOCKED"
+  })
+  void codeWithoutChecksIsStoppedByForce(Runaway code, Kind kind) {
+    for (int i = 0; i < 3; i++) {
+      assertStopped(code, kind);
+    }
+  }
+
+  @Test
+  void shortRunsAreNotAddedUp() {
+    for (int i = 0; i < 300; i++) {
+      run(
+          () -> {
+            long startNanos = System.nanoTime();
+            while (System.nanoTime() - startNanos < 1_000_000) {
+              Thread.onSpinWait();
+            }
+          });
+    }
+  }
+
+  @Test
+  void anInterruptThatTheCodeSetsDoesNotOutliveItsRun() {
+    run(() -> Thread.currentThread().interrupt());
+
+    assertThat(Thread.interrupted()).isFalse();
+  }
+
+  private static void assertStopped(Runnable code, Kind kind) {
+    assertThatExceptionOfType(RunStopped.class)
+        .isThrownBy(() -> run(code))
+        .matches(stop -> stop.kind() == kind)
+        .withStackTraceContaining("Runaway.");
+    assertThat(Thread.interrupted()).isFalse();
+    run(RunChecks::poll);
+  }
+
+  private static void run(Runnable code) {
+    ActorThread thread = ActorThread.enter(CODE, 0, null);
+    try {
+      code.run();
+    } finally {
+      thread.exit();
+    }
+  }
+}
