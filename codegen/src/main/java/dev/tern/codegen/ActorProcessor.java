@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import javax.annotation.processing.AbstractProcessor;
 import javax.annotation.processing.Generated;
+import javax.annotation.processing.ProcessingEnvironment;
 import javax.annotation.processing.RoundEnvironment;
 import javax.annotation.processing.SupportedAnnotationTypes;
 import javax.lang.model.SourceVersion;
@@ -37,6 +38,12 @@ public final class ActorProcessor extends AbstractProcessor {
   private final Map<Integer, String> actorsById = new HashMap<>();
   private final ServiceFile actors = new ServiceFile(ActorType.class);
   private final ServiceFile interceptors = new ServiceFile(Interceptor.class);
+
+  @Override
+  public synchronized void init(ProcessingEnvironment environment) {
+    super.init(environment);
+    BlockingCheck.install(environment);
+  }
 
   @Override
   public SourceVersion getSupportedSourceVersion() {

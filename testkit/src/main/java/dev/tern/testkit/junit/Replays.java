@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -98,9 +99,14 @@ final class Replays {
   private record Noted(Turn<?> turn, List<Outcome> outcome) {}
 
   private final List<Noted> noted = new ArrayList<>();
+  private final ActorExceptions exceptions;
   private long bytes;
 
-  /** The same type, but that its updates are noted. */
+  Replays(ActorExceptions exceptions) {
+    this.exceptions = exceptions;
+  }
+
+  /** The same type, but that its updates and its exceptions are noted. */
   ActorType<?> recording(ActorType<?> type) {
     return (ActorType<?>) proxy(new Recording<>(type), ActorType.class);
   }
@@ -137,8 +143,26 @@ final class Replays {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // A host passes a type only the actors that it made.
     public @Nullable Object invoke(Object self, Method called, Object[] with) throws Throwable {
+      try {
+        Object result = pass(self, called, with);
+        if (result instanceof CompletableFuture<?> task) {
+          var _ =
+              task.exceptionally(
+                  thrown -> {
+                    exceptions.note(thrown);
+                    return null;
+                  });
+        }
+        return result;
+      } catch (Throwable e) {
+        exceptions.note(e);
+        throw e;
+      }
+    }
+
+    @SuppressWarnings("unchecked") // A host passes a type only the actors that it made.
+    private @Nullable Object pass(Object self, Method called, Object[] with) throws Throwable {
       if (called.getName().equals("invoke") && isNoted((int) with[1])) {
         note((A) with[0], (int) with[1], (Input) with[2], (Context) with[3], (Output) with[4]);
         return null;

@@ -7,6 +7,7 @@ import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimRegion;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -47,13 +48,21 @@ record SimulatedClient(SimulatedTern tern, SimClient client) implements Tern {
     @Override
     public T join() {
       tern.runUntilDone(this);
-      return super.join();
+      try {
+        return super.join();
+      } catch (CompletionException e) {
+        throw tern.explain(e);
+      }
     }
 
     @Override
     public T get() throws InterruptedException, ExecutionException {
       tern.runUntilDone(this);
-      return super.get();
+      try {
+        return super.get();
+      } catch (ExecutionException e) {
+        throw tern.explain(e);
+      }
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -36,7 +37,9 @@ public final class SimulatedTern implements AutoCloseable {
 
   private final World world;
   private final SimCluster cluster;
-  private final Replays replays = new Replays();
+  private final ActorExceptions exceptions = new ActorExceptions();
+  private final WatchedThread thread = new WatchedThread();
+  private final Replays replays = new Replays(exceptions);
   private final Map<String, SimulatedClient> clients = new LinkedHashMap<>();
   private final List<Links.Cut> cuts = new ArrayList<>();
   private boolean running;
@@ -89,7 +92,11 @@ public final class SimulatedTern implements AutoCloseable {
   /** Runs the cluster until any future is done, such as one from {@code allOf}, and joins it. */
   public <T> T await(CompletableFuture<T> future) {
     runUntilDone(future);
-    return future.join();
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw explain(e);
+    }
   }
 
   /** How much virtual time has passed. */
@@ -135,7 +142,13 @@ public final class SimulatedTern implements AutoCloseable {
   /** Runs the updates again, and fails if one comes out differently. */
   @Override
   public void close() {
-    replays.check();
+    if (!thread.isStuck() && !exceptions.failed()) {
+      replays.check();
+    }
+  }
+
+  <T extends Throwable> T explain(T failure) {
+    return exceptions.explain(failure);
   }
 
   void runUntilDone(CompletableFuture<?> future) {
@@ -156,7 +169,12 @@ public final class SimulatedTern implements AutoCloseable {
     }
     running = true;
     try {
-      return world.runUntil(done, limit.toMillis());
+      boolean reached =
+          thread.run(
+              condition -> world.runUntil(condition, limit.toMillis()),
+              () -> exceptions.failed() || done.getAsBoolean());
+      exceptions.requireNoFailure();
+      return reached;
     } finally {
       running = false;
     }

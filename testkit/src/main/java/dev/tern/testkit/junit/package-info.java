@@ -1,7 +1,7 @@
 /**
  * The simulator's face for those who write actors: start with {@link
- * dev.tern.testkit.junit.TernTest}. Everything runs on the test's own thread, in virtual time, and
- * the same way every time.
+ * dev.tern.testkit.junit.TernTest}. One thing runs at a time, in virtual time, and the same way
+ * every time.
  */
 @NullMarked
 package dev.tern.testkit.junit;
