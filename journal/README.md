@@ -62,6 +62,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 ## Finding out what is wrong
 
 - [Bugs](bugs.md)
+- [Making a bug in an actor visible](visible-bugs.md)
 - [The simulator](simulator.md)
 - [The store in the simulator](store-simulator.md)
 - [What the seeds did not see, and checks in the code](blind-spots.md)

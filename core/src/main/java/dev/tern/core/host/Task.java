@@ -147,6 +147,9 @@ final class Task {
       end(Attempt::answer, LiveState.NEWER_ARGUMENT);
       return;
     } catch (Malformed e) {
+      if (e.getCause() != null) {
+        report(e, true);
+      }
       end(
           Attempt::answer,
           log.earlier().isEmpty()
@@ -287,7 +290,7 @@ final class Task {
     try {
       call.listener.accept(answer);
     } catch (RuntimeException e) {
-      LOG.error("A listener in {} threw", first.method(), e);
+      report(e, true);
     }
   }
 
