@@ -6,8 +6,8 @@ import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.RegionCheck;
 import dev.tern.core.link.Links;
 import dev.tern.core.port.Loop;
-import dev.tern.core.state.ActorFailures;
 import dev.tern.core.quarantine.Quarantine;
+import dev.tern.core.state.ActorFailures;
 import dev.tern.core.store.Store;
 
 /**
