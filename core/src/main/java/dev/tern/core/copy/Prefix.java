@@ -62,7 +62,7 @@ final class Prefix {
 
   /** The instance that queries share. */
   LiveState live() {
-    if (live == null) {
+    if (live == null || live.stop() != null) {
       live = instantiate();
     }
     return live;

@@ -12,6 +12,7 @@ import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Stop;
 import dev.tern.core.state.Update;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -165,11 +166,15 @@ record Teller(
 
   private Answer query(CallMessage.Call call) {
     boolean tentative = call.view() == View.TENTATIVE && !journal.isEmpty();
-    LiveState source = tentative ? view.current() : prefix.live();
+    LiveState source = paused() ? null : tentative ? view.current() : prefix.live();
+    if (source == null) {
+      return Stop.REFUSAL;
+    }
     Answer answer = source.unreadable();
     if (answer == null) {
       answer = source.query(call.method(), call.arguments(), shard.site().loop().wallMs());
     }
+    pauseIfStopped(source);
     if (!(answer instanceof Answer.Confirmed it)) {
       return answer;
     }
@@ -229,12 +234,17 @@ record Teller(
       saves.soon();
       return TOO_MANY_STREAMS;
     }
-    Answer refusal = journal.refusal() != null ? journal.refusal() : view.current().unreadable();
-    if (refusal != null) {
+    if (journal.refusal() instanceof Answer refusal) {
       return refusal;
     }
+    LiveState state = paused() ? null : view.current();
+    if (state == null) {
+      return Stop.REFUSAL;
+    }
+    Answer outcome = state.unreadable() instanceof Answer refusal ? refusal : view.apply(update);
+    pauseIfStopped(state);
     Answer.Tentative answer;
-    switch (view.apply(update)) {
+    switch (outcome) {
       case Answer.Confirmed it -> answer = tentative(it.result(), null, journal.accepted() + 1);
       // The view may be behind, so only the sequencer can reject for good.
       case Answer.Rejected it ->
@@ -255,6 +265,16 @@ record Teller(
     shard.site().stats().add(Stats.Event.UPDATE_TENTATIVE);
     copy.changed();
     return answer;
+  }
+
+  private boolean paused() {
+    return shard.stoppedRuns().pauseMs(copy.id(), true) > 0;
+  }
+
+  private void pauseIfStopped(LiveState state) {
+    if (state.stop() instanceof Stop stop) {
+      shard.stoppedRuns().pause(copy.id(), true, stop.during() == Stop.During.METHOD);
+    }
   }
 
   private Answer.Tentative tentative(

@@ -7,9 +7,12 @@ import dev.tern.core.sequencer.Batch;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Stop;
 import dev.tern.core.state.Update;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * rebased when next used. A long one is rebased on a shadow, in slices and with rests in between,
  * while the view on the older prefix goes on serving. What has been spilled is read back for it, a
  * page at a time.
+ *
+ * <p>A stop decides nothing here. An update that is stopped as it is accepted, or twice in rebases,
+ * counts as one that fails on this view, and is not run here again.
  */
 final class TentativeView {
   private static final int SHORT_QUEUE = 128;
@@ -36,6 +42,7 @@ final class TentativeView {
   /** A view is always a little behind while it is rebased. Beyond this, its answers say so. */
   private static final int STALE_AFTER_MS = 1000;
 
+  private static final int MOST_STOPS = 2;
   private static final long NOT_BEHIND = Long.MAX_VALUE;
 
   private final Shard shard;
@@ -54,6 +61,12 @@ final class TentativeView {
   private @Nullable Shadow shadow;
   private long restUntilMs = Long.MIN_VALUE;
 
+  /** By position, how often queued updates were stopped. */
+  private final Map<Long, Integer> stops = new HashMap<>(0);
+
+  /** How many rebases in a row were stopped. After one, only the background makes another. */
+  private int stoppedRebases;
+
   /** {@code prefix} gives a new running instance of the confirmed state each time. */
   TentativeView(Shard shard, Activation activation, Journal journal, Supplier<LiveState> prefix) {
     this.shard = shard;
@@ -62,15 +75,18 @@ final class TentativeView {
     this.prefix = prefix;
   }
 
-  /** The view, with every accepted update applied. */
-  LiveState current() {
+  /** The view, with every accepted update applied; or null while a stop leaves none. */
+  @Nullable LiveState current() {
     boolean cheap = journal.accepted() - journal.resolved() <= SHORT_QUEUE && !journal.spilled();
-    if (view == null || (outdated && cheap)) {
+    if (stoppedRebases == 0 && (view == null || (outdated && cheap))) {
       Shadow whole = new Shadow();
       whole.advance(Long.MAX_VALUE, Integer.MAX_VALUE);
       whole.takeOver();
     }
-    return Objects.requireNonNull(view);
+    if (view != null && view.stop() != null) {
+      view.recover();
+    }
+    return view;
   }
 
   /** The confirmed version beneath {@link #current}. */
@@ -86,16 +102,21 @@ final class TentativeView {
 
   /** Applies an update to a readable view. If it is confirmed there, it must be journaled next. */
   Answer apply(Update update) {
-    LiveState state = current();
+    LiveState state = Objects.requireNonNull(view);
     Batch.Builder batch = journal.joining();
     Answer answer = state.apply(update, batch, batch.count());
+    if (state.stop() instanceof Stop stop && stop.during() == Stop.During.METHOD) {
+      stops.put(journal.accepted() + 1, MOST_STOPS);
+    }
     state.checkpointIfDue();
     return answer;
   }
 
   /** Applies a batch that is not yet in the journal. */
   void apply(Batch batch) {
-    applyTo(current(), batch);
+    if (current() instanceof LiveState state && !applyTo(state, batch)) {
+      view = null;
+    }
   }
 
   /** Says that the confirmed prefix has grown, or that updates have left the queue. */
@@ -107,12 +128,19 @@ final class TentativeView {
     if (journal.isEmpty()) {
       view = null;
       shadow = null;
+      stops.clear();
+      stoppedRebases = 0;
+    } else if (!stops.isEmpty()) {
+      stops.keySet().removeIf(position -> position <= journal.resolved());
     }
   }
 
   /** Starts a rebase in the background, if one is due. */
   void pursue(long nowMs) {
-    if (outdated && view != null && shadow == null && nowMs >= restUntilMs) {
+    if (outdated
+        && (view != null || stoppedRebases > 0)
+        && shadow == null
+        && nowMs >= restUntilMs) {
       outdated = false;
       Shadow started = new Shadow();
       shadow = started;
@@ -129,9 +157,14 @@ final class TentativeView {
     long startNanos = loop.nanos();
     boolean done = own.advance(startNanos + SLICE_NANOS, SLICE_BATCHES);
     own.spentNanos += loop.nanos() - startNanos;
+    if (shadow != own) {
+      return;
+    }
     if (done) {
       boolean stillOutdated = outdated;
-      own.takeOver();
+      if (!own.takeOver()) {
+        return;
+      }
       outdated = stillOutdated;
       activation.changed();
       restUntilMs =
@@ -166,10 +199,32 @@ final class TentativeView {
     outdated = true;
   }
 
-  private static void applyTo(LiveState state, Batch batch) {
+  /** Returns false if that was stopped. The state is then of no use, and the rebase is put off. */
+  private boolean applyTo(LiveState state, Batch batch) {
     if (state.unreadable() == null) {
-      batch.forEach((update, index) -> state.apply(update, batch, index));
-      state.checkpointIfDue();
+      batch.forEach((update, index) -> applyTo(state, update, batch, index));
+      if (stoppedRebases == 0) {
+        state.checkpointIfDue();
+      }
+    }
+    if (!(state.stop() instanceof Stop stop)) {
+      return true;
+    }
+    shard.site().stats().add(Stats.Event.REBASE_STOPPED);
+    stoppedRebases = stop.during() == Stop.During.METHOD ? 1 : stoppedRebases + 1;
+    restUntilMs =
+        shard.site().loop().millis() + ((long) LEAST_REST_MS << Math.min(stoppedRebases, 10));
+    abandon();
+    return false;
+  }
+
+  private void applyTo(LiveState state, Update update, Batch batch, int index) {
+    long position = batch.first() + index;
+    if (state.stop() == null && (stops.isEmpty() || stops.getOrDefault(position, 0) < MOST_STOPS)) {
+      state.apply(update, batch, index);
+      if (state.stop() instanceof Stop stop && stop.during() == Stop.During.METHOD) {
+        stops.merge(position, 1, Integer::sum);
+      }
     }
   }
 
@@ -196,7 +251,9 @@ final class TentativeView {
             || (applied != null && shard.site().loop().nanos() > endNanos)) {
           return false;
         }
-        applyTo(state, batch);
+        if (!applyTo(state, batch)) {
+          return false;
+        }
         applied = entry;
       }
       // The chain ends at a resolved entry if the journal ran dry of closed batches meanwhile.
@@ -211,16 +268,19 @@ final class TentativeView {
       return read != null && read.first() == entry.first ? read : entry.batch;
     }
 
-    void takeOver() {
+    /** Returns false if a stop has spoiled the shadow, so that the old view stays. */
+    boolean takeOver() {
       Batch open = journal.openBatch();
-      if (open != null) {
-        applyTo(state, open);
+      if (state.stop() != null || (open != null && !applyTo(state, open))) {
+        return false;
       }
+      stoppedRebases = 0;
       view = state;
       baseVersion = version;
       behindSinceMs = shadowBehindSinceMs;
       outdated = false;
       shadow = null;
+      return true;
     }
 
     Journal.@Nullable Entry next() {

@@ -15,6 +15,7 @@ import dev.tern.core.state.Effect;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Stop;
 import dev.tern.core.state.Update;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +36,9 @@ public final class Affairs {
 
     /** Drops the running state, so that {@link #live} starts again from the saved one. */
     void revert();
+
+    /** Whether decoding the saved state was just stopped. The actor then pauses. */
+    boolean decodingStopped();
 
     /** Has {@link #attend} called soon, at a moment when the running state is the saved one. */
     void requestAttention();
@@ -76,7 +80,7 @@ public final class Affairs {
     this.seat = seat;
     this.mailbag = new Mailbag(post, id, activation, seat, this::want);
     this.letterbox = new Letterbox(shard, type);
-    this.turns = new Turns(shard, seat);
+    this.turns = new Turns(shard, id, seat);
     this.agenda = new Agenda(post.alarms(), id);
     this.expiry = new Expiry(shard, type, id, agenda);
     this.timers = new Timers(shard, activation, this::want);
@@ -189,9 +193,14 @@ public final class Affairs {
       shard.afterCommit(activation.pinned(this::want));
       return;
     }
+    boolean due = rung || timers.anyDue() || !letterbox.isEmpty();
+    Answer.Refused unwritable = due && pauseMs() == 0 ? seat.live().unwritable() : null;
+    if (due && (seat.decodingStopped() || pauseMs() > 0)) {
+      letterbox.refuseAll(Stop.REFUSAL);
+      shard.schedule(pauseMs(), activation.pinned(this::want));
+      return;
+    }
     boolean unsaved = mailbag.takeReplies() || rung;
-    Answer.Refused unwritable =
-        rung || timers.anyDue() || !letterbox.isEmpty() ? seat.live().unwritable() : null;
     if (unwritable != null) {
       letterbox.refuseAll(unwritable);
       timers.clear();
@@ -199,7 +208,7 @@ public final class Affairs {
     if (rung) {
       fireReminders(unwritable == null ? FIRINGS_A_TURN : 0);
     }
-    for (int left = FIRINGS_A_TURN; left > 0 && timers.anyDue() && !shard.batchFull(); left--) {
+    for (int left = FIRINGS_A_TURN; left > 0 && timers.anyDue() && mayFire(); left--) {
       shard.site().stats().add(Stats.Event.TIMER_FIRED);
       fire(timers.takeDue());
       unsaved = true;
@@ -217,6 +226,14 @@ public final class Affairs {
     }
   }
 
+  private boolean mayFire() {
+    return !shard.batchFull() && pauseMs() == 0;
+  }
+
+  private long pauseMs() {
+    return shard.stoppedRuns().pauseMs(id, false);
+  }
+
   private void want() {
     if (!wanted && !retired) {
       wanted = true;
@@ -228,7 +245,7 @@ public final class Affairs {
   private void fireReminders(int most) {
     rung = false;
     for (int fired = 0;
-        fired < most && !shard.batchFull() && agenda.takeDue(wallMs()) instanceof Reminder due;
+        fired < most && mayFire() && agenda.takeDue(wallMs()) instanceof Reminder due;
         fired++) {
       if (due.letter().method() == Update.DELETE) {
         expire(due);

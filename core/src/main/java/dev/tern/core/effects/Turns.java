@@ -4,15 +4,14 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.shard.Passes;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.shard.Stats;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 
 /** Runs letters as updates of one actor. */
 final class Turns {
@@ -25,9 +24,11 @@ final class Turns {
   record Turn(ActorId from, long number, int method, byte[] arguments, long roomBytes) {}
 
   private final Shard shard;
+  private final ActorId id;
   private final Affairs.Seat seat;
 
-  Turns(Shard shard, Affairs.Seat seat) {
+  Turns(Shard shard, ActorId id, Affairs.Seat seat) {
+    this.id = id;
     this.shard = shard;
     this.seat = seat;
   }
@@ -37,24 +38,28 @@ final class Turns {
    * not had its turn, so those behind it from the same sender are refused as well.
    */
   List<Answer> run(List<Turn> turns) {
-    List<Answer> answers = run(turns, LiveState::apply);
-    if (seat.live().encode() != null) {
-      return answers;
+    Passes passes = new Passes(shard, id);
+    List<Answer> answers = run(turns, passes);
+    while (passes.again(seat.live())) {
+      seat.revert();
+      answers = run(turns, passes);
     }
-    shard.site().stats().add(Stats.Event.STATE_TOO_LARGE);
-    seat.revert();
-    return run(turns, LiveState::applyAndEncode);
+    if (passes.culprit() >= 0) {
+      passes.convict(null, turns.get(passes.culprit()).from());
+    }
+    return answers;
   }
 
-  private List<Answer> run(List<Turn> turns, BiFunction<LiveState, Update, Answer> apply) {
+  private List<Answer> run(List<Turn> turns, Passes passes) {
     LiveState live = seat.live();
     Map<ActorId, Answer> stalled = new HashMap<>();
     List<Answer> answers = new ArrayList<>(turns.size());
     for (Turn turn : turns) {
       Answer answer = stalled.get(turn.from());
+      answer = answer != null ? answer : passes.withheld(answers.size(), live);
       if (answer == null) {
         live.keepEffects(turn.roomBytes());
-        answer = apply.apply(live, update(turn));
+        answer = passes.apply(live, update(turn));
       }
       if (answer instanceof Answer.Refused) {
         stalled.put(turn.from(), answer);

@@ -16,13 +16,16 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.NewerArgument;
 import dev.tern.core.Catalog;
+import dev.tern.api.spi.RunStopped;
 import dev.tern.core.Check;
 import dev.tern.core.Limits;
+import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.host.TaskCall.Kind;
 import dev.tern.core.host.TaskCall.State;
 import dev.tern.core.host.TaskStep.Told;
 import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Conviction;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.LiveState;
@@ -157,6 +160,9 @@ final class Task {
                   Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage())
               : DIVERGED);
       return;
+    } catch (RunStopped e) {
+      stopped(e);
+      return;
     } catch (Throwable e) {
       running = CompletableFuture.failedFuture(e);
     }
@@ -186,6 +192,9 @@ final class Task {
           return;
         }
         tell(call, told.answer());
+        if (ended) {
+          return;
+        }
       }
       if (step.fingerprint() != code.fingerprint()) {
         cannotGoOn(Stats.Event.TASK_DIVERGED, DIVERGED);
@@ -289,12 +298,42 @@ final class Task {
     }
     try {
       call.listener.accept(answer);
+    } catch (RunStopped e) {
+      stopped(e);
     } catch (RuntimeException e) {
       report(e, true);
     }
   }
 
+  /**
+   * Earlier runs got further than one that is stopped as it replays them, so it decides nothing.
+   * Otherwise the task ends as if its code had thrown.
+   */
+  private void stopped(RunStopped stop) {
+    if (ended || result != null) {
+      return;
+    }
+    CallMessage.Call call = first.call();
+    shard
+        .stoppedRuns()
+        .convicted(new Conviction(call.actor(), call.method(), stop.kind(), call.id(), call, null));
+    if (replaying && !log.earlier().isEmpty()) {
+      end(Attempt::answer, INTERRUPTED);
+      return;
+    }
+    result = new Answer.Rejected(String.valueOf(stop.getMessage()), false);
+    replaying = false;
+    advanceSoon();
+  }
+
   private void returned(byte @Nullable [] value, @Nullable Throwable failure) {
+    if ((failure instanceof CompletionException ? failure.getCause() : failure)
+        instanceof RunStopped stop) {
+      stopped(stop);
+    }
+    if (result != null) {
+      return;
+    }
     if (failure != null) {
       boolean wrapped = failure instanceof CompletionException && failure.getCause() != null;
       result = rejection(wrapped ? failure.getCause() : failure);

@@ -16,13 +16,16 @@ import dev.tern.core.effects.Affairs;
 import dev.tern.core.effects.Delivery;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Conviction;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Passes;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Outcomes;
+import dev.tern.core.state.Stop;
 import dev.tern.core.state.Update;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -280,14 +283,30 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
    * together just before the commit leaves, so that a hot actor is encoded once or twice a commit.
    */
   private void enqueue(Attempt attempt) {
+    if (shard.stoppedRuns().pauseMs(id, false) > 0 && sequencer == null) {
+      attempt.answer(Stop.REFUSAL);
+      return;
+    }
     if (attempt.isQuery() && queued.isEmpty() && sequencer == null && live().unreadable() == null) {
       CallMessage.Call call = attempt.call();
       Answer answer = live().query(call.method(), call.arguments(), shard.site().loop().wallMs());
+      if (live().stop() instanceof Stop stop) {
+        revert();
+        shard.stoppedRuns().pause(id, false, true);
+        shard
+            .stoppedRuns()
+            .convicted(
+                new Conviction(id, call.method(), stop.error().kind(), call.id(), call, null));
+      }
       if (home.settled() && shard.tenure().leased()) {
         attempt.answer(answer);
       } else {
         attempt.answerAfterCommit(answer);
       }
+      return;
+    }
+    if (sequencer == null && decodingStopped()) {
+      attempt.answer(Stop.REFUSAL);
       return;
     }
     queued.add(attempt);
@@ -304,6 +323,17 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     }
   }
 
+  /** If the saved state was being decoded and that was stopped, drops it and pauses. */
+  @Override
+  public boolean decodingStopped() {
+    if (live == null || live.stop() == null) {
+      return false;
+    }
+    revert();
+    shard.stoppedRuns().pause(id, false, false);
+    return true;
+  }
+
   private void runQueued() {
     if (queued.isEmpty()) {
       return;
@@ -311,23 +341,28 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     List<Attempt> attempts = queued;
     queued = new ArrayList<>(1);
     attempts.removeIf(Attempt::answered);
-    Answer refusal = shard.batchFull() ? shard.backlog() : live().unreadable();
+    boolean paused = shard.stoppedRuns().pauseMs(id, false) > 0;
+    Answer refusal =
+        shard.batchFull() ? shard.backlog() : paused ? Stop.REFUSAL : live().unreadable();
     if (refusal != null) {
+      decodingStopped();
       attempts.forEach(attempt -> attempt.answer(refusal));
       return;
     }
     long beganNanos = attempts.size() > 1 ? shard.site().loop().nanos() : 0;
-    Run run = new Run(attempts, false);
+    Passes passes = new Passes(shard, id);
+    Run run = new Run(attempts, passes);
     if (attempts.size() > 1) {
       nanosACall = (shard.site().loop().nanos() - beganNanos) / attempts.size();
     }
-    byte[] state = live().encode();
-    if (state == null) {
-      shard.site().stats().add(Stats.Event.STATE_TOO_LARGE);
+    while (passes.again(live())) {
       revert();
-      run = new Run(attempts, true);
-      state = Objects.requireNonNull(live().encode());
+      run = new Run(attempts, passes);
     }
+    if (passes.culprit() >= 0) {
+      passes.convict(attempts.get(passes.culprit()).call(), null);
+    }
+    byte[] state = Objects.requireNonNull(live().encode());
     if (run.remember()) {
       saveLive(state, Image.change(savedState(), state));
     }
@@ -347,7 +382,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     /** For each update that ran, its index among the attempts. */
     private final Map<CallId, Integer> ran;
 
-    Run(List<Attempt> attempts, boolean checkingSize) {
+    Run(List<Attempt> attempts, Passes passes) {
       this.attempts = attempts;
       this.answers = new Answer[attempts.size()];
       this.ran = new LinkedHashMap<>(2 * attempts.size());
@@ -359,23 +394,29 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
           continue;
         }
         CallMessage.Call call = attempts.get(i).call();
+        Answer withheld = passes.withheld(i, live());
         answers[i] =
-            attempts.get(i).isQuery()
-                ? live().query(call.method(), call.arguments(), wallMs)
-                : update(i, Update.of(call, wallMs), checkingSize);
+            !attempts.get(i).isQuery()
+                ? update(i, Update.of(call, wallMs), passes, withheld)
+                : withheld != null
+                    ? withheld
+                    : live().query(call.method(), call.arguments(), wallMs);
         resultBytes += Answers.payloadBytes(answers[i]);
       }
     }
 
-    private Answer update(int index, Update update, boolean checkingSize) {
+    private Answer update(int index, Update update, Passes passes, @Nullable Answer withheld) {
       Answer earlier = update.id().named() ? null : clientele.recall(update.id());
       Integer twin = earlier == null ? ran.putIfAbsent(update.id(), index) : null;
       if (earlier == null && twin == null) {
+        if (withheld != null) {
+          return withheld;
+        }
         LiveState running = live();
         if (running.unwritable() instanceof Answer.Refused refusal) {
           return refusal;
         }
-        return checkingSize ? running.applyAndEncode(update) : running.apply(update);
+        return passes.apply(running, update);
       }
       shard.site().stats().add(Stats.Event.CALL_REPEATED);
       return earlier != null

@@ -3,6 +3,7 @@ package dev.tern.core.sequencer;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,10 @@ final class Ruling {
   final Batch batch;
   private final @Nullable KeyJudge judge;
   private boolean metUnknownMethod;
+  private int latestIndex;
+
+  /** By position, the verdicts on updates that were stopped, and are not run again. */
+  Map<Long, Answer> stopped = Map.of();
 
   Ruling(Follower from, Batch batch) {
     this(from, batch, null);
@@ -44,7 +49,15 @@ final class Ruling {
     return metUnknownMethod;
   }
 
-  /** {@code checkingSize} declines any update that leaves a state which cannot be saved. */
+  /** The position of the update that was run last. */
+  long latestPosition() {
+    return batch.first() + latestIndex;
+  }
+
+  /**
+   * {@code checkingSize} declines any update that leaves a state which cannot be saved. If the
+   * state is spoiled by a stop, the page is worthless.
+   */
   void run(LiveState live, Verdicts.Builder page, boolean checkingSize) {
     int bytesBefore = page.weightBytes();
     batch.forEach(
@@ -60,6 +73,13 @@ final class Ruling {
 
   private Answer apply(
       LiveState live, Update update, int index, boolean full, boolean checkingSize) {
+    if (live.stop() != null) {
+      return live.stop().verdict();
+    }
+    latestIndex = index;
+    if (!stopped.isEmpty() && stopped.get(latestPosition()) instanceof Answer verdict) {
+      return verdict;
+    }
     if (full) {
       return TOO_MUCH_AT_ONCE;
     }

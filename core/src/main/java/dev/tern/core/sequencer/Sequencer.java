@@ -14,6 +14,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Stop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -86,11 +87,13 @@ public final class Sequencer {
   private final Pace pace;
   private final Feed feed;
   private final SharedKeys sharedKeys;
+  private final Suspects suspects;
 
   /** What has been ordered since the last save, in case it has to be done again. */
   private final List<Ruling> unsaved = new ArrayList<>();
 
   private boolean sliceScheduled;
+  private boolean paused;
   private int nextFollower;
   private int searchesToSkip;
   private boolean retired;
@@ -109,6 +112,7 @@ public final class Sequencer {
     this.pace = new Pace(activation, this::publish);
     this.feed = new Feed(shard, id, seat, pace);
     this.sharedKeys = new SharedKeys(shard, seat);
+    this.suspects = new Suspects(shard, id);
   }
 
   public Feed feed() {
@@ -192,7 +196,11 @@ public final class Sequencer {
 
   /** Orders a batch from each region in turn, then lets the loop's other actors run. */
   private void slice() {
-    if (retired || stint != null || seat.live().unwritable() != null) {
+    if (retired || paused || stint != null) {
+      return;
+    }
+    if (seat.live().unwritable() != null) {
+      takeBackIfStopped(null);
       return;
     }
     long endNanos = shard.site().loop().nanos() + SLICE_NANOS;
@@ -200,6 +208,13 @@ public final class Sequencer {
     int ordered = 0;
     for (int idle = 0; idle < followers.size(); ) {
       Follower follower = followers.get(nextFollower);
+      if (!unsaved.isEmpty()
+          && suspects.any()
+          && ready(follower)
+          && suspects.includeNext(follower)) {
+        // The save that is wanted brings the next slice.
+        return;
+      }
       nextFollower = (nextFollower + 1) % followers.size();
       if (!ready(follower) || awaitsKeys(follower)) {
         idle++;
@@ -210,15 +225,21 @@ public final class Sequencer {
         return;
       }
       boolean shared = follower.inbox.element().sharesKeys();
-      if (!shared && follower.waitingUpdates() >= shard.site().thresholds().offloadedUpdates()) {
+      if (!shared
+          && !suspects.any()
+          && follower.waitingUpdates() >= shard.site().thresholds().offloadedUpdates()) {
         startStint(follower);
         return;
       }
       idle = 0;
       Ruling next =
           shared ? sharedKeys.take(follower) : new Ruling(follower, follower.inbox.remove());
-      order(next, false);
-      keep(next);
+      next.stopped = suspects.of(follower);
+      order(next, suspects.careful());
+      keep(next, seat.live().stop() != null);
+      if (paused) {
+        return;
+      }
       requestSave();
       if (++ordered >= SLICE_BATCHES || shard.site().loop().nanos() > endNanos) {
         scheduleSlice();
@@ -270,7 +291,7 @@ public final class Sequencer {
       feed.closePage(from);
       from.filling = ruled.page();
       feed.closePage(from);
-      keep(ruled.ruling());
+      keep(ruled.ruling(), ruled == ended.done().getLast() && seat.live().stop() != null);
     }
     if (publishAfterStint && !shard.batchFull()) {
       pace.putOff(nowMs + publish());
@@ -280,9 +301,12 @@ public final class Sequencer {
     slice();
   }
 
-  private void keep(Ruling ruling) {
+  private void keep(Ruling ruling, boolean stopped) {
     Check.that(!retired, "a sequencer gave verdicts after its actor was handed over");
-    if (ruling.metUnknownMethod() && !ruling.from.awaitedBuild) {
+    if (stopped) {
+      unsaved.add(ruling);
+      takeBackIfStopped(ruling);
+    } else if (ruling.metUnknownMethod() && !ruling.from.awaitedBuild) {
       putBack(ruling);
     } else {
       unsaved.add(ruling);
@@ -324,7 +348,38 @@ public final class Sequencer {
     seat.revert();
     feed.revertVerdicts();
     sharedKeys.revert();
-    unsaved.forEach(each -> order(each, checkingSize));
+    for (Ruling each : unsaved) {
+      order(each, checkingSize || suspects.careful());
+      if (takeBackIfStopped(each)) {
+        return;
+      }
+    }
+  }
+
+  /**
+   * After a stop, drops the running state and all the unsaved verdicts, returns their batches to
+   * the inboxes, and pauses.
+   */
+  private boolean takeBackIfStopped(@Nullable Ruling in) {
+    if (!(seat.live().stop() instanceof Stop stop)) {
+      return false;
+    }
+    seat.revert();
+    feed.revertVerdicts();
+    sharedKeys.revert();
+    // What it has looked up is for batches that are no longer first.
+    sharedKeys.close();
+    unsaved.reversed().forEach(each -> each.from.inbox.addFirst(each.batch));
+    unsaved.clear();
+    paused = true;
+    shard.schedule(
+        suspects.stopped(stop, in),
+        activation.pinned(
+            () -> {
+              paused = false;
+              slice();
+            }));
+    return true;
   }
 
   private static boolean saveIsDue(Follower follower) {
@@ -365,11 +420,14 @@ public final class Sequencer {
   private int save() {
     byte[] state = unsaved.isEmpty() ? seat.savedState() : seat.live().encode();
     if (state == null) {
-      shard.site().stats().add(Stats.Event.STATE_TOO_LARGE);
-      orderAgain(true);
-      state = Objects.requireNonNull(seat.live().encode());
+      if (!takeBackIfStopped(null)) {
+        shard.site().stats().add(Stats.Event.STATE_TOO_LARGE);
+        orderAgain(true);
+      }
+      state = unsaved.isEmpty() ? seat.savedState() : Objects.requireNonNull(seat.live().encode());
     }
     feed.saveVerdicts();
+    unsaved.forEach(each -> suspects.saved(each.from));
     sharedKeys.save();
     long versionBefore = seat.savedVersion();
     byte[] change = changeTo(state);

@@ -103,7 +103,7 @@ final class SharedKeys {
     unsaved.clear();
   }
 
-  /** Ends the lookups, because no more will be ordered here. */
+  /** Ends the lookups that are under way. */
   void close() {
     byRegion.values().forEach(it -> it.lookups.values().forEach(Memories.Lookup::close));
     byRegion.clear();

@@ -74,7 +74,10 @@ final class Stint {
     }
   }
 
-  /** The batches that were run, in their order. Only the last can have met an unknown method. */
+  /**
+   * The batches that were run, in their order. Only the last can have met an unknown method or a
+   * stop.
+   */
   List<Ruled> done() {
     if (failure != null) {
       throw new IllegalStateException("ordering failed", failure);
@@ -97,6 +100,7 @@ final class Stint {
     verdictBytes += page.weightBytes();
     return done.size() < planned.size()
         && !ruling.metUnknownMethod()
+        && live.stop() == null
         && verdictBytes < MOST_VERDICT_BYTES;
   }
 }

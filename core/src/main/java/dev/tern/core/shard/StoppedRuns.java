@@ -9,7 +9,7 @@ import java.util.Map;
  * actor pauses before it runs again.
  */
 public final class StoppedRuns {
-  private static final long LEAST_PAUSE_MS = 10;
+  private static final long LEAST_PAUSE_MS = 2;
   private static final long LONGEST_PAUSE_MS = 30_000;
 
   /** A stop that comes this soon after a pause is taken to have the same cause as the last. */
@@ -17,7 +17,8 @@ public final class StoppedRuns {
 
   private record Key(ActorId actor, boolean copy) {}
 
-  private record Pause(long lengthMs, long untilMs) {}
+  /** A timer ends it, because the clock alone could do so within the turn that began it. */
+  private record Pause(long lengthMs, long untilMs, boolean over) {}
 
   private final Shard shard;
   private final Map<Key, Pause> pauses = new HashMap<>();
@@ -35,7 +36,8 @@ public final class StoppedRuns {
   }
 
   /**
-   * Starts a pause. A stop with no culprit leaves its cause in place, so each in a row doubles it.
+   * Starts a pause. A stop with no culprit leaves its cause in place, so each in a row lengthens
+   * it.
    */
   public void pause(ActorId actor, boolean copy, boolean culpritFound) {
     Key key = new Key(actor, copy);
@@ -43,16 +45,20 @@ public final class StoppedRuns {
     long lengthMs =
         culpritFound || last == null
             ? LEAST_PAUSE_MS
-            : Math.min(2 * last.lengthMs(), LONGEST_PAUSE_MS);
-    Pause next = new Pause(lengthMs, shard.site().loop().millis() + lengthMs);
+            : Math.min(8 * last.lengthMs(), LONGEST_PAUSE_MS);
+    Pause next = new Pause(lengthMs, shard.site().loop().millis() + lengthMs, false);
     pauses.put(key, next);
     shard.site().stats().add(copy ? Stats.Event.STOPPED_AT_COPY : Stats.Event.STOPPED_AT_OWNER);
-    shard.schedule(lengthMs + RELAPSE_MS, () -> pauses.remove(key, next));
+    Pause over = new Pause(lengthMs, next.untilMs(), true);
+    shard.schedule(lengthMs, () -> pauses.replace(key, next, over));
+    shard.schedule(lengthMs + RELAPSE_MS, () -> pauses.remove(key, over));
   }
 
   /** For how much longer an actor, or its copy, must not run; or 0. */
   public long pauseMs(ActorId actor, boolean copy) {
     Pause pause = pauses.isEmpty() ? null : pauses.get(new Key(actor, copy));
-    return pause == null ? 0 : Math.max(0, pause.untilMs() - shard.site().loop().millis());
+    return pause == null || pause.over()
+        ? 0
+        : Math.max(1, pause.untilMs() - shard.site().loop().millis());
   }
 }

@@ -9,6 +9,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.RunStopped;
 import dev.tern.api.spi.codec.UnknownFields;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
@@ -26,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * and running the good updates since, so one that succeeds pays for no defensive copy.
  *
  * <p>A checkpoint is known to be readable before it is taken, and nothing that the actor's code
- * throws gets out of this class.
+ * throws gets out of this class. Once any of that code is stopped, this object runs and saves
+ * nothing more; see {@link #stop}.
  */
 public final class LiveState {
   public static final Answer RESULT_TOO_LARGE =
@@ -101,6 +103,8 @@ public final class LiveState {
   /** Whether an undo ran an update again to another effect than it had been answered with. */
   private boolean diverged;
 
+  private @Nullable Stop stop;
+
   /** Nothing is decoded until it is needed. The scratch buffer is used only within a call. */
   @SuppressWarnings("unchecked") // Only objects that the type itself made are passed back to it.
   public LiveState(
@@ -126,6 +130,17 @@ public final class LiveState {
       ownsScratch = true;
       scratch = new Output();
     }
+  }
+
+  /** What has spoiled this object, if anything has. Drop it then, or {@link #recover} it. */
+  public @Nullable Stop stop() {
+    return stop;
+  }
+
+  /** For a state that is never saved: goes back to before a stop, unless that is stopped too. */
+  public void recover() {
+    stop = null;
+    redo();
   }
 
   public boolean deleted() {
@@ -170,10 +185,13 @@ public final class LiveState {
    */
   public Answer.@Nullable Refused unreadable() {
     try {
-      if (!deleted) {
+      if (!deleted && stop == null) {
         actor();
       }
-      return null;
+      return stop == null ? null : Stop.REFUSAL;
+    } catch (RunStopped e) {
+      spoil(e, Stop.During.DECODING, null);
+      return Stop.REFUSAL;
     } catch (Throwable e) {
       String where = failures.report(type.name(), ActorFailures.LOADING, id.key(), e, !loadFailed);
       loadFailed = true;
@@ -253,6 +271,9 @@ public final class LiveState {
     Answer answer = apply(update);
     repeating = false;
     if (answer instanceof Answer.Confirmed && encode() == null) {
+      if (stop != null) {
+        return spoil(stop.error(), Stop.During.SAVING, update).verdict();
+      }
       effects = new ArrayList<>(effects.subList(0, effectsBefore));
       version--;
       sinceCheckpoint.removeLast();
@@ -286,12 +307,13 @@ public final class LiveState {
    * answers so far describe; then start again, with {@link #applyAndEncode}.
    */
   public byte @Nullable [] encode() {
-    return !diverged && checkpoint(Limits.STATE_BYTES) ? checkpoint : null;
+    return stop == null && !diverged && checkpoint(Limits.STATE_BYTES) ? checkpoint : null;
   }
 
   /** For a state that is never saved: takes a checkpoint once an undo would cost more than one. */
   public void checkpointIfDue() {
-    if (sinceCheckpoint.size() > 256 + checkpoint.length / 128 + 2L * failedCheckpointAt) {
+    if (stop == null
+        && sinceCheckpoint.size() > 256 + checkpoint.length / 128 + 2L * failedCheckpointAt) {
       failedCheckpointAt = checkpoint(Integer.MAX_VALUE) ? 0 : sinceCheckpoint.size();
     }
   }
@@ -345,6 +367,9 @@ public final class LiveState {
         scratch.setUnknownFields(unknownFields);
         type.writeState(whole, scratch.truncate(0));
       }
+    } catch (RunStopped e) {
+      spoil(e, Stop.During.SAVING, null);
+      return false;
     } catch (Throwable e) {
       writeFailure = e;
       return false;
@@ -363,6 +388,9 @@ public final class LiveState {
     try {
       type.readState(new Input(scratch.array(), 0, scratch.size()));
       return true;
+    } catch (RunStopped e) {
+      spoil(e, Stop.During.SAVING, null);
+      return false;
     } catch (Throwable e) {
       readBackFailure = e;
       return false;
@@ -371,7 +399,8 @@ public final class LiveState {
 
   private Answer invoke(Update turn, boolean updating) {
     // After an undo the checkpoint is read again, and the actor's code need not take it twice.
-    Answer objection = deleted ? WAS_DELETED : actor == null ? unreadable() : null;
+    Answer objection =
+        stop != null ? Stop.REFUSAL : deleted ? WAS_DELETED : actor == null ? unreadable() : null;
     if (objection != null) {
       context.tainted = false;
       return objection;
@@ -385,6 +414,9 @@ public final class LiveState {
       } else {
         type.invoke(target, turn.method(), turn.arguments(), context, scratch);
       }
+    } catch (RunStopped e) {
+      context.tainted = false;
+      return spoil(e, Stop.During.METHOD, turn).verdict();
     } catch (NewerArgument _) {
       return NEWER_ARGUMENT;
     } catch (Malformed e) {
@@ -444,21 +476,35 @@ public final class LiveState {
         reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)), false);
   }
 
+  private Stop spoil(RunStopped error, Stop.During during, @Nullable Update update) {
+    actor = null;
+    stop = new Stop(error, during, update);
+    return stop;
+  }
+
   private void undo() {
+    redo();
+    // Or a string of failing updates would each repeat all the good ones.
+    if (stop == null) {
+      checkpoint(Integer.MAX_VALUE);
+    }
+  }
+
+  private void redo() {
     actor = null;
     deleted = Arrays.equals(checkpoint, DELETED);
     boolean same =
         sinceCheckpoint.redo(
             update -> invoke(update, true) instanceof Answer.Confirmed it ? it.result() : null);
-    if (!same && !diverged) {
+    if (stop != null) {
+      spoil(stop.error(), Stop.During.REDO, null);
+    } else if (!same && !diverged) {
       LOG.warn(
           "an update of {} '{}' came out differently when run again; make it deterministic",
           type.name(),
           id.key());
       diverged = true;
     }
-    // Or a string of failing updates would each repeat all the good ones.
-    checkpoint(Integer.MAX_VALUE);
   }
 
   private Object actor() {

@@ -1,0 +1,92 @@
+package dev.tern.core.sequencer;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.shard.Conviction;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.state.Stop;
+import dev.tern.core.state.Update;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a sequencer has learned from the runs that were stopped, until the verdicts are saved. A
+ * stop takes back all that is unsaved, and this is why the next try gets further.
+ */
+final class Suspects {
+  /** Leaves the loop's other actors time to finish their calls between two stops. */
+  private static final long LEAST_PAUSE_MS = 50;
+
+  private final Shard shard;
+  private final ActorId id;
+
+  /** By region and position, the verdicts on updates that are not to be run again. */
+  private final Map<Integer, Map<Long, Answer>> verdicts = new HashMap<>(0);
+
+  /** How many stops since the last save had no culprit, and whether one was in saving. */
+  private int unexplained;
+
+  private boolean savingStopped;
+
+  Suspects(Shard shard, ActorId id) {
+    this.shard = shard;
+    this.id = id;
+  }
+
+  /**
+   * Notes a stop, and returns how long to pause.
+   *
+   * @param in the ruling that was under way, if one was
+   */
+  long stopped(Stop stop, @Nullable Ruling in) {
+    boolean saving = stop.during() == Stop.During.SAVING;
+    Update culprit =
+        stop.during() == Stop.During.METHOD || (saving && savingStopped) ? stop.update() : null;
+    if (culprit != null && in != null) {
+      verdicts
+          .computeIfAbsent(in.from.region, _ -> new HashMap<>())
+          .put(in.latestPosition(), stop.verdict());
+      shard
+          .stoppedRuns()
+          .convicted(
+              new Conviction(id, culprit.method(), stop.error().kind(), culprit.id(), null, null));
+    } else if (stop.during() != Stop.During.DECODING) {
+      unexplained++;
+      savingStopped |= saving;
+    }
+    shard.stoppedRuns().pause(id, false, culprit != null);
+    return Math.max(LEAST_PAUSE_MS, shard.stoppedRuns().pauseMs(id, false));
+  }
+
+  /** Whether to save after each update. One stop may be chance, so it takes two. */
+  boolean careful() {
+    return unexplained > 1;
+  }
+
+  boolean any() {
+    return !verdicts.isEmpty() || careful();
+  }
+
+  /** Whether a region's next batch may well be stopped, so that all before it should be saved. */
+  boolean includeNext(Follower from) {
+    long last = from.inbox.element().last();
+    return careful() || (any() && of(from).keySet().stream().anyMatch(at -> at <= last));
+  }
+
+  Map<Long, Answer> of(Follower from) {
+    return verdicts.isEmpty() ? Map.of() : verdicts.getOrDefault(from.region, Map.of());
+  }
+
+  /** Says that all of a region's verdicts so far are saved. */
+  void saved(Follower from) {
+    unexplained = 0;
+    savingStopped = false;
+    verdicts.computeIfPresent(
+        from.region,
+        (_, own) -> {
+          own.keySet().removeIf(at -> at <= from.position);
+          return own.isEmpty() ? null : own;
+        });
+  }
+}

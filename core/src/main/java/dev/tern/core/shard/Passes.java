@@ -1,0 +1,96 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.Check;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Stop;
+import dev.tern.core.state.Update;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an owner's calls or letters from the saved state, again if need be, until they leave a state
+ * that can be saved.
+ *
+ * <p>After a method is stopped, the next pass runs those before it, rejects it without running it,
+ * and refuses the rest. So nothing that it touched survives, and one turn meets few stops.
+ */
+public final class Passes {
+  private final Shard shard;
+  private final ActorId id;
+  private boolean careful;
+  private boolean savingStopped;
+  private int stops;
+
+  /** The index of the last that ran on a sound state, and of the first that must not run. */
+  private int latest;
+
+  private int end;
+
+  /** The stop that the one at {@link #end} is rejected for. */
+  private @Nullable Stop guilt;
+
+  public Passes(Shard shard, ActorId id) {
+    this.shard = shard;
+    this.id = id;
+    this.end = shard.stoppedRuns().pauseMs(id, false) > 0 ? 0 : Integer.MAX_VALUE;
+  }
+
+  /** The answer for the one at an index, or null if it should run now. */
+  public @Nullable Answer withheld(int index, LiveState live) {
+    if (index >= end || live.stop() != null) {
+      return index == end && guilt != null ? guilt.verdict() : Stop.REFUSAL;
+    }
+    latest = index;
+    return null;
+  }
+
+  public Answer apply(LiveState live, Update update) {
+    return careful ? live.applyAndEncode(update) : live.apply(update);
+  }
+
+  /** Ends a pass. If this is true, the running state must be dropped and another pass made. */
+  public boolean again(LiveState live) {
+    if (live.encode() != null) {
+      return false;
+    }
+    if (!(live.stop() instanceof Stop stop)) {
+      Check.that(!careful, "updates that were saved one by one left a state that cannot be saved");
+      shard.site().stats().add(Stats.Event.STATE_TOO_LARGE);
+      careful = true;
+      return true;
+    }
+    boolean saving = stop.during() == Stop.During.SAVING;
+    boolean guilty =
+        stop.during() == Stop.During.METHOD || (saving && savingStopped && stop.update() != null);
+    boolean first = stops++ == 0;
+    shard.stoppedRuns().pause(id, false, guilty);
+    guilt = guilty && stops <= 2 ? stop : null;
+    if (guilt != null) {
+      end = latest;
+    } else if (first && stop.during() != Stop.During.DECODING) {
+      careful = true;
+      savingStopped = saving;
+    } else {
+      end = 0;
+    }
+    return true;
+  }
+
+  /** After the last pass, the index of the one that is rejected for being stopped, or -1. */
+  public int culprit() {
+    return guilt == null ? -1 : end;
+  }
+
+  /** Reports the {@link #culprit}, which came as a call or from a sender. */
+  public void convict(CallMessage.@Nullable Call call, @Nullable ActorId sender) {
+    Stop stop = Objects.requireNonNull(guilt);
+    Update update = Objects.requireNonNull(stop.update());
+    shard
+        .stoppedRuns()
+        .convicted(
+            new Conviction(id, update.method(), stop.error().kind(), update.id(), call, sender));
+  }
+}
