@@ -46,9 +46,6 @@ public final class Simulation {
   static final Catalog PROBES =
       new Catalog(List.of(SingleProbeType.INSTANCE, MultiProbeType.INSTANCE));
 
-  private static final Catalog PROBES_AND_TRADERS =
-      new Catalog(Stream.concat(PROBES.types().stream(), Market.TYPES.stream()).toList());
-
   /** How long a cluster that nothing disturbs may take over anything, in virtual time. */
   private static final long PATIENCE_MS = 60_000;
 
@@ -66,6 +63,7 @@ public final class Simulation {
   final Recorder recorder;
   final Workload workload;
   private final Audience audience;
+  private final StopDealer stops;
   final Nemesis nemesis;
   private @Nullable Market market;
   private @Nullable TaskWorkload tasks;
@@ -87,6 +85,7 @@ public final class Simulation {
     this.seed = seed;
     this.world = new World(seed);
     this.shape = resize.apply(Shape.draw(world.random()));
+    this.stops = new StopDealer(world, seed);
     this.cluster = new SimCluster(world, catalog(), wiring);
     SizeDraw.applyTo(cluster);
     if (seed % 2 != 0) {
@@ -110,11 +109,19 @@ public final class Simulation {
     return seed % 8 == 1 || seed % 8 == 2;
   }
 
+  /** Whether the seed's run also stops runs of the probes' code. */
+  static boolean hasStops(long seed) {
+    return seed % 5 == 4;
+  }
+
   private Catalog catalog() {
+    Catalog probes = hasStops(seed) ? stops.dealTo(PROBES) : PROBES;
     if (hasTasks(seed)) {
-      return TaskWorkload.catalog(PROBES, world);
+      return TaskWorkload.catalog(probes, world);
     }
-    return hasMarket(seed) ? PROBES_AND_TRADERS : PROBES;
+    return hasMarket(seed)
+        ? new Catalog(Stream.concat(probes.types().stream(), Market.TYPES.stream()).toList())
+        : probes;
   }
 
   /** Has the run describe every message, store request, fault, call and answer. */
@@ -155,6 +162,7 @@ public final class Simulation {
   }
 
   private void storm() {
+    stops.runUntilMs(world.millis() + 1000 + shape.stormMs());
     workload.runUntilMs(world.millis() + 1000 + shape.stormMs());
     // Not in every run, because a watched shard is never idle, and idle ones have their own traps.
     if (seed % 3 == 0) {

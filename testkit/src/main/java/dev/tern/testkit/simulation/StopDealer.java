@@ -1,0 +1,96 @@
+package dev.tern.testkit.simulation;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.core.Catalog;
+import dev.tern.testkit.world.World;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * Stops runs of the probes. A third of the updates that throw are poisoned, and are stopped in
+ * every run. Any other append may be stopped once in a run that decides nothing, and so may a
+ * decoding or a save. So the invariants need no excuse: no innocent update may be rejected.
+ */
+final class StopDealer implements StoppableType.Judge {
+  private static final double CHANCE = 0.03;
+
+  /** Codecs that are stopped again and again are not taken for chance, and rightly so. */
+  private static final long CODEC_GAP_MS = 1500;
+
+  private final World world;
+  private final SplittableRandom random;
+
+  /** The arguments of the appends that were stopped. */
+  private final Set<ByteBuffer> stopped = new HashSet<>();
+
+  private long untilMs;
+  private long nextCodecMs;
+
+  StopDealer(World world, long seed) {
+    this.world = world;
+    this.random = new SplittableRandom(seed);
+  }
+
+  Catalog dealTo(Catalog catalog) {
+    return new Catalog(
+        catalog.types().stream().<ActorType<?>>map(it -> new StoppableType<>(it, this)).toList());
+  }
+
+  void runUntilMs(long endMs) {
+    untilMs = endMs;
+  }
+
+  @Override
+  public boolean stopsMethod(String name, Input arguments) {
+    ByteBuffer key = ByteBuffer.wrap(arguments.readRaw(arguments.remaining()));
+    if (name.equals("appendAndThrow") && key.hashCode() % 3 == 0) {
+      return dealt("stop of a poisoned update");
+    }
+    return name.startsWith("append")
+        && chance()
+        && decidesNothing()
+        && stopped.add(key)
+        && dealt("stop by chance");
+  }
+
+  @Override
+  public boolean stopsDecoding() {
+    return stopsCodec("stop of a decoding");
+  }
+
+  @Override
+  public boolean stopsSaving() {
+    return stopsCodec("stop of a save");
+  }
+
+  /** Whether this is a run at a copy, or one that an undo repeats. */
+  private static boolean decidesNothing() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .map(StackWalker.StackFrame::getClassName)
+                    .anyMatch(it -> it.endsWith(".TentativeView") || it.endsWith(".RedoLog")));
+  }
+
+  private boolean stopsCodec(String what) {
+    if (world.millis() < nextCodecMs || !chance()) {
+      return false;
+    }
+    nextCodecMs = world.millis() + CODEC_GAP_MS;
+    return dealt(what);
+  }
+
+  private boolean chance() {
+    return world.millis() < untilMs && random.nextDouble() < CHANCE;
+  }
+
+  private boolean dealt(String what) {
+    world.count(what);
+    world.trace(() -> "FAULT " + what);
+    return true;
+  }
+}

@@ -1,0 +1,228 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Services;
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.effects.DiaryRef;
+import dev.tern.testkit.effects.DiaryType;
+import dev.tern.testkit.effects.Greeter;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What comes of a run that is stopped, wherever it was running. */
+final class StoppedRunTest implements StoppableType.Judge {
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final List<Long> stoppedAtMs = new ArrayList<>();
+  private Set<String> poisoned = Set.of("appendIfEven");
+  private int decodingsToStop;
+  private int savesToStop;
+
+  @BeforeEach
+  void deploy() {
+    Services services = Services.NONE.with(Greeter.class, new Greeter());
+    scenario.deploy(
+        new Catalog(
+            List.of(
+                new StoppableType<>(SingleProbeType.INSTANCE, this),
+                new StoppableType<>(MultiProbeType.INSTANCE, this),
+                new StoppableType<>(DiaryType.INSTANCE.with(services), this))));
+  }
+
+  @AfterEach
+  void noShardHasCrashed() {
+    assertThat(scenario.cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+  }
+
+  @Test
+  void anOwnerRejectsOnceAndForAllAndKeepsNothingOfTheRun() {
+    Request poison = SingleProbeRef.Requests.appendIfEven("a", 1, 0).withIdempotencyKey("k");
+    assertStopped(inWest(poison));
+    inWest(SingleProbeRef.Requests.append("a", 2, 0));
+    restartAll();
+
+    assertStopped(inWest(poison));
+    assertThat(log(scenario.inWest, SingleProbeRef.Requests.look("a"))).containsExactly(2L);
+    assertThat(stoppedAtMs).hasSize(1);
+    assertThat(scenario.cluster.count(Stats.Event.RUN_CONVICTED)).isOne();
+  }
+
+  @Test
+  void aCutOffCopyAcceptsPoisonAndTheSequencerMeetsOneStopATurn() {
+    inWest(MultiProbeRef.Requests.append("m", 0, 0));
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.look("m"));
+    scenario.partition();
+    List<List<Answer>> poisons = new ArrayList<>();
+    for (long tag = 1; tag <= 100; tag++) {
+      poisons.add(
+          scenario.call(scenario.inEast, MultiProbeRef.Requests.appendIfEven("m", -tag, 0)));
+      scenario.world.runForMs(10);
+      scenario.call(scenario.inEast, MultiProbeRef.Requests.append("m", tag, 0));
+    }
+    List<Long> innocent = LongStream.rangeClosed(0, 100).boxed().toList();
+    assertThat(tentativeLog()).isEqualTo(innocent);
+    assertThat(scenario.cluster.count(Stats.Event.RUN_CONVICTED)).isZero();
+
+    scenario.heal();
+    scenario.world.runForMs(20_000);
+
+    poisons.forEach(answers -> assertStopped(answers.getLast()));
+    assertThat(scenario.latestLog("m")).isEqualTo(innocent);
+    assertThat(stoppedAtMs).as("once at the copy, once at the sequencer").hasSize(200);
+    assertThat(stoppedAtMs).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aCopyThatRestartsWithPoisonInItsJournalServesAgain() {
+    inWest(MultiProbeRef.Requests.append("m", 0, 0));
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.look("m"));
+    scenario.partition();
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.appendIfEven("m", 1, 0));
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append("m", 2, 0));
+    scenario.east.nodes().forEach(SimNode::crash);
+    scenario.east.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(20_000);
+
+    assertThat(tentativeLog()).containsExactly(0L, 2L);
+    assertThat(stoppedAtMs).hasSize(3);
+  }
+
+  @Test
+  void aSaveThatIsStoppedRejectsNobody() {
+    savesToStop = 1;
+    assertThat(inWest(SingleProbeRef.Requests.append("a", 1, 0)))
+        .isInstanceOf(Answer.Confirmed.class);
+    savesToStop = 2;
+    assertThat(inWest(MultiProbeRef.Requests.append("m", 1, 0)))
+        .isInstanceOf(Answer.Confirmed.class);
+    assertThat(stoppedAtMs).hasSize(3);
+  }
+
+  @Test
+  void anUpdateWhoseStateCanNeverBeSavedGetsItsVerdict() {
+    savesToStop = Integer.MAX_VALUE;
+    assertStopped(inWest(SingleProbeRef.Requests.append("a", 1, 0)));
+    assertStopped(inWest(MultiProbeRef.Requests.append("m", 1, 0)));
+    assertThat(stoppedAtMs).hasSize(5);
+  }
+
+  @Test
+  void aStateThatCannotBeDecodedInTimeIsKeptAndSeldomTried() {
+    inWest(SingleProbeRef.Requests.append("a", 1, 0));
+    decodingsToStop = Integer.MAX_VALUE;
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      scenario.inWest.caller().call(SingleProbeRef.Requests.append("a", 2, 0), answers::add);
+      scenario.world.runForMs(10);
+    }
+    scenario.world.runForMs(3000);
+    decodingsToStop = 0;
+    scenario.world.runForMs(31_000);
+
+    assertThat(answers).hasSize(500).hasOnlyElementsOfType(Answer.Refused.class);
+    assertThat(stoppedAtMs).hasSizeBetween(1, 6);
+    assertThat(log(scenario.inWest, SingleProbeRef.Requests.look("a"))).containsExactly(1L);
+  }
+
+  @Test
+  void aStoppedQueryOrTaskIsRejected() {
+    poisoned = Set.of("look", "relay");
+    assertStopped(inWest(SingleProbeRef.Requests.look("a")));
+    assertStopped(inWest(MultiProbeRef.Requests.look("m")));
+    assertStopped(inWest(MultiProbeRef.Requests.look("m").withView(View.LATEST)));
+    assertStopped(inWest(SingleProbeRef.Requests.relay("a", 1, "b", "m")));
+    assertThat(stoppedAtMs).hasSize(4);
+  }
+
+  @Test
+  void aStoppedLetterReminderOrTimerHasHadItsTurn() {
+    poisoned = Set.of("note");
+    inWest(DiaryRef.Requests.write("a", "b", "letter", 0));
+    inWest(DiaryRef.Requests.noteLater("b", "b", "reminder", Duration.ofSeconds(1)));
+    inWest(DiaryRef.Requests.noteSoon("b", "timer", Duration.ofSeconds(1)));
+    restartAll();
+    scenario.world.runForMs(60_000);
+
+    assertThat(stoppedAtMs).hasSize(3);
+    assertThat(lines("b")).hasSize(1);
+  }
+
+  @Test
+  void aStoppedUpdateSendsNothing() {
+    poisoned = Set.of("write");
+    assertStopped(inWest(DiaryRef.Requests.write("a", "b", "letter", 0)));
+    inWest(DiaryRef.Requests.note("a", "later", new byte[0]));
+
+    assertThat(lines("b")).isEmpty();
+  }
+
+  @Override
+  public boolean stopsMethod(String name, Input arguments) {
+    return noted(poisoned.contains(name));
+  }
+
+  @Override
+  public boolean stopsDecoding() {
+    return noted(decodingsToStop-- > 0);
+  }
+
+  @Override
+  public boolean stopsSaving() {
+    return noted(savesToStop-- > 0);
+  }
+
+  private boolean noted(boolean stopped) {
+    if (stopped) {
+      stoppedAtMs.add(scenario.world.millis());
+    }
+    return stopped;
+  }
+
+  private void restartAll() {
+    scenario.cluster.nodes().forEach(SimNode::crash);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(10_000);
+  }
+
+  private Answer inWest(Request request) {
+    return scenario.settled(scenario.inWest, request);
+  }
+
+  private List<String> lines(String key) {
+    Answer.Confirmed answer = (Answer.Confirmed) inWest(DiaryRef.Requests.lines(key));
+    return DiaryType.LINES.decode(Objects.requireNonNull(answer.result()));
+  }
+
+  private List<Long> tentativeLog() {
+    return log(scenario.inEast, MultiProbeRef.Requests.look("m").withView(View.TENTATIVE));
+  }
+
+  private List<Long> log(SimClient client, Request look) {
+    return Objects.requireNonNull(Recorder.sight(scenario.settled(client, look))).log();
+  }
+
+  private static void assertStopped(Answer answer) {
+    assertThat(answer)
+        .isInstanceOfSatisfying(
+            Answer.Rejected.class, it -> assertThat(it.reason()).endsWith("and was stopped"));
+  }
+}
