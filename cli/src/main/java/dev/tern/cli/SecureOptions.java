@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 /** How {@code tern up} secures a new cluster. */
 final class SecureOptions {
   private static final Map<String, ?> OWN_ACTORS =
-      Map.of("actor", "*", "key", "{sub}", "methods", List.of("*"));
+      Map.of("actor", "*", "key", "{sub}", "methods", List.of("*", "@move"));
 
   @Option(
       names = "--secure",
@@ -27,7 +27,7 @@ final class SecureOptions {
       names = "--rules",
       paramLabel = "FILE",
       description =
-          "A TOML file of [[security.rules]], which implies --secure (default: the sample's, or with --app, that each subject may call the actors of its own key).")
+          "A TOML file of [[security.rules]], which implies --secure (default: the sample's, or with --app, that each subject may call and move the actors of its own key).")
   @Nullable Path rules;
 
   boolean wanted() {

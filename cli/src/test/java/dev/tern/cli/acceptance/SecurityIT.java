@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.RSAKey;
 import dev.tern.api.Identity;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Answer.Flaw;
@@ -15,6 +21,7 @@ import dev.tern.client.TernClient;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import dev.tern.lanternfall.GuildRef;
+import dev.tern.lanternfall.MatchRef;
 import dev.tern.lanternfall.PlayerRef;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.Credentials;
@@ -146,6 +153,71 @@ class SecurityIT {
       assertThatThrownBy(() -> connect(bad)).hasMessageContainingAll("refused", "token");
       assertThat(new Talk().say("'op':'hello','token':'" + bad + "'")).contains("invalid");
     }
+  }
+
+  @Test
+  void aSignedTokenWhoseTimesAreNoDatesIsRefusedOnEveryPort() throws Exception {
+    long soonS = System.currentTimeMillis() / 1000 + 3600;
+    String good = signed("'exp':" + soonS + ".5,'nbf':1.5,'iat':0");
+    assertThat(served(node, GOLD, good, "[]").statusCode()).isEqualTo(200);
+
+    // Counted in milliseconds, most of these wrap around to a time that would do.
+    for (String times :
+        List.of(
+            "'exp':-9223372036854776",
+            "'exp':-1e16",
+            "'exp':" + (Long.MIN_VALUE + soonS),
+            "'exp':" + soonS + "000",
+            "'exp':" + soonS + ",'nbf':9223372036854776",
+            "'exp':" + soonS + ",'nbf':1e300",
+            "'exp':" + soonS + ",'iat':-1e300")) {
+      String bad = signed(times);
+      assertThat(post(GOLD, bad, "[]").statusCode()).as(times).isEqualTo(401);
+      assertThatThrownBy(() -> connect(bad)).hasMessageContainingAll("refused", "seconds since");
+      assertThat(new Talk().say("'op':'hello','token':'" + bad + "'")).contains("invalid");
+    }
+  }
+
+  private String signed(String times) throws Exception {
+    RSAKey key = RSAKey.parse(Files.readString(credentials.folder().resolve("token-signing.key")));
+    JWSObject token =
+        new JWSObject(
+            new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(key.getKeyID()).build(),
+            new Payload(("{'sub':'ana','aud':'tern'," + times + "}").replace('\'', '"')));
+    token.sign(new RSASSASigner(key));
+    return token.serialize();
+  }
+
+  @Test
+  void onlyOneWhomARuleLetsMoveAnActorMovesIt() throws Exception {
+    LocalNode far = cluster.local().nodes().getLast();
+    String enter = "/v1/actors/Match/final/enter";
+    String fay = token("fay");
+    assertThat(served(far, enter, token("gil"), "[\"gil\"]").statusCode()).isEqualTo(200);
+    assertThat(served(node, enter, fay, "[\"fay\"]").statusCode()).isEqualTo(200);
+
+    for (String[] call :
+        new String[][] {{enter, "[\"fay\"]"}, {"/v1/actors/Match/final/standings", "[]"}}) {
+      HttpResponse<String> refusal = served(node, call[0] + "?move=here", fay, call[1]);
+      assertThat(refusal.statusCode()).isEqualTo(403);
+      assertThat(refusal.body()).contains("@move");
+    }
+    Talk socket = new Talk();
+    assertThat(socket.say("'op':'hello','token':'" + fay + "'")).contains("ok");
+    assertThat(
+            socket.say(
+                "'op':'call','actor':'Match','key':'final','method':'standings','args':[],'move':'here'"))
+        .contains("@move");
+    Request drag = MatchRef.Requests.standings("final").withMoveHere();
+    try (TernClient player = connect(fay);
+        TernClient service = connect(token("matchmaker", "service"))) {
+      assertThat(served(player, drag)).matches(is(Flaw.FORBIDDEN));
+      assertThat(served(player, PlayerRef.Requests.gold("fay").withMoveHere()))
+          .isInstanceOf(Answer.Confirmed.class);
+      assertThat(served(service, drag)).isInstanceOf(Answer.Confirmed.class);
+    }
+    assertThat(served(far, "/v1/actors/Player/fay/gold?move=here", fay, "[]").statusCode())
+        .isEqualTo(200);
   }
 
   @Test

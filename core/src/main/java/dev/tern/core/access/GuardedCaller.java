@@ -160,7 +160,13 @@ public final class GuardedCaller implements Tern {
 
   private boolean admits(Request request, Consumer<Answer> listener) {
     Answer objection =
-        policy.objection(pass, request.method(), request.key(), request.arguments(), loop.wallMs());
+        policy.objection(
+            pass,
+            request.method(),
+            request.key(),
+            request.arguments(),
+            request.moveHere(),
+            loop.wallMs());
     if (objection != null) {
       decline(listener, objection);
     }

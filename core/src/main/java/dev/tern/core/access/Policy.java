@@ -25,8 +25,11 @@ public record Policy(Catalog catalog, List<Rule> rules) {
 
   /** Why a call or a watch may not go on, or null if it may. */
   public Answer.@Nullable Invalid objection(
-      Pass pass, ActorMethod method, String key, byte[] arguments, long wallMs) {
+      Pass pass, ActorMethod method, String key, byte[] arguments, boolean moves, long wallMs) {
     Answer.Invalid objection = objectionOfRules(pass, method, key, wallMs);
+    if (objection == null && moves) {
+      objection = objectionToMove(pass.identity(), method, key);
+    }
     return objection != null || !intercepts()
         ? objection
         : intercept(new InterceptedCall(pass.identity(), method, key, arguments));
@@ -55,6 +58,17 @@ public record Policy(Catalog catalog, List<Rule> rules) {
             Flaw.FORBIDDEN,
             "no rule lets %s call %s.%s with this key; use another token, or add to security.rules"
                 .formatted(pass.identity(), method.type().name(), method.name()));
+  }
+
+  private Answer.@Nullable Invalid objectionToMove(
+      Identity caller, ActorMethod method, String key) {
+    return Role.SERVICE.isHeldBy(caller)
+            || rules.stream().anyMatch(rule -> rule.allowsMove(caller, method, key))
+        ? null
+        : new Answer.Invalid(
+            Flaw.FORBIDDEN,
+            "no rule lets %s move this %s; call it where it is, or add %s to a rule's methods"
+                .formatted(caller, method.type().name(), Rule.MOVE));
   }
 
   boolean allowsAnUpdate(Identity caller, ActorId actor) {

@@ -128,7 +128,8 @@ public final class Visit implements Peer {
       return decline(call.ticket(), policy.catalog().lacking(call.actor()));
     }
     Answer objection =
-        policy.objection(pass, method, call.actor().key(), call.arguments(), loop.wallMs());
+        policy.objection(
+            pass, method, call.actor().key(), call.arguments(), call.moveHere(), loop.wallMs());
     if (objection != null || !charge(call.ticket(), call.arguments().length)) {
       return decline(call.ticket(), objection != null ? objection : Allowances.USED_UP);
     }
@@ -161,7 +162,8 @@ public final class Visit implements Peer {
     Answer objection =
         method == null
             ? policy.catalog().lacking(asked.actor())
-            : policy.objection(pass, method, asked.actor().key(), asked.arguments(), loop.wallMs());
+            : policy.objection(
+                pass, method, asked.actor().key(), asked.arguments(), false, loop.wallMs());
     if (objection == null && (Role.SERVICE.isHeldBy(pass.identity()) || watches.admits(await))) {
       return await;
     }

@@ -76,7 +76,7 @@ public final class Access implements Doorman, AutoCloseable {
     List<String> known =
         type == null ? List.of() : type.methods().stream().map(ActorMethod::name).toList();
     for (String method : rule.methods()) {
-      boolean general = method.equals(Rule.ANY) || method.equals(Rule.QUERIES);
+      boolean general = List.of(Rule.ANY, Rule.QUERIES, Rule.MOVE).contains(method);
       if (type == null || !(general || known.contains(method))) {
         LOG.warn("security.rules names {}.{}, which this node does not host", rule.actor(), method);
       }

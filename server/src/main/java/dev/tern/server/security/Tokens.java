@@ -29,6 +29,9 @@ final class Tokens {
   /** An issuer's clock may be ahead by this much. Expiry gets no such slack. */
   private static final long EARLY_S = 60;
 
+  /** The last second of the year 9999. A later time is a mistake, such as milliseconds. */
+  private static final long LATEST_S = 253_402_300_799L;
+
   private final Supplier<TokenKeys> keys;
   private final @Nullable String issuer;
   private final String audience;
@@ -67,11 +70,13 @@ final class Tokens {
   private Pass read(String token) {
     String signer;
     JWTClaimsSet claims;
+    Map<String, Object> written;
     List<String> roles;
     try {
       SignedJWT signed = SignedJWT.parse(token);
       signer = keys.get().signerOf(signed);
-      claims = signed.getJWTClaimsSet();
+      written = signed.getPayload().toJSONObject();
+      claims = JWTClaimsSet.parse(written);
       roles = claims.getStringListClaim(ROLES);
       roles = roles == null ? List.of() : List.copyOf(roles);
     } catch (ParseException | JOSEException | RuntimeException e) {
@@ -80,11 +85,21 @@ final class Tokens {
     if (signer == null) {
       throw refusal("the token is not signed by a key that this cluster trusts");
     }
+    List.of("exp", "nbf", "iat").forEach(name -> checkTime(name, written.get(name)));
     check(claims);
     return new Pass(
         new Identity(claims.getSubject(), Set.copyOf(roles), plainClaims(claims)),
         claims.getExpirationTime().toInstant().toEpochMilli(),
         () -> keys.get().has(signer));
+  }
+
+  /** Judges the number as it was written: the library's milliseconds wrap around. */
+  private static void checkTime(String name, @Nullable Object value) {
+    if (value != null
+        && !(value instanceof Number it && it.doubleValue() >= 0 && it.doubleValue() <= LATEST_S)) {
+      throw refusal(
+          "the token's " + name + " must be in seconds since 1970, and before the year 10000");
+    }
   }
 
   private void check(JWTClaimsSet claims) {
