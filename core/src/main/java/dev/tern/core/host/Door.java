@@ -152,7 +152,7 @@ final class Door {
     site.stats().add(Stats.Event.CALL);
     ActorMethod method = methodOf(call);
     long nowMs = site.loop().millis();
-    Answer objection = objection(call, method, nowMs);
+    Answer objection = objection(from, call, method, nowMs);
     if (objection != null) {
       from.send(Attempt.reply(call.ticket(), objection, 0, forwardedIn));
       return;
@@ -194,7 +194,7 @@ final class Door {
   }
 
   private @Nullable Answer objection(
-      CallMessage.Call call, @Nullable ActorMethod method, long nowMs) {
+      Peer from, CallMessage.Call call, @Nullable ActorMethod method, long nowMs) {
     if (method == null) {
       return catalog.lacking(call.actor());
     }
@@ -215,7 +215,7 @@ final class Door {
       site.stats().refused(Answer.Cause.TIMED_OUT);
       return Slumber.JUST_ENDED;
     }
-    if (intake.turnsAway()) {
+    if (intake.turnsAway(call.actor(), from)) {
       site.stats().refused(Answer.Cause.OVERLOADED);
       return Intake.SHED;
     }

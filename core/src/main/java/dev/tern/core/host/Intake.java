@@ -1,7 +1,9 @@
 package dev.tern.core.host;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
 import dev.tern.core.port.Loop;
+import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Stats;
 import java.util.ArrayDeque;
@@ -15,6 +17,9 @@ import java.util.ArrayDeque;
  * about to give up, the host sheds: it refuses whatever it cannot start promptly, until the queue
  * has emptied and all has been calm for a moment. The queue's size is bounded by the budget for
  * unanswered attempts.
+ *
+ * <p>Calls that are {@linkplain LoadShares light} are spared, so that a hot actor or caller is shed
+ * and its neighbours are not. Nothing is counted until a call has waited 50 ms.
  */
 final class Intake {
   private static final long MS = 1_000_000;
@@ -23,6 +28,12 @@ final class Intake {
 
   /** Short, so that a call that gets through at its third retry is still of use to its caller. */
   private static final long WAIT_WHILE_SHEDDING_NANOS = 50 * MS;
+
+  /** Long enough to outlast the backlog with which shedding begins. */
+  private static final long LIGHT_WAIT_NANOS = 1200 * MS;
+
+  /** Light calls may be too many as well. Past this much of a period, they fare as the rest do. */
+  private static final long SPARED_NANOS = LoadShares.PERIOD_NANOS * 3 / 4;
 
   private static final long CALM_AFTER_NANOS = 250 * MS;
 
@@ -40,6 +51,8 @@ final class Intake {
   private final Loop loop;
   private final Stats stats;
   private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
+  private final LoadShares shares = new LoadShares();
+  private long sparedNanos;
   private boolean inTurn;
   private long turnBeganNanos;
   private boolean shedding;
@@ -60,14 +73,27 @@ final class Intake {
   }
 
   /** Whether a call that was just read would only be shed later, which costs more. */
-  boolean turnsAway() {
+  boolean turnsAway(ActorId actor, Peer from) {
+    if (!behind()) {
+      return false;
+    }
+    shares.add(actor, from, nanosACall);
     boolean hopeless = shedding && queue.size() * nanosACall > WAIT_WHILE_SHEDDING_NANOS * 3 / 4;
+    if (hopeless && sparedNanos < SPARED_NANOS && shares.isLight(actor, from)) {
+      sparedNanos += nanosACall;
+      return false;
+    }
     if (hopeless) {
       stats.add(Stats.Event.CALL_SHED);
       readSinceSlice++;
       shedAtNanos = lastReadingNanos;
     }
     return hopeless;
+  }
+
+  private boolean behind() {
+    return !queue.isEmpty()
+        && (shedding || unpausedNanos - queue.element().sinceNanos() > WAIT_WHILE_SHEDDING_NANOS);
   }
 
   /** Whether a call that was just read may start at once. If not, it must be {@link #defer}red. */
@@ -103,6 +129,9 @@ final class Intake {
     long otherNanos = advanceClock() - readSinceSlice * NANOS_A_READ;
     long endNanos = unpausedNanos + Math.clamp(2 * otherNanos, SLICE_NANOS, LONGEST_STRETCH_NANOS);
     readSinceSlice = 0;
+    if (behind() && shares.advanceTo(unpausedNanos)) {
+      sparedNanos = 0;
+    }
     int started = 0;
     try {
       while (!queue.isEmpty() && unpausedNanos < endNanos) {
@@ -122,14 +151,21 @@ final class Intake {
   private boolean startOrShed(Waiting next) {
     long waitedNanos = unpausedNanos - next.sinceNanos();
     shedding |= waitedNanos > SHED_FROM_NANOS;
-    if (shedding && waitedNanos > WAIT_WHILE_SHEDDING_NANOS) {
+    ActorId actor = next.attempt().call().actor();
+    Peer from = next.attempt().from();
+    if (shedding
+        && waitedNanos > WAIT_WHILE_SHEDDING_NANOS
+        && (waitedNanos > LIGHT_WAIT_NANOS || !shares.isLight(actor, from))) {
       stats.add(Stats.Event.CALL_SHED);
       shedAtNanos = lastReadingNanos;
       next.attempt().answer(SHED);
       return false;
     }
     next.start().run();
-    advanceClock();
+    long tookNanos = advanceClock();
+    if (behind()) {
+      shares.add(actor, from, tookNanos);
+    }
     return true;
   }
 

@@ -7,12 +7,14 @@ import dev.tern.core.ActorId;
 import dev.tern.core.BusyLoop;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Attempts;
 import dev.tern.core.shard.Budget;
 import dev.tern.core.shard.Stats;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 /** Each call takes a millisecond of virtual time, so the loop can serve 1,000 a second. */
@@ -24,6 +26,9 @@ final class IntakeTest {
   private final Intake intake = new Intake(loop, stats);
   private final Attempts attempts = new Attempts(loop, stats, 1700, new Budget(Long.MAX_VALUE));
   private final List<Long> started = new ArrayList<>();
+  private final Peer usual = _ -> true;
+  private LongFunction<String> keyOf = _ -> "k";
+  private LongFunction<Peer> callerOf = _ -> usual;
   private long offered;
   private long lastWaitMs;
   private long longestTurnMs;
@@ -88,6 +93,36 @@ final class IntakeTest {
     assertThat(lastWaitMs).isLessThan(200);
   }
 
+  @Test
+  void aHotActorIsShedAndNotItsNeighboursOnTheSameConnection() {
+    keyOf = ticket -> ticket % 10 == 0 ? "k" + ticket : "hot";
+    offer(4000, 10_000);
+    offer(10, 500);
+
+    assertThat(started).filteredOn(it -> it < 40_000 && it % 10 == 0).hasSize(4000);
+    assertThat(started).hasSizeGreaterThan(9900).isSorted();
+  }
+
+  @Test
+  void aCallerThatFloodsManyActorsIsShedAndNoOther() {
+    Peer flooder = _ -> true;
+    keyOf = ticket -> "k" + ticket % 997;
+    callerOf = ticket -> ticket % 10 == 0 ? usual : flooder;
+    offer(4000, 10_000);
+    offer(10, 500);
+
+    assertThat(started).filteredOn(it -> it < 40_000 && it % 10 == 0).hasSize(4000);
+  }
+
+  @Test
+  void lightCallsThatAreTooManyThemselvesDoNotLengthenTheQueue() {
+    keyOf = ticket -> ticket % 2 == 0 ? "k" + ticket : "hot";
+    offer(4000, 10_000);
+
+    assertThat(started).hasSizeGreaterThan(9900);
+    assertThat(lastWaitMs).isLessThan(200);
+  }
+
   private void offer(long perS, long forMs) {
     long beganNanos = loop.nanos;
     for (long sent = 0; sent < perS * forMs / 1000; ) {
@@ -109,13 +144,14 @@ final class IntakeTest {
   }
 
   private void read(long ticket) {
-    if (intake.turnsAway()) {
+    ActorId actor = ActorId.of(1, keyOf.apply(ticket));
+    Peer from = callerOf.apply(ticket);
+    if (intake.turnsAway(actor, from)) {
       return;
     }
     CallMessage.Call call =
-        new CallMessage.Call(
-            ticket, ActorId.of(1, "k"), 0, CallId.NONE, 0, View.LATEST, -1, false, new byte[0]);
-    Attempt attempt = new Attempt(call, null, _ -> true, null);
+        new CallMessage.Call(ticket, actor, 0, CallId.NONE, 0, View.LATEST, -1, false, new byte[0]);
+    Attempt attempt = new Attempt(call, null, from, null);
     attempts.open(attempt, loop.millis());
     long readNanos = loop.nanos;
     Runnable start =

@@ -7,6 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.shard.Stats;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,5 +34,33 @@ final class SheddingTest {
         .filteredOn(Answer.Rejected.class::isInstance)
         .isEmpty();
     assertThat(it.latest(TickerRef.Requests.late(KEY))).isZero();
+  }
+
+  @Test
+  void theNeighboursOfAHotActorAreServedWhileItIsShed() {
+    TickerCluster it = new TickerCluster(1, 1);
+    for (int i = 0; i < 10; i++) {
+      it.submit(TickerRef.Requests.ticks("neighbour-" + i));
+    }
+    it.world.runForMs(3000);
+    it.near.nodes().getFirst().process().starve(10_000, 100_000);
+
+    List<List<Answer>> neighbours = new ArrayList<>();
+    for (int ms = 0; ms < 10_000; ms += 2) {
+      for (int i = 0; i < 10; i++) {
+        it.submit(it.tick(false));
+      }
+      if (ms % 20 == 0) {
+        neighbours.add(it.submit(TickerRef.Requests.ticks("neighbour-" + ms / 20 % 10)));
+      }
+      it.world.runForMs(2);
+    }
+    it.world.runForMs(10_000);
+
+    assertThat(it.cluster.count(Stats.Event.CALL_SHED)).isPositive();
+    assertThat(neighbours)
+        .extracting(List::getFirst)
+        .filteredOn(answer -> answer instanceof Answer.Refused || answer instanceof Answer.InDoubt)
+        .isEmpty();
   }
 }
