@@ -196,6 +196,10 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | seed 15004306, on a288cf6e | A region of one node **refused tentative calls for 3 s** while healthy, against promise 5. Fences that it had given up on landed late and deposed it four times. It backed off as if from a rival, and with no coordinator it was out of touch. | A coordinator that has seen no sign of another process [stands again at once](membership.md#electing-without-duels). | `LoneNodeTest` |
 | case C4 | **An actor's exception left no trace**: no log line, no metric, and a `status` that said all was well. The caller got its text. | [It is logged, counted and shown](visible-bugs.md), and the caller gets a reference. | `VisibleBugIT` |
 | case C3 | A `join()` in a task compiled, and **hung the test kit**, as did any spin. | [The compiler refuses it, and the test kit fails with the stack](visible-bugs.md). | `BlockingCheckTest`, `BuggyActorTest` |
+| an attack on a secured cluster (C7) | A signed token with a hugely negative `exp` **was accepted**: in milliseconds it wrapped around into the future. A huge `nbf` wrapped into the past. | `exp`, `nbf` and `iat` are judged as written, and must lie between 1970 and 9999. | `SecurityIT` |
+| the same (C6) | The rules did not cover a move, so a player **dragged a match to another region** with a query. | A move needs `@move` from a rule, on every port. | `SecurityIT` |
+| review | `/readyz` answered 200 while the region's store was gone. On a node that hosts nothing, it did so when no host was left. | It [asks the store](readiness.md), and notices the silence of the hosts. | `ReadinessIT`, `TernNodeTest` |
+| review | An overloaded loop refused a hot actor's neighbours along with it. | [Light calls are spared](overload.md#whom-to-shed). | `SheddingTest`, `IntakeTest` |
 
 ## Known, and not fixed
 

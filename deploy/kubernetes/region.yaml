@@ -69,7 +69,9 @@ spec:
             requests: { cpu: "4", memory: 8Gi }
             limits: { memory: 8Gi }
           readinessProbe:
-            httpGet: { path: /readyz, port: https, scheme: HTTPS }
+            # While the store is away all nodes fail plain /readyz together, and the Service would
+            # be left with none for the tentative calls that they still serve.
+            httpGet: { path: "/readyz?tentative=true", port: https, scheme: HTTPS }
             periodSeconds: 2
           livenessProbe:
             httpGet: { path: /healthz, port: https, scheme: HTTPS }

@@ -18,7 +18,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** One thread that hosts shards, and all that lives on it. */
 record HostLoop(
-    Endpoint endpoint, StoreAdapters stores, Membership membership, Host host, Recorder recorder) {
+    Endpoint endpoint,
+    StoreAdapters stores,
+    Membership membership,
+    Host host,
+    Recorder recorder,
+    StoreProbe probe) {
   static CompletableFuture<HostLoop> start(
       Endpoint endpoint,
       NodeConfig config,
@@ -60,7 +65,12 @@ record HostLoop(
     // A host that cannot reach the store must not be given shards.
     var _ = identity.known().thenRunAsync(() -> membership.start(host, build), loop::execute);
     return new HostLoop(
-        loop, stores, membership, host, new Recorder(loop, membership, stores, host));
+        loop,
+        stores,
+        membership,
+        host,
+        new Recorder(loop, membership, stores, host),
+        new StoreProbe(loop, store));
   }
 
   void traceWith(Spans spans) {

@@ -3,6 +3,7 @@ package dev.tern.server;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.MembershipStatus;
+import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
@@ -14,6 +15,7 @@ import dev.tern.server.sight.Subject;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.identity.FoundingProgress;
+import dev.tern.store.raft.wire.GroupView;
 import dev.tern.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers an operator from the parts of one node. Any thread may call it. */
 final class NodeOperations implements Operations {
+  private static final String CUT_OFF =
+      "this node is out of touch with its region; check the other nodes and the network";
+
   private final NodeConfig config;
   private final Parts parts;
   private final Catalog catalog;
@@ -73,9 +78,24 @@ final class NodeOperations implements Operations {
         .thenCombine(parts.askHosts(host -> host.membership().status()), this::withOwnParts);
   }
 
+  @Override
+  public CompletableFuture<Boolean> storeAnswers() {
+    if (parts.hosts().isEmpty()) {
+      String directory = GroupView.nameOf(GroupView.DIRECTORY);
+      return CompletableFuture.completedFuture(
+          parts.replicas().entrySet().stream()
+              .allMatch(it -> it.getKey().equals(directory) || it.getValue().serves()));
+    }
+    HostLoop first = parts.hosts().getFirst();
+    return first.endpoint().submit(first.probe()::answers).thenCompose(answers -> answers);
+  }
+
   private static List<String> routingGaps(Routes routes) {
     if (routes.region() == 0) {
       return List.of("the region is not in the topology yet");
+    }
+    if (routes instanceof RemoteRoutes remote && remote.isolated()) {
+      return List.of(CUT_OFF);
     }
     long unowned = IntStream.range(0, Limits.SHARDS).filter(s -> routes.owner(s) == null).count();
     return unowned == 0 ? List.of() : List.of(unowned + " shards have no owner");
@@ -89,6 +109,8 @@ final class NodeOperations implements Operations {
     for (MembershipStatus host : hosts) {
       if (host.problem() != null && !host.ready()) {
         waits.add(host.problem());
+      } else if (host.isolated()) {
+        waits.add(CUT_OFF);
       } else if (!host.ready() && !host.draining()) {
         waits.add("this node does not serve all of its shards yet");
       }

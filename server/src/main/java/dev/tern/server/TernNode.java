@@ -173,7 +173,7 @@ public final class TernNode implements AutoCloseable {
   }
 
   /**
-   * Waits until {@code /readyz} would answer 200.
+   * Waits until {@code /readyz?tentative=true} would answer 200.
    *
    * @throws BadConfig if the node has stopped by itself; see {@link #refusal}
    * @throws IllegalStateException with what the node still waits for, if the time runs out

@@ -173,6 +173,16 @@ class TernNodeTest {
   }
 
   @Test
+  void aNodeThatOnlyPassesCallsOnIsNotReadyOnceNoHostAnswers() throws Exception {
+    start(config(0, 1, "store"), config(1, 1, "host"));
+    until(reply -> reply.code() == 200, () -> Loopback.get(http(0), "/readyz"));
+
+    nodes.get(1).close();
+
+    until(reply -> reply.text().contains("out of touch"), () -> Loopback.get(http(0), "/readyz"));
+  }
+
+  @Test
   void aStartThatFailsLeavesNothingHeld() throws Exception {
     NodeConfig config = config(0, 1, "host", "store");
     try (var _ =

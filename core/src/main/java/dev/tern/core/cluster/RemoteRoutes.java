@@ -36,6 +36,7 @@ public final class RemoteRoutes extends ChartedRoutes {
 
   private int refreshes;
   private int doubts;
+  private int refreshesUnheard;
   private long doubtedAtMs = Pace.NEVER;
   private @Nullable Address unanswered;
 
@@ -60,6 +61,11 @@ public final class RemoteRoutes extends ChartedRoutes {
     suspect(owner(shard));
   }
 
+  /** Whether no node has answered, though each of those watched was asked. */
+  public boolean isolated() {
+    return refreshesUnheard > WATCHED;
+  }
+
   /** Whether a message of the cluster protocol is the one that routes send, and so harmless. */
   public static boolean isQuestion(Input message) {
     return ClusterMessage.read(message) instanceof Ask;
@@ -79,6 +85,7 @@ public final class RemoteRoutes extends ChartedRoutes {
   }
 
   private void refresh() {
+    refreshesUnheard++;
     if (unanswered != null) {
       firstWatched++;
     }
@@ -109,6 +116,7 @@ public final class RemoteRoutes extends ChartedRoutes {
 
   private void receive(Peer from, Input in) {
     if (ClusterMessage.read(in) instanceof Report report) {
+      refreshesUnheard = 0;
       if (unanswered != null && Member.sameProcess(unanswered, report.from())) {
         unanswered = null;
       }

@@ -13,8 +13,11 @@ public interface Operations {
   /** How far a long operation has come. Asking again is harmless, and is how one waits. */
   record Progress(boolean done, String progress) {}
 
-  /** What keeps the node from being ready, in words; nothing if it is. */
+  /** What keeps the node from serving even tentative calls, in words; nothing if it can. */
   CompletableFuture<List<String>> waitingFor();
+
+  /** Whether the region's store can be reached from here. It may take 1.2 s. */
+  CompletableFuture<Boolean> storeAnswers();
 
   /**
    * What does not keep this node from serving, but makes it unsafe to restart another: a replica

@@ -20,6 +20,10 @@ final class OperatorRoutes {
   private static final long SURVEY_DEADLINE_MS = 4800;
   private static final String TEXT = "text/plain; charset=utf-8";
 
+  private static final List<String> NO_STORE =
+      List.of(
+          "the region's store does not answer, so only tentative calls are served; see 'tern status'");
+
   static final Response HEALTHY = Response.text(200, TEXT, "ok\n");
 
   private final Operations operations;
@@ -34,11 +38,21 @@ final class OperatorRoutes {
     operations.responded(code);
   }
 
-  /** With {@code ?strict=true}, a warning makes the node unready too. */
+  /**
+   * With {@code ?strict=true}, a warning makes the node unready too. With {@code ?tentative=true},
+   * it is ready without its store, as its copies in memory still serve.
+   */
   CompletableFuture<Response> ready(Target target) {
     boolean strict = "true".equals(target.parameters().get("strict"));
+    boolean tentative = "true".equals(target.parameters().get("tentative"));
     return respond(
-        operations.waitingFor(),
+        operations
+            .waitingFor()
+            .thenCompose(
+                waits ->
+                    tentative || !waits.isEmpty()
+                        ? CompletableFuture.completedFuture(waits)
+                        : operations.storeAnswers().thenApply(it -> it ? waits : NO_STORE)),
         waits -> {
           List<String> warnings = operations.warnings();
           boolean ready = waits.isEmpty() && (!strict || warnings.isEmpty());

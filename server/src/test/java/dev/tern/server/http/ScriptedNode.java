@@ -112,6 +112,11 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   public void onChange(Runnable listener) {}
 
   @Override
+  public CompletableFuture<Boolean> storeAnswers() {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
   public CompletableFuture<List<String>> waitingFor() {
     return CompletableFuture.completedFuture(List.of("the tide"));
   }

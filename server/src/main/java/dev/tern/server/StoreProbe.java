@@ -1,0 +1,65 @@
+package dev.tern.server;
+
+import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether the region's store answers, by a check of each group that writes nothing. It
+ * asks only when it is asked, and those who ask together share one round. Use it only on its loop.
+ */
+final class StoreProbe {
+  /** An election fits in, and so does the answer in the time that an operator's request has. */
+  private static final long PATIENCE_MS = 1200;
+
+  private static final long FRESH_MS = 250;
+  private static final long RETRY_MS = 100;
+
+  private final Loop loop;
+  private final Store store;
+  private @Nullable CompletableFuture<Boolean> round;
+  private long beganAtMs;
+  private int unanswered;
+
+  StoreProbe(Loop loop, Store store) {
+    this.loop = loop;
+    this.store = store;
+  }
+
+  CompletableFuture<Boolean> answers() {
+    if (round != null && (unanswered > 0 || loop.millis() - beganAtMs < FRESH_MS)) {
+      return round;
+    }
+    CompletableFuture<Boolean> fresh = new CompletableFuture<>();
+    round = fresh;
+    beganAtMs = loop.millis();
+    unanswered = store.groups();
+    for (int group = 0; group < store.groups(); group++) {
+      check(group, fresh);
+    }
+    loop.scheduleMs(PATIENCE_MS, () -> fresh.complete(false));
+    return fresh;
+  }
+
+  /** That the epoch is stale is as good an answer as any. */
+  private void check(int group, CompletableFuture<Boolean> outcome) {
+    Output batch = new Output(16);
+    int shard = Math.ceilDiv(group * Limits.SHARDS, store.groups());
+    Commit.addBatch(batch, shard, 1, 0, new Output(0));
+    store.check(
+        group,
+        new Commit(batch.toBytes()),
+        result -> {
+          if (!(result instanceof Result.Ok) && !outcome.isDone()) {
+            loop.scheduleMs(RETRY_MS, () -> check(group, outcome));
+          } else if (--unanswered == 0) {
+            outcome.complete(true);
+          }
+        });
+  }
+}
