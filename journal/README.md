@@ -44,6 +44,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [The garbage collector: G1](collector.md)
 - [The transport](transport.md)
 - [Overload and slow storage](overload.md)
+- [What `/readyz` means](readiness.md)
 - [Failover under load: which misses were real](failover.md)
 - [Two seconds: why answers were late](two-seconds.md)
 - [Runs on many machines](scale.md)
