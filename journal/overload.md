@@ -83,8 +83,8 @@ The other three files passed on the same build, with 4,960, 3,500 and 5,500 call
 ## Whom to shed
 
 At first shedding was blind, so a hot actor's neighbours on its loop were refused with it. Now, once a call has waited 50 ms, `LoadShares` adds up
-for each 100 ms what each actor and each connection asks of the loop: the usual cost of a call for each that arrives, and the time taken by each that starts.
-A call's heat is its actor's share plus its connection's. One that is cooler than the average call by 0.05 is *light*. A light call is let in while others
+for each 100 ms what each actor and each caller asks of the loop: the usual cost of a call for each that arrives, and the time taken by each that starts.
+A call's heat is its actor's share plus its caller's. One that is cooler than the average call by 0.05 is *light*. A light call is let in while others
 are turned away, and may wait 1.2 s, which outlasts the backlog with which shedding begins. Every other call fares as before, so an even load is shed as it was.
 
 Light calls may be too many as well, so they are let in ahead of others only for three quarters of the loop's time. The queue stays in order.
@@ -140,7 +140,7 @@ checks a second, where it had sent about 230.
 ## Not done
 
 - A task's nested calls are refused like any other, which wastes the parent's work.
-- A host knows a caller only by its connection, so all the HTTP clients of one gateway loop are one caller to it. The refusals of cold calls,
+- A caller is a token's subject. In an open cluster it is a connection, so there all the HTTP clients of one gateway loop are one caller to it. The refusals of cold calls,
   and those for too many calls in hand, are still blind.
 - A refusal is not free. The cheaper the calls, the more of the loop goes to refusing clients that retry
   without a budget. The Java client has one by default. A caller that refused calls itself while its host is shedding

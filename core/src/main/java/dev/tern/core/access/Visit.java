@@ -68,6 +68,11 @@ public final class Visit implements Peer {
     return id.named() || id.equals(CallId.NONE) ? Callers.UNNAMED : Callers.ofClient(id.client());
   }
 
+  /** Empty in an open cluster. */
+  public String subject() {
+    return pass.identity().subject();
+  }
+
   public boolean lapsed() {
     return !pass.validAt(loop.wallMs());
   }

@@ -215,7 +215,7 @@ final class Door {
       site.stats().refused(Answer.Cause.TIMED_OUT);
       return Slumber.JUST_ENDED;
     }
-    if (intake.turnsAway(call.actor(), from)) {
+    if (intake.turnsAway(call, from)) {
       site.stats().refused(Answer.Cause.OVERLOADED);
       return Intake.SHED;
     }

@@ -1,7 +1,7 @@
 package dev.tern.core.host;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.ActorId;
+import dev.tern.core.call.CallMessage;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Attempt;
@@ -73,13 +73,13 @@ final class Intake {
   }
 
   /** Whether a call that was just read would only be shed later, which costs more. */
-  boolean turnsAway(ActorId actor, Peer from) {
+  boolean turnsAway(CallMessage.Call call, Peer from) {
     if (!behind()) {
       return false;
     }
-    shares.add(actor, from, nanosACall);
+    shares.add(call, from, nanosACall);
     boolean hopeless = shedding && queue.size() * nanosACall > WAIT_WHILE_SHEDDING_NANOS * 3 / 4;
-    if (hopeless && sparedNanos < SPARED_NANOS && shares.isLight(actor, from)) {
+    if (hopeless && sparedNanos < SPARED_NANOS && shares.isLight(call, from)) {
       sparedNanos += nanosACall;
       return false;
     }
@@ -151,11 +151,11 @@ final class Intake {
   private boolean startOrShed(Waiting next) {
     long waitedNanos = unpausedNanos - next.sinceNanos();
     shedding |= waitedNanos > SHED_FROM_NANOS;
-    ActorId actor = next.attempt().call().actor();
+    CallMessage.Call call = next.attempt().call();
     Peer from = next.attempt().from();
     if (shedding
         && waitedNanos > WAIT_WHILE_SHEDDING_NANOS
-        && (waitedNanos > LIGHT_WAIT_NANOS || !shares.isLight(actor, from))) {
+        && (waitedNanos > LIGHT_WAIT_NANOS || !shares.isLight(call, from))) {
       stats.add(Stats.Event.CALL_SHED);
       shedAtNanos = lastReadingNanos;
       next.attempt().answer(SHED);
@@ -164,7 +164,7 @@ final class Intake {
     next.start().run();
     long tookNanos = advanceClock();
     if (behind()) {
-      shares.add(actor, from, tookNanos);
+      shares.add(call, from, tookNanos);
     }
     return true;
   }

@@ -1,13 +1,15 @@
 package dev.tern.core.host;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.access.Visit;
+import dev.tern.core.call.CallMessage;
 import dev.tern.core.port.Peer;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /**
- * Which actors and connections ask most of a loop that has fallen behind. A call's heat is its
- * actor's share of the load plus its connection's, in the last period. A call is light if that is
- * clearly below the average call's, so under an even load none is.
+ * Which actors and callers ask most of a loop that has fallen behind. A call's heat is its actor's
+ * share of the load plus its caller's, in the last period. A call is light if that is clearly below
+ * the average call's, so under an even load none is.
  */
 final class LoadShares {
   static final long PERIOD_NANOS = 100_000_000;
@@ -17,7 +19,7 @@ final class LoadShares {
 
   private static final class Period {
     final Object2LongOpenHashMap<ActorId> byActor = new Object2LongOpenHashMap<>();
-    final Object2LongOpenHashMap<Peer> byCaller = new Object2LongOpenHashMap<>();
+    final Object2LongOpenHashMap<Object> byCaller = new Object2LongOpenHashMap<>();
     long totalMicros;
 
     /** The sum of the squares of all the counts, in whole numbers so that seeds replay. */
@@ -29,9 +31,11 @@ final class LoadShares {
   private long openedAtNanos;
 
   /** Counts time that a call asks for, or took. */
-  void add(ActorId actor, Peer caller, long nanos) {
+  void add(CallMessage.Call call, Peer from, long nanos) {
     long micros = 1 + nanos / 1000;
-    long before = open.byActor.addTo(actor, micros) + open.byCaller.addTo(caller, micros);
+    long before =
+        open.byActor.addTo(call.actor(), micros)
+            + open.byCaller.addTo(callerOf(call, from), micros);
     open.squares += 2 * micros * (before + micros);
     open.totalMicros += micros;
   }
@@ -47,9 +51,15 @@ final class LoadShares {
     return true;
   }
 
-  boolean isLight(ActorId actor, Peer caller) {
+  boolean isLight(CallMessage.Call call, Peer from) {
     double total = (double) last.totalMicros;
-    long heat = last.byActor.getLong(actor) + last.byCaller.getLong(caller);
+    long heat = last.byActor.getLong(call.actor()) + last.byCaller.getLong(callerOf(call, from));
     return total > 0 && (double) heat < (double) last.squares / total - MARGIN * total;
+  }
+
+  /** The token's subject, over however many connections; or without one, the connection. */
+  private static Object callerOf(CallMessage.Call call, Peer from) {
+    String name = from instanceof Visit client ? client.subject() : call.caller();
+    return name.isEmpty() ? from : name;
   }
 }

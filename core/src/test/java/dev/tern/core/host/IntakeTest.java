@@ -146,11 +146,11 @@ final class IntakeTest {
   private void read(long ticket) {
     ActorId actor = ActorId.of(1, keyOf.apply(ticket));
     Peer from = callerOf.apply(ticket);
-    if (intake.turnsAway(actor, from)) {
-      return;
-    }
     CallMessage.Call call =
         new CallMessage.Call(ticket, actor, 0, CallId.NONE, 0, View.LATEST, -1, false, new byte[0]);
+    if (intake.turnsAway(call, from)) {
+      return;
+    }
     Attempt attempt = new Attempt(call, null, from, null);
     attempts.open(attempt, loop.millis());
     long readNanos = loop.nanos;
