@@ -70,6 +70,15 @@ final class VisibleBugIT {
               it -> it.output().contains("Rogue.act threw " + (CALLS + 2) + " times"));
       assertThat(status.exitCode()).isEqualTo(3);
       assertThat(status.output()).contains(reference).doesNotContain("All is well");
+
+      near.call("Rogue/b/act", "spin");
+      near.call("Rogue/c/work", "spin");
+      for (String method : List.of("act", "work")) {
+        until(
+            "a stopped run in the status",
+            () -> rogues.cluster().attempt("status").output(),
+            it -> it.contains("Rogue." + method + " was stopped once"));
+      }
     }
   }
 

@@ -313,6 +313,7 @@ final class Task {
     if (ended || result != null) {
       return;
     }
+    report(stop, true);
     CallMessage.Call call = first.call();
     shard
         .stoppedRuns()

@@ -477,6 +477,12 @@ public final class LiveState {
   }
 
   private Stop spoil(RunStopped error, Stop.During during, @Nullable Update update) {
+    if (update != null) {
+      report(update, error, effectRoomBytes != DISCARDED || !isUpdate(update.method()));
+    } else {
+      String doing = during == Stop.During.SAVING ? "(save)" : ActorFailures.LOADING;
+      failures.report(type.name(), doing, id.key(), error, true);
+    }
     actor = null;
     stop = new Stop(error, during, update);
     return stop;
