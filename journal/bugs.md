@@ -200,6 +200,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | the same (C6) | The rules did not cover a move, so a player **dragged a match to another region** with a query. | A move needs `@move` from a rule, on every port. | `SecurityIT` |
 | review | `/readyz` answered 200 while the region's store was gone. On a node that hosts nothing, it did so when no host was left. | It [asks the store](readiness.md), and notices the silence of the hosts. | `ReadinessIT`, `TernNodeTest` |
 | review | An overloaded loop refused a hot actor's neighbours along with it. | [Light calls are spared](overload.md#whom-to-shed). | `SheddingTest`, `IntakeTest` |
+| reading `Mailbag` | A letter or reminder with no fallback **vanished** if its update had a bug, as if its receiver had declined it. | Its sender keeps it as a [dead letter](effects.md#dead-letters-stay-with-their-sender), for an operator to retry or drop. | `DeadLetterTest`, `DeadLettersIT` |
 
 ## Known, and not fixed
 

@@ -71,6 +71,30 @@ Giving an actor more room for the one that it writes to freed pairs, but three h
 for every full sender would let outsiders fill the ring to the next limit. So a delivery says how full its sender is,
 and fits if the receiver is no fuller. The fullest of any ring can then pass one on, and outsiders stop at their own level.
 
+## Dead letters stay with their sender
+
+A letter whose update threw a `NullPointerException` was treated as if its receiver had declined it. With no fallback it left one line in
+the log and was gone, and so was a reminder. Reading each way out of a letter's turn showed the same for a dropped method, unreadable
+arguments, a state that grew too large, a region that had not joined, and the last link of a chain of fallbacks.
+
+| where to keep them | verdict |
+| --- | --- |
+| an actor of the runtime's own for each region | A second delivery, which can itself be cut off or full, and a hot actor after a bad deploy. Not built. |
+| keys of their own in the shard | A handover, a leave and a backup must each learn of them. Not built. |
+| at the receiver | It does not know whether a letter has a fallback, and one bad receiver would fill up from all its senders. Not built. |
+| **in the sender's header** | The letter moves from one list to another in one save, and all that carries a header carries it. |
+
+The acknowledgement now says which rejected letters failed, and why, in one byte. It has no text, since a receiver keeps it for every sender.
+To be found, a sender keeps its mark in the outbox, so a shard's new owner wakes it and counts its letters in memory. The price is one load for
+each such sender at each change of owner. An operator's order travels as a delivery does, and names a range of numbers. A letter that fails
+again gets a new number, so a repeated order cannot touch it.
+
+A full list could discard its oldest letter or hold its sender back. It holds the sender back, because a letter may be the only record of
+some gold. A letter to a deleted actor is not kept: matches expire every minute, and no retry could succeed.
+
+In the market, a cursed gift throws at its receiver and, two times in three, at its only fallback. Clients order retries at random during the faults,
+and the audit requires that each such gift arrives exactly once.
+
 ## Hooks
 
 An idle actor is bytes, decoded for each burst, so Orleans's `OnActivate` would run before most calls and

@@ -123,6 +123,11 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} keeps what may be the last copy of lost data" }
 
+      - alert: TernDeadLetters
+        expr: sum by (region) (tern_dead_letters) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} letters in {{ $labels.region }} have failed, and wait for an operator" }
+
       - alert: TernRegionLost
         expr: max by (name, standing) (tern_region_standing{standing=~"lost|recovering"}) == 1
         for: 15m

@@ -14,13 +14,14 @@ final class Mischief {
   private Mischief() {}
 
   /**
-   * @param how a name below; after "2nd-", it is harmless to an actor whose count is under 2
+   * @param how a name below; after "2nd-", it is harmless to an actor whose count is under 2,
+   *     and after "1st-" to one whose count is over 1
    */
   static void make(String how, long count, List<byte[]> hoard) {
-    if (how.startsWith("2nd-") && count < 2) {
+    if (how.startsWith("2nd-") && count < 2 || how.startsWith("1st-") && count > 1) {
       return;
     }
-    switch (how.replace("2nd-", "")) {
+    switch (how.replace("2nd-", "").replace("1st-", "")) {
       case "nothing" -> {}
       case "spin" -> spin();
       case "spinInJdk" -> sink = LongStream.range(0, Long.MAX_VALUE).sum();

@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
       UpCommand.class,
       CallCommand.class,
       StatusCommand.class,
+      LettersCommand.class,
       DownCommand.class,
       FaultCommand.class,
       RegionCommand.class,

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.market.ArchiveRef;
 import dev.tern.testkit.market.Books.Fate;
 import dev.tern.testkit.market.Books.Gift;
 import dev.tern.testkit.market.Books.Plan;
@@ -71,6 +72,21 @@ final class RestoredEffectsTest {
     drill.world.runForMs(5000);
 
     assertThat(confirm("south", Requests.books(friend)).version()).isEqualTo(2);
+  }
+
+  @Test
+  void aBackupHoldsDeadLetters(@TempDir Path folder) {
+    confirm("east", ArchiveRef.Requests.contents("archive"));
+    confirm("west", Requests.give("giver", new Gift(1, "giver", "friend", 1, Fate.CURSED)));
+    drill.world.runForMs(5000);
+    BackupFolder backup = drill.backUp(folder, "west");
+    drill.region("west").destroy();
+    drill.declareLost("west");
+
+    drill.restore("east", backup);
+
+    assertThat(drill.region("east").nodes().stream().mapToLong(SimNode::deadLetters).sum())
+        .isEqualTo(1);
   }
 
   private Answer.Confirmed confirm(String region, Request request) {

@@ -5,6 +5,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
+import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.Gateway;
@@ -181,6 +182,16 @@ final class NodeOperations implements Operations {
   @Override
   public CompletableFuture<byte[]> inspect(String type, String key) {
     return lookout.inspect(type, key);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> deadLetterSenders(String after) {
+    return lookout.deadLetterSenders(after);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order) {
+    return new LetterOrders(catalog, parts.gateways().getFirst()).give(type, key, order);
   }
 
   @Override

@@ -63,6 +63,7 @@ public final class Affairs {
   private final ActorId id;
   private final Activation activation;
   private final Seat seat;
+  private final DeadLetters dead;
   private final Mailbag mailbag;
   private final Letterbox letterbox;
   private final Turns turns;
@@ -78,7 +79,8 @@ public final class Affairs {
     this.id = id;
     this.activation = activation;
     this.seat = seat;
-    this.mailbag = new Mailbag(post, id, activation, seat, this::want);
+    this.dead = new DeadLetters(post, id);
+    this.mailbag = new Mailbag(post, id, activation, seat, dead, this::want);
     this.letterbox = new Letterbox(shard, type);
     this.turns = new Turns(shard, id, seat);
     this.agenda = new Agenda(post.alarms(), id);
@@ -99,7 +101,7 @@ public final class Affairs {
   }
 
   public long weightBytes() {
-    return mailbag.weightBytes() + agenda.weightBytes() + timers.weightBytes();
+    return mailbag.weightBytes() + dead.weightBytes() + agenda.weightBytes() + timers.weightBytes();
   }
 
   /** Takes up what some updates asked for. The header must be saved in the same turn. */
@@ -135,10 +137,19 @@ public final class Affairs {
     pursue();
   }
 
-  /** Takes another actor's {@link Delivery}. */
+  /** Takes another actor's {@link Delivery}, or an operator's {@link DeadLetterOrder}. */
   public void receive(Attempt attempt) {
-    letterbox.add(attempt);
+    if (DeadLetterOrder.isOne(attempt.call().arguments())) {
+      dead.ask(attempt);
+    } else {
+      letterbox.add(attempt);
+    }
     want();
+  }
+
+  /** Says that the shard's new owner has found the actor's mark. */
+  public void resumed() {
+    dead.enter();
   }
 
   /** Returns false if the alarm is not the actor's current one. */
@@ -169,6 +180,7 @@ public final class Affairs {
   public void arrived(long shiftS) {
     expiry.shiftClock(shiftS);
     agenda.resetAlarm(1);
+    dead.enter();
     mailbag.arrived();
     pursue();
   }
@@ -176,8 +188,9 @@ public final class Affairs {
   /** Clears those marks and stops, because the actor is being handed over. Save its header next. */
   public void retire() {
     retired = true;
-    letterbox.refuseAll(
-        new Answer.Refused(Answer.Cause.TIMED_OUT, "the actor is moving; try again"));
+    var moving = new Answer.Refused(Answer.Cause.TIMED_OUT, "the actor is moving; try again");
+    letterbox.refuseAll(moving);
+    dead.leave(moving);
     timers.clear();
     agenda.clearAlarm();
     mailbag.mark(false);
@@ -201,6 +214,7 @@ public final class Affairs {
       return;
     }
     boolean unsaved = mailbag.takeReplies() || rung;
+    unsaved |= dead.obeyOrders(mailbag::add);
     if (unwritable != null) {
       letterbox.refuseAll(unwritable);
       timers.clear();
@@ -272,7 +286,7 @@ public final class Affairs {
       case Answer.Confirmed _ -> {}
       // It found no room, and waits for some as another actor's would.
       case Answer.Refused _ -> mailbag.add(letter);
-      default -> mailbag.rejected(letter);
+      case Answer other -> mailbag.rejected(letter, Turns.failure(other));
     }
   }
 

@@ -8,10 +8,13 @@ import dev.tern.core.effects.Delivery.Acknowledgement;
 import dev.tern.core.state.Effect.Send;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One actor's letters to one other, from the first until the farewell is acknowledged. Each
@@ -28,6 +31,9 @@ final class Channel {
   private static final int FAREWELL_AFTER_MS = 500;
 
   private record Numbered(long number, Send letter) {}
+
+  /** {@code cause} is null if the receiver rejected the letter deliberately. */
+  record Rejection(Send letter, DeadLetter.@Nullable Cause cause) {}
 
   final ActorId to;
   private final ArrayDeque<Numbered> letters = new ArrayDeque<>(2);
@@ -88,7 +94,8 @@ final class Channel {
    * Drops the letters that have had their turn, passes on the rejected ones among them, and returns
    * whether the channel is finished.
    */
-  boolean acknowledged(Delivery sent, Acknowledgement ack, long nowMs, Consumer<Send> onRejected) {
+  boolean acknowledged(
+      Delivery sent, Acknowledgement ack, long nowMs, Consumer<Rejection> onRejected) {
     if (sent.items().isEmpty() && letters.isEmpty()) {
       return true;
     }
@@ -98,11 +105,13 @@ final class Channel {
       return false;
     }
     Set<Long> rejected = new HashSet<>(ack.rejected());
+    Map<Long, DeadLetter.Cause> causes = new HashMap<>();
+    ack.failures().forEach(failure -> causes.put(failure.number(), failure.cause()));
     while (!letters.isEmpty() && letters.element().number <= ack.through()) {
       Numbered done = letters.remove();
       weightBytes -= done.letter.weightBytes();
       if (rejected.contains(done.number)) {
-        onRejected.accept(done.letter);
+        onRejected.accept(new Rejection(done.letter, causes.get(done.number)));
       }
     }
     stampMs = Math.max(stampMs, ack.restampMs());

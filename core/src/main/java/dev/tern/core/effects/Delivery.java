@@ -26,6 +26,17 @@ public record Delivery(
   /** One letter. Numbers rise through all of a sender's letters, to whomever. */
   record Item(long number, int method, byte[] arguments) {}
 
+  /** A letter that was rejected by no decision of its receiver's. */
+  record Failure(long number, DeadLetter.Cause cause) {
+    static Failure read(Input in) {
+      return new Failure(in.readVarLong(), DeadLetter.Cause.read(in));
+    }
+
+    void write(Output out) {
+      cause.write(out.writeVarLong(number));
+    }
+  }
+
   /**
    * A delivery finds its actor as a linearizable query does: it needs no id, may be repeated at
    * will, and goes to the sequencer of a multi-instance actor rather than to a copy.
@@ -57,25 +68,33 @@ public record Delivery(
    *
    * @param through the last of the sender's letters that has had its turn, or 0
    * @param rejected those from the floor on that were rejected
+   * @param failures those of the rejected that failed
    * @param restampMs if not 0, the stamp was too old to be trusted, and this one would do
    */
-  record Acknowledgement(long through, List<Long> rejected, long restampMs) {
+  record Acknowledgement(
+      long through, List<Long> rejected, List<Failure> failures, long restampMs) {
     static Acknowledgement of(byte[] bytes) {
       Input in = new Input(bytes);
       return new Acknowledgement(
-          in.readVarLong(), in.readList(Input::readVarLong), in.readVarLong());
+          in.readVarLong(),
+          in.readList(Input::readVarLong),
+          in.readList(Failure::read),
+          in.readVarLong());
     }
 
-    /** As if the receiver had rejected every letter of a delivery. */
+    /** For a delivery to a region that has not joined. */
     static Acknowledgement rejecting(Delivery sent) {
       List<Long> numbers = sent.items().stream().map(Item::number).toList();
-      return new Acknowledgement(numbers.isEmpty() ? 0 : numbers.getLast(), numbers, 0);
+      List<Failure> failures =
+          numbers.stream().map(it -> new Failure(it, DeadLetter.Cause.NO_REGION)).toList();
+      return new Acknowledgement(numbers.isEmpty() ? 0 : numbers.getLast(), numbers, failures, 0);
     }
 
     byte[] toBytes() {
       return new Output()
           .writeVarLong(through)
           .writeList(rejected, (number, out) -> out.writeVarLong(number))
+          .writeList(failures, Failure::write)
           .writeVarLong(restampMs)
           .toBytes();
     }

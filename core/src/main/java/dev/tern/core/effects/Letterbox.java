@@ -66,6 +66,9 @@ final class Letterbox {
       if (!(answers.get(i) instanceof Answer.Refused)) {
         Turns.Turn letter = letters.get(i);
         senders.hadTurn(letter.from(), letter.number(), answers.get(i) instanceof Answer.Confirmed);
+        if (Turns.failure(answers.get(i)) instanceof DeadLetter.Cause cause) {
+          senders.failed(letter.from(), letter.number(), cause);
+        }
       }
     }
     for (Arrival arrival : arrivals) {

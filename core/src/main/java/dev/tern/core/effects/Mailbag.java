@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,7 @@ final class Mailbag {
   private final Activation activation;
   private final Affairs.Seat seat;
   private final Runnable onReply;
+  private final DeadLetters dead;
   private final Map<ActorId, Channel> channels = new LinkedHashMap<>();
   private final List<Reply> replies = new ArrayList<>(0);
   private long lastNumber;
@@ -50,12 +52,19 @@ final class Mailbag {
   private boolean marked;
 
   /** {@code onReply} asks for a turn in which to {@link #takeReplies}. */
-  Mailbag(Post post, ActorId id, Activation activation, Affairs.Seat seat, Runnable onReply) {
+  Mailbag(
+      Post post,
+      ActorId id,
+      Activation activation,
+      Affairs.Seat seat,
+      DeadLetters dead,
+      Runnable onReply) {
     this.post = post;
     this.shard = post.shard();
     this.id = id;
     this.activation = activation;
     this.seat = seat;
+    this.dead = dead;
     this.onReply = onReply;
   }
 
@@ -71,17 +80,23 @@ final class Mailbag {
   void add(Send letter) {
     shard.site().stats().add(Stats.Event.LETTER_SENT);
     weightBytes += letter.weightBytes();
-    lastNumber = Math.max(lastNumber, (long) seat.location().era() << ERA_SHIFT) + 1;
     long wallMs = shard.site().loop().wallMs();
-    channels.computeIfAbsent(letter.to(), Channel::new).add(lastNumber, letter, wallMs);
+    channels.computeIfAbsent(letter.to(), Channel::new).add(nextNumber(), letter, wallMs);
   }
 
-  /** Sends what stands in for a rejected letter. */
-  void rejected(Send letter) {
+  private long nextNumber() {
+    lastNumber = Math.max(lastNumber, (long) seat.location().era() << ERA_SHIFT) + 1;
+    return lastNumber;
+  }
+
+  /** Sends what stands in for a rejected letter, or else keeps one that has a cause of failure. */
+  void rejected(Send letter, DeadLetter.@Nullable Cause cause) {
     Send otherwise = letter.otherwise();
     if (otherwise != null) {
       shard.site().stats().add(Stats.Event.LETTER_REPLACED);
       add(otherwise);
+    } else if (cause != null) {
+      dead.add(new DeadLetter(nextNumber(), shard.site().loop().wallMs(), cause, letter));
     } else {
       shard.site().stats().add(Stats.Event.LETTER_DROPPED);
       LOG.info(
@@ -93,7 +108,7 @@ final class Mailbag {
 
   /** Returns whether there were any, in which case the header must be saved in the same turn. */
   boolean takeReplies() {
-    List<Send> rejected = new ArrayList<>();
+    List<Channel.Rejection> rejected = new ArrayList<>();
     long nowMs = shard.site().loop().millis();
     for (Reply reply : replies) {
       Channel channel = reply.channel();
@@ -103,7 +118,7 @@ final class Mailbag {
       }
       weightBytes += channel.weightBytes();
     }
-    rejected.forEach(this::rejected);
+    rejected.forEach(it -> rejected(it.letter(), it.cause()));
     boolean any = !replies.isEmpty();
     replies.clear();
     return any;
@@ -111,7 +126,7 @@ final class Mailbag {
 
   /** Holds at the gate a delivery for each channel that is due one. */
   void dispatch(long backlogBytes) {
-    mark(!channels.isEmpty());
+    mark(!channels.isEmpty() || !dead.isEmpty());
     long nowMs = shard.site().loop().millis();
     for (Channel channel : channels.values()) {
       if (underWay == MAX_UNDER_WAY) {
@@ -148,11 +163,13 @@ final class Mailbag {
       channels.put(channel.to, channel);
       weightBytes += channel.weightBytes();
     }
-    marked = !channels.isEmpty();
+    dead.read(in);
+    marked = !channels.isEmpty() || !dead.isEmpty();
   }
 
   void write(Output out) {
     out.writeVarLong(lastNumber).writeList(channels.values(), Channel::write);
+    dead.write(out);
   }
 
   private void deliver(ActorType<?> type, Channel channel, Delivery delivery) {

@@ -9,7 +9,12 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Effect.Send;
 
 /** What the {@link Affairs} of all the actors of one shard share. */
-public record Post(Shard shard, Catalog catalog, Tern caller, Alarms alarms) {
+public record Post(
+    Shard shard, Catalog catalog, Tern caller, Alarms alarms, DeadLetterIndex deadLetters) {
+  public Post(Shard shard, Catalog catalog, Tern caller, Alarms alarms) {
+    this(shard, catalog, caller, alarms, new DeadLetterIndex());
+  }
+
   String describe(ActorId actor) {
     return catalog.type(actor.type()) instanceof ActorType<?> type
         ? type.name() + " '" + actor.key() + "'"

@@ -33,6 +33,7 @@ final class Senders {
     long floor;
     long stampMs;
     final List<Long> rejected = new ArrayList<>(0);
+    final List<Delivery.Failure> failures = new ArrayList<>(0);
   }
 
   private final Map<ActorId, Sender> senders = new LinkedHashMap<>();
@@ -51,6 +52,7 @@ final class Senders {
     sender.floor = Math.max(sender.floor, delivery.floor());
     sender.stampMs = Math.max(sender.stampMs, delivery.stampMs());
     sender.rejected.removeIf(number -> number < sender.floor);
+    sender.failures.removeIf(failure -> failure.number() < sender.floor);
     // A sender that was forgotten and is back may be through with nothing yet. Its floor tells.
     long firstDue = Math.max(sender.through + 1, sender.floor);
     return delivery.items().stream().filter(item -> item.number() >= firstDue).toList();
@@ -66,13 +68,20 @@ final class Senders {
     }
   }
 
+  /** Says that a letter which was not applied failed by no decision of the actor's. */
+  void failed(ActorId from, long number, DeadLetter.Cause cause) {
+    Objects.requireNonNull(senders.get(from)).failures.add(new Delivery.Failure(number, cause));
+  }
+
   Acknowledgement acknowledge(Delivery delivery, long wallMs) {
     Sender sender = senders.get(delivery.from());
     if (sender != null) {
-      return new Acknowledgement(sender.through, List.copyOf(sender.rejected), 0);
+      return new Acknowledgement(
+          sender.through, List.copyOf(sender.rejected), List.copyOf(sender.failures), 0);
     }
     boolean tooOld = !delivery.items().isEmpty() && delivery.stampMs() <= horizonMs;
-    return new Acknowledgement(0, List.of(), tooOld ? Math.max(horizonMs + 1, wallMs) : 0);
+    return new Acknowledgement(
+        0, List.of(), List.of(), tooOld ? Math.max(horizonMs + 1, wallMs) : 0);
   }
 
   /** Forgets those who finished with their letters a while ago, or at all if room is short. */
@@ -97,6 +106,7 @@ final class Senders {
       sender.floor = in.readVarLong();
       sender.stampMs = in.readVarLong();
       sender.rejected.addAll(in.readList(Input::readVarLong));
+      sender.failures.addAll(in.readList(Delivery.Failure::read));
     }
   }
 
@@ -107,6 +117,7 @@ final class Senders {
           id.write(out);
           out.writeVarLong(sender.through).writeVarLong(sender.floor).writeVarLong(sender.stampMs);
           out.writeList(sender.rejected, (number, to) -> to.writeVarLong(number));
+          out.writeList(sender.failures, Delivery.Failure::write);
         });
   }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Runs letters as updates of one actor. */
 final class Turns {
@@ -22,6 +23,9 @@ final class Turns {
    * @param roomBytes how much more the actor may come to have waiting, by this turn's end
    */
   record Turn(ActorId from, long number, int method, byte[] arguments, long roomBytes) {}
+
+  /** Stands for every rejection that was the actor's own decision. */
+  private static final Answer DECLINED = new Answer.Rejected("the receiver declined it", false);
 
   private final Shard shard;
   private final ActorId id;
@@ -50,6 +54,13 @@ final class Turns {
     return answers;
   }
 
+  /** Why a letter that had its turn failed. Null if it was applied, or deliberately rejected. */
+  static DeadLetter.@Nullable Cause failure(Answer answer) {
+    return answer instanceof Answer.Confirmed || answer.equals(DECLINED)
+        ? null
+        : DeadLetter.Cause.of(answer);
+  }
+
   private List<Answer> run(List<Turn> turns, Passes passes) {
     LiveState live = seat.live();
     Map<ActorId, Answer> stalled = new HashMap<>();
@@ -60,6 +71,7 @@ final class Turns {
       if (answer == null) {
         live.keepEffects(turn.roomBytes());
         answer = passes.apply(live, update(turn));
+        answer = live.isDeliberate(answer) ? DECLINED : answer;
       }
       if (answer instanceof Answer.Refused) {
         stalled.put(turn.from(), answer);

@@ -36,6 +36,7 @@ import dev.tern.core.sight.Meters;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.store.Store;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** One loop's part of a node: its {@link Slots}, the {@link Door} to them, and what they share. */
@@ -157,6 +158,21 @@ public final class Host implements Tenant {
   /** How many actors, copies and pointers are at rest in memory. */
   public long actorsInMemory() {
     return slots.serving().mapToLong(Tenancy::actorsInMemory).sum();
+  }
+
+  /** How many dead letters this host's actors hold. */
+  public long deadLetters() {
+    return slots.serving().mapToLong(it -> it.deadLetters().total()).sum();
+  }
+
+  /** The first of those actors after a name, each as {@code Type/key} with its count. */
+  public List<Map.Entry<String, Integer>> deadLetterSenders(String after, int most) {
+    return slots
+        .serving()
+        .flatMap(it -> it.deadLetters().after(after).limit(most))
+        .sorted(Map.Entry.comparingByKey())
+        .limit(most)
+        .toList();
   }
 
   /** Drops every actor that is at rest from memory, and returns how many there were. */

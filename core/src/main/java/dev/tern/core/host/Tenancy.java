@@ -16,6 +16,7 @@ import dev.tern.core.copy.Copy;
 import dev.tern.core.copy.Estate;
 import dev.tern.core.copy.EstateTransfer;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.DeadLetterIndex;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.Departure;
 import dev.tern.core.ownership.Exodus;
@@ -71,6 +72,10 @@ final class Tenancy {
 
   Contents contents() {
     return new Contents(shard, ownership, copies);
+  }
+
+  DeadLetterIndex deadLetters() {
+    return ownership.deadLetters();
   }
 
   Shard shard() {

@@ -306,6 +306,9 @@ public final class Home extends Activation {
     } else if (sequencer != null) {
       sequencer.feed().resume();
     }
+    if (affairs() instanceof Affairs affairs) {
+      affairs.resumed();
+    }
   }
 
   @Override

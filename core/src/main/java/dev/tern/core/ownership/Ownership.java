@@ -8,6 +8,7 @@ import dev.tern.core.Catalog;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.copy.Estate;
 import dev.tern.core.effects.Alarms;
+import dev.tern.core.effects.DeadLetterIndex;
 import dev.tern.core.effects.Post;
 import dev.tern.core.link.Retry;
 import dev.tern.core.link.ShardMessage;
@@ -60,6 +61,10 @@ public final class Ownership {
 
   Catalog catalog() {
     return catalog;
+  }
+
+  public DeadLetterIndex deadLetters() {
+    return post.deadLetters();
   }
 
   public Activations<Home> homes() {

@@ -105,6 +105,9 @@ public final class LiveState {
 
   private @Nullable Stop stop;
 
+  /** The answer to the last run in which the actor's own code threw {@link Rejected}. */
+  private @Nullable Answer declined;
+
   /** Nothing is decoded until it is needed. The scratch buffer is used only within a call. */
   @SuppressWarnings("unchecked") // Only objects that the type itself made are passed back to it.
   public LiveState(
@@ -153,6 +156,12 @@ public final class LiveState {
    */
   public void keepEffects(long roomBytes) {
     effectRoomBytes = roomBytes;
+  }
+
+  /** Whether the answer just given is the actor's own decision, as its deletion was too. */
+  @SuppressWarnings("ReferenceEquality") // A failure could have the same words.
+  public boolean isDeliberate(Answer answer) {
+    return answer == declined || answer == WAS_DELETED;
   }
 
   public boolean hasEffects() {
@@ -429,7 +438,8 @@ public final class LiveState {
       ActorMethod method = type.method(turn.method());
       boolean hooked = updating && (newborn || context.deletes());
       context.tainted = hooked || method == null || !method.rejectsCleanly();
-      return rejection(e);
+      declined = rejection(e);
+      return declined;
     } catch (Throwable e) {
       return new Answer.Rejected(report(turn, e, counts(updating)), false);
     }

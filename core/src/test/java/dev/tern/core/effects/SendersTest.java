@@ -34,7 +34,7 @@ final class SendersTest {
 
     assertThat(admit(reloaded, delivery)).isEmpty();
     assertThat(reloaded.acknowledge(delivery, NOW_MS))
-        .isEqualTo(new Delivery.Acknowledgement(2, List.of(2L), 0));
+        .isEqualTo(new Delivery.Acknowledgement(2, List.of(2L), List.of(), 0));
   }
 
   @Test

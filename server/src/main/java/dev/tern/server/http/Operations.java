@@ -1,5 +1,6 @@
 package dev.tern.server.http;
 
+import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.port.Address;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,12 @@ public interface Operations {
 
   /** Where one actor is, as a JSON object. It may take 4 s. */
   CompletableFuture<byte[]> inspect(String type, String key);
+
+  /** The first actors after a name that hold dead letters, as a JSON object. It may take 4 s. */
+  CompletableFuture<byte[]> deadLetterSenders(String after);
+
+  /** Has an actor obey an order about its dead letters, and gives its report as a JSON object. */
+  CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order);
 
   /** Counts a response of the HTTP port, which may have been refused before any host saw it. */
   void responded(int code);

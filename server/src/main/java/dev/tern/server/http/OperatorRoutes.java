@@ -1,5 +1,6 @@
 package dev.tern.server.http;
 
+import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.server.config.Values;
 import dev.tern.server.http.Operations.Progress;
 import java.util.List;
@@ -82,6 +83,25 @@ final class OperatorRoutes {
   CompletableFuture<Response> inspect(Target target) {
     target.allowOnly(List.of());
     return survey(operations.inspect(target.path().get(2), target.path().get(3)));
+  }
+
+  CompletableFuture<Response> deadLetterSenders(Target target) {
+    target.allowOnly(List.of("after"));
+    return survey(operations.deadLetterSenders(target.parameters().getOrDefault("after", "")));
+  }
+
+  /** An order that changes anything must name its last number, so that it can be repeated. */
+  CompletableFuture<Response> deadLetters(Target target, DeadLetterOrder.Action action) {
+    target.allowOnly(List.of("first", "last"));
+    String open = action == DeadLetterOrder.Action.LIST ? Long.toString(Long.MAX_VALUE) : "";
+    try {
+      long first = Long.parseLong(target.parameters().getOrDefault("first", "0"));
+      long last = Long.parseLong(target.parameters().getOrDefault("last", open));
+      var order = new DeadLetterOrder(action, first, last);
+      return survey(operations.deadLetters(target.path().get(3), target.path().get(4), order));
+    } catch (NumberFormatException e) {
+      throw BadRequest.malformed("give the numbers of letters as the parameters first and last");
+    }
   }
 
   CompletableFuture<Response> metrics() {

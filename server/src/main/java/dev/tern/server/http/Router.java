@@ -2,6 +2,7 @@ package dev.tern.server.http;
 
 import dev.tern.api.Invalid;
 import dev.tern.core.access.Pass;
+import dev.tern.core.effects.DeadLetterOrder;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
@@ -114,6 +115,9 @@ final class Router {
     if (target.isUnder("inspect", 2)) {
       return operator.inspect(target);
     }
+    if (target.isUnder("admin", 3) && target.path().get(2).equals("letters")) {
+      return operator.deadLetters(target, DeadLetterOrder.Action.LIST);
+    }
     if (Console.file(path) instanceof Response file) {
       return CompletableFuture.completedFuture(file);
     }
@@ -123,6 +127,7 @@ final class Router {
       case "/metrics" -> operator.metrics();
       case "/v1/status" -> operator.status();
       case "/v1/cluster" -> operator.overview(target);
+      case "/v1/admin/letters" -> operator.deadLetterSenders(target);
       case "/v1/openapi.json" -> CompletableFuture.completedFuture(actors.describe());
       case SocketDoor.PATH -> throw BadRequest.malformed("this path takes a WebSocket, version 13");
       default -> throw unknown("GET " + path);
@@ -130,6 +135,13 @@ final class Router {
   }
 
   private CompletableFuture<Response> post(String path, Target target) {
+    if (target.isUnder("admin", 4) && target.path().get(2).equals("letters")) {
+      return switch (target.path().get(5)) {
+        case "retry" -> operator.deadLetters(target, DeadLetterOrder.Action.RETRY);
+        case "drop" -> operator.deadLetters(target, DeadLetterOrder.Action.DROP);
+        default -> throw unknown("POST " + path);
+      };
+    }
     return switch (path) {
       case "/v1/keys" -> {
         target.allowOnly(List.of());

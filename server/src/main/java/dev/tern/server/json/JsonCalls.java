@@ -16,7 +16,9 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.Codec;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a JSON array into a method's arguments, and its result into JSON. Safe on any thread. */
 public final class JsonCalls {
@@ -68,6 +70,22 @@ public final class JsonCalls {
     Input in = new Input(result);
     new ToJson(in, json).copy(method.result(), 0);
     in.expectEnd();
+  }
+
+  /** Encoded arguments as a JSON array, or null if they do not fit the method. */
+  public static @Nullable String argumentsAsJson(ActorMethod method, byte[] arguments) {
+    StringWriter text = new StringWriter();
+    Input in = new Input(arguments);
+    try (JsonGenerator json = JSON.createGenerator(text)) {
+      json.writeStartArray();
+      for (ActorMethod.Parameter parameter : method.parameters()) {
+        new ToJson(in, json).copy(parameter.shape(), 0);
+      }
+      json.writeEndArray();
+    } catch (IOException | Malformed e) {
+      return null;
+    }
+    return text.toString();
   }
 
   /**

@@ -140,6 +140,13 @@ final class Diagnosis {
                   report.bans().size() > 1 ? ", and " + (report.bans().size() - 1) + " more" : ""),
           "TernCallsQuarantined");
     }
+    long deadLetters = report.nodes().stream().mapToLong(Node::deadLetters).sum();
+    if (deadLetters > 0) {
+      add(
+          WARNING,
+          "Dead letters in %s: %d; see 'tern letters list'".formatted(region, deadLetters),
+          "TernDeadLetters");
+    }
     Map<String, Boolean> led =
         replicas(report)
             .filter(it -> !it.group().equals(DIRECTORY))

@@ -36,6 +36,7 @@ public final class Lookout {
   private final Subject subject;
   private final Intercom intercom;
   private final Envoys envoys;
+  private final LetterSurvey letters;
   private final Semaphore seats = new Semaphore(MOST_LOOKING);
 
   public static Lookout start(Transport transport, Subject subject) {
@@ -48,6 +49,7 @@ public final class Lookout {
     this.subject = subject;
     this.intercom = new Intercom(loop);
     this.envoys = new Envoys(loop, intercom, subject);
+    this.letters = new LetterSurvey(loop, intercom, envoys, subject);
     intercom.serve(REGION, new Census(loop, intercom, subject)::take);
     intercom.serve(ACTOR, this::askHost);
     intercom.serve(ACTOR_HERE, this::inspectHere);
@@ -57,6 +59,11 @@ public final class Lookout {
   public CompletableFuture<byte[]> overview(int historyS) {
     int periods = Math.clamp(historyS * 1000L / Period.MS, 2, Period.KEPT);
     return render(() -> envoys.askAll(REGION, periods).thenApply(this::overview));
+  }
+
+  /** A {@link LetterSurvey.Page} as JSON. Any thread may ask. */
+  public CompletableFuture<byte[]> deadLetterSenders(String after) {
+    return render(() -> letters.ofCluster(after));
   }
 
   /** An {@link Inspection} as JSON. Any thread may ask. */

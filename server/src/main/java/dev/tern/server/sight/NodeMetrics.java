@@ -76,6 +76,7 @@ public final class NodeMetrics implements AutoCloseable {
       long restingBytes,
       long queuedBytes,
       long backlog,
+      long deadLetters,
       Durations.Sample durations) {
     static Glance of(Recorder recorder) {
       Host host = recorder.host();
@@ -88,6 +89,7 @@ public final class NodeMetrics implements AutoCloseable {
           host.restingBytes(),
           host.queuedBytes(),
           host.stats().backlog(),
+          host.deadLetters(),
           Durations.Sample.of(host, view.topology()));
     }
   }
@@ -232,6 +234,7 @@ public final class NodeMetrics implements AutoCloseable {
     show("host.actors", loops, loop, Glance::actors);
     show("host.resting_bytes", loops, loop, Glance::restingBytes);
     show("host.queued_bytes", loops, loop, Glance::queuedBytes);
+    show("dead_letters", loops, loop.andThen(region::and), Glance::deadLetters);
     show("tentative_backlog", loops, loop.andThen(region::and), Glance::backlog);
     List<Overview.Link> links = NodeReport.linksOf(loops.stream().map(Glance::view).toList());
     Function<Overview.Link, Tags> peer = it -> region.and("peer_region", it.to());

@@ -47,6 +47,7 @@ record NodeReport(
                 .mapToInt(MembershipStatus.Host::shards)
                 .sum(),
             loops.stream().mapToLong(Recorder.Reading::actors).sum(),
+            loops.stream().mapToLong(Recorder.Reading::deadLetters).sum(),
             history.isEmpty() ? null : history.getLast().toPoint(),
             replicasOf(subject),
             subject.disk().get(),

@@ -71,6 +71,7 @@ public record Overview(
       List<String> waitingFor,
       int shards,
       long actors,
+      long deadLetters,
       @Nullable Point latest,
       List<Replica> replicas,
       DiskStatus disk,
@@ -85,7 +86,7 @@ public record Overview(
 
     static Node silent(String name) {
       return new Node(
-          name, "", State.SILENT, List.of(), 0, 0, null, List.of(), DiskStatus.WELL, List.of());
+          name, "", State.SILENT, List.of(), 0, 0, 0, null, List.of(), DiskStatus.WELL, List.of());
     }
   }
 

@@ -20,7 +20,11 @@ import java.util.stream.Stream;
 public final class Recorder {
   /** The loop at one instant. */
   record Reading(
-      MembershipStatus view, long actors, List<Heat.Spot> hottest, List<Period> history) {}
+      MembershipStatus view,
+      long actors,
+      long deadLetters,
+      List<Heat.Spot> hottest,
+      List<Period> history) {}
 
   private static final long FAILURE_SHOWN_MS = 5 * 60_000;
 
@@ -79,6 +83,7 @@ public final class Recorder {
     return new Reading(
         view(),
         host.actorsInMemory(),
+        host.deadLetters(),
         hottest,
         history.stream().skip(Math.max(0, history.size() - periods)).toList());
   }

@@ -7,6 +7,7 @@ import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
@@ -138,6 +139,16 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
 
   @Override
   public void responded(int code) {}
+
+  @Override
+  public CompletableFuture<byte[]> deadLetterSenders(String after) {
+    return status();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order) {
+    return status();
+  }
 
   @Override
   public CompletableFuture<String> metrics() {

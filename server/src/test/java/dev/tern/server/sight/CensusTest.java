@@ -98,6 +98,7 @@ class CensusTest {
                 List.of(),
                 5,
                 0,
+                0,
                 null,
                 List.of(),
                 DiskStatus.WELL,

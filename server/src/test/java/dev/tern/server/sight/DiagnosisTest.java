@@ -62,6 +62,7 @@ class DiagnosisTest {
             List.of(),
             0,
             0,
+            0,
             null,
             List.of(follower),
             DiskStatus.WELL,
@@ -98,6 +99,7 @@ class DiagnosisTest {
             List.of(),
             0,
             0,
+            0,
             null,
             List.of(replica),
             DiskStatus.WELL,
@@ -110,7 +112,7 @@ class DiagnosisTest {
   void aFailingDiskAndKeptDataAreNamedThoughTheNodeIsReady() {
     var disk = new DiskStatus(true, List.of("shards-0: no space"), List.of("/data/shards-1.kept"));
     var node =
-        new Node("a-1", "", Node.State.READY, List.of(), 0, 0, null, List.of(), disk, List.of());
+        new Node("a-1", "", Node.State.READY, List.of(), 0, 0, 0, null, List.of(), disk, List.of());
     var report = new Report(List.of(node), List.of(), List.of(), List.of());
 
     assertThat(problems(new Region("a", Topology.Standing.ACTIVE, report)))

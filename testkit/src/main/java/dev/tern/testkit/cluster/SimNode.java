@@ -1,5 +1,7 @@
 package dev.tern.testkit.cluster;
 
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
 import dev.tern.core.access.Policy;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipSettings;
@@ -16,11 +18,12 @@ import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** A node, across all its restarts. Each run is wired as the server wires a real one. */
 public final class SimNode {
 
-  private record Run(Loop loop, Internet.Endpoint network, Membership membership) {}
+  private record Run(Loop loop, Internet.Endpoint network, Membership membership, Host host) {}
 
   private final SimRegion region;
   private final SimCluster cluster;
@@ -102,7 +105,7 @@ public final class SimNode {
                   HostSettings.defaults(region.shape.memoryBytes())
                       .withThresholds(cluster.thresholds)));
       cluster.stats.add(host.stats());
-      loops.add(new Run(loop, network, membership));
+      loops.add(new Run(loop, network, membership, host));
       loop.execute(() -> membership.start(host, build));
     }
   }
@@ -144,6 +147,19 @@ public final class SimNode {
   public void requestLeave(String heir) {
     Run first = loops.getFirst();
     first.loop().execute(() -> first.membership().requestLeave(heir, _ -> {}));
+  }
+
+  /** Makes a call as the node does for an operator. If the node is down or dies, nobody answers. */
+  public void call(Request request, Consumer<Answer> listener) {
+    if (process.alive()) {
+      Run first = loops.getFirst();
+      first.loop().execute(() -> first.host().caller().call(request, listener));
+    }
+  }
+
+  /** How many dead letters it would report. */
+  public long deadLetters() {
+    return process.alive() ? loops.stream().mapToLong(it -> it.host().deadLetters()).sum() : 0;
   }
 
   /** What each of its loops has sent since last asked. */

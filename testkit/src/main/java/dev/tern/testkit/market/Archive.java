@@ -20,6 +20,7 @@ public class Archive {
 
   private final List<Grave> graves = new ArrayList<>();
   private final List<Books.Gift> unclaimed = new ArrayList<>();
+  private boolean mended;
 
   @Update
   public void bury(String key, Books books) {
@@ -29,6 +30,20 @@ public class Archive {
   @Update
   public void keepUnclaimed(Books.Gift gift) {
     unclaimed.add(gift);
+  }
+
+  /** Until it is mended, it fails unless the archive's size and the gift's tag happen to agree. */
+  @Update
+  public void keepCursed(Books.Gift gift) {
+    unclaimed.add(gift);
+    if (!mended && (unclaimed.size() + gift.tag()) % 3 != 0) {
+      throw new IllegalStateException("broken");
+    }
+  }
+
+  @Update
+  public void mend() {
+    mended = true;
   }
 
   @Query

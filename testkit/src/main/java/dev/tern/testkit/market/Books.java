@@ -19,7 +19,9 @@ public class Books {
     /** The receiver takes it, and then throws. */
     UNWELCOME,
     /** The giver sends it, and then throws. */
-    REGRETTED
+    REGRETTED,
+    /** The receiver has a bug, and so has the only fallback while the archive is broken. */
+    CURSED
   }
 
   /** Its tag is unique. Traders are known by their keys, which say their kind. */
@@ -49,6 +51,10 @@ public class Books {
         Market.isMulti(gift.to())
             ? MultiTraderRef.to(gift.to()).accept(gift)
             : SingleTraderRef.to(gift.to()).accept(gift);
+    if (gift.fate() == Fate.CURSED) {
+      context.send(accept.orElse(ArchiveRef.to(Archive.KEY).keepCursed(gift)));
+      return;
+    }
     context.send(accept.orElse(takeBack).orElse(ArchiveRef.to(Archive.KEY).keepUnclaimed(gift)));
     if (gift.fate() == Fate.UNWELCOME) {
       // With no fallback and no gold behind it. It must vanish, and hold up none that follow.
@@ -64,6 +70,9 @@ public class Books {
     received.add(gift);
     if (gift.fate() == Fate.UNWELCOME) {
       throw new Rejected("unwelcome");
+    }
+    if (gift.fate() == Fate.CURSED) {
+      throw new IllegalStateException("cursed");
     }
   }
 

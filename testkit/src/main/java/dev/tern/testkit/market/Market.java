@@ -4,6 +4,9 @@ import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.DeadLetterOrder;
+import dev.tern.core.effects.Delivery;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.invariant.Violation;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -40,6 +44,9 @@ public final class Market {
 
   /** More than all the steps of a wall clock in one storm. */
   private static final long LEAP_MS = 30L * 24 * 3_600_000;
+
+  /** Enough for a dead letter that is sent again. */
+  private static final long RETRY_MS = 5000;
 
   private static final long PATIENCE_MS = 60_000;
 
@@ -105,7 +112,10 @@ public final class Market {
     if (clocksStepped) {
       cluster.nodes().forEach(node -> node.process().stepWallClock(LEAP_MS));
     }
+    awaitAll(List.of(ArchiveRef.Requests.mend(Archive.KEY)));
     world.runForMs(QUIET_MS);
+    awaitAll(traders.stream().map(Market::retryDeadLetters).toList());
+    world.runForMs(RETRY_MS);
     Map<String, Answer> answers = new LinkedHashMap<>();
     traders.forEach(key -> insist(books(key), answers));
     mayflies.forEach(key -> insist(MayflyRef.Requests.books(key), answers));
@@ -156,6 +166,8 @@ public final class Market {
               ? MultiTraderRef.Requests.cancel(key, name)
               : SingleTraderRef.Requests.cancel(key, name),
           _ -> {});
+    } else if (draw < 0.88) {
+      pick(client.region().nodes()).call(retryDeadLetters(key), _ -> {});
     } else if (draw < 0.95) {
       call(client, books(key), _ -> {});
     } else {
@@ -227,18 +239,38 @@ public final class Market {
             });
   }
 
+  private static Request retryDeadLetters(String key) {
+    return new DeadLetterOrder(DeadLetterOrder.Action.RETRY, 0, Long.MAX_VALUE)
+        .toRequest(isMulti(key) ? MultiTraderType.INSTANCE : SingleTraderType.INSTANCE, key);
+  }
+
+  private void awaitAll(List<Request> requests) {
+    Map<String, Answer> answers = new LinkedHashMap<>();
+    requests.forEach(request -> insist(request, answers));
+    if (!world.runUntil(() -> answers.size() == requests.size(), PATIENCE_MS)) {
+      throw new Violation("Progress", "only these answered an operator: " + answers.keySet());
+    }
+  }
+
   private void insist(Request read, Map<String, Answer> answers) {
-    pick(clients.get())
-        .caller()
-        .call(
-            read,
-            answer -> {
-              if (answer instanceof Answer.Confirmed || answer instanceof Answer.Rejected) {
-                answers.put(read.key(), answer);
-              } else {
-                world.after(100 * World.MS, () -> insist(read, answers));
-              }
-            });
+    SimClient client = pick(clients.get());
+    BiConsumer<Request, Consumer<Answer>> caller =
+        read.method() instanceof Delivery.Method
+            ? pick(
+                    cluster.nodes().stream()
+                        .filter(it -> it.ready() && it.region().is(Topology.Standing.ACTIVE))
+                        .toList())
+                ::call
+            : client.caller()::call;
+    caller.accept(
+        read,
+        answer -> {
+          if (answer instanceof Answer.Confirmed || answer instanceof Answer.Rejected) {
+            answers.put(read.key(), answer);
+          } else {
+            world.after(100 * World.MS, () -> insist(read, answers));
+          }
+        });
   }
 
   private static Request books(String key) {

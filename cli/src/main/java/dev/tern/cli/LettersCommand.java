@@ -1,0 +1,192 @@
+package dev.tern.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tern.core.access.Role;
+import dev.tern.local.LocalCluster;
+import dev.tern.local.LocalClusterException;
+import dev.tern.local.NodeState;
+import dev.tern.server.json.JsonCalls;
+import dev.tern.server.sight.Json;
+import dev.tern.server.sight.LetterSurvey;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "letters",
+    description =
+        "List, retry or drop the letters and reminders that failed and had no fallback. Exits with 3 if some could not be reached.",
+    sortOptions = false)
+final class LettersCommand implements Callable<Integer> {
+  private static final String PATH = "/v1/admin/letters";
+  private static final int INCOMPLETE = 3;
+
+  @Parameters(index = "0", paramLabel = "ACTION", description = "list, retry or drop.")
+  String action = "";
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "TYPE/KEY",
+      description = "Only the letters that this actor sent.")
+  @Nullable String sender;
+
+  @Option(names = "--number", description = "Only the sender's letter of this number.")
+  @Nullable Long number;
+
+  @Option(names = "--all", description = "Retry or drop the letters of every sender.")
+  boolean all;
+
+  @ArgGroup(multiplicity = "1")
+  CallCommand.Where where;
+
+  @Option(
+      names = "--authority",
+      paramLabel = "PEM",
+      description = "The certificate that vouches for the node at --url.")
+  @Nullable Path authority;
+
+  @Spec CommandSpec command;
+
+  private final Set<String> unheard = new TreeSet<>();
+  private long letters;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (!Set.of("list", "retry", "drop").contains(action)) {
+      throw new ParameterException(command.commandLine(), "Say list, retry or drop.");
+    }
+    if (sender == null
+        ? number != null || !(all || action.equals("list"))
+        : all || !sender.contains("/")) {
+      throw new ParameterException(
+          command.commandLine(), "Name one sender as TYPE/KEY, or say --all without --number.");
+    }
+    NodeHttp http = node();
+    if (sender != null) {
+      visit(http, sender);
+    } else {
+      visitAll(http);
+    }
+    String done = action.equals("list") ? "kept" : action.equals("drop") ? "dropped" : "sent again";
+    say("Dead letters " + done + ": " + letters);
+    unheard.forEach(it -> say("There may be more, so ask again. No answer from " + it));
+    return unheard.isEmpty() ? 0 : INCOMPLETE;
+  }
+
+  private void visitAll(NodeHttp http) throws InterruptedException {
+    String after = "";
+    while (true) {
+      byte[] body = ask(http, "GET", PATH + "?after=" + escape(after));
+      LetterSurvey.Page page = Json.read(body, LetterSurvey.Page.class);
+      unheard.addAll(page.unheard());
+      if (page.senders().isEmpty()) {
+        return;
+      }
+      for (LetterSurvey.Holder holder : page.senders()) {
+        after = holder.sender();
+        try {
+          visit(http, after);
+        } catch (LocalClusterException e) {
+          unheard.add(after + ": " + e.getMessage());
+        }
+      }
+    }
+  }
+
+  /** An order names the numbers that were seen, so it never touches a letter that fails later. */
+  private void visit(NodeHttp http, String from) throws InterruptedException {
+    String[] name = from.split("/", 2);
+    String path = PATH + "/" + escape(name[0]) + "/" + escape(name[1]);
+    long first = number == null ? 0 : number;
+    long last = number == null ? Long.MAX_VALUE : number;
+    long seen = -1;
+    JsonNode page;
+    do {
+      page = JsonCalls.parse(ask(http, "GET", path + range(Math.max(first, seen + 1), last)));
+      for (JsonNode letter : page.path("letters")) {
+        seen = letter.path("number").asLong();
+        if (action.equals("list")) {
+          show(from, letter);
+        }
+      }
+    } while (page.path("matched").asInt() > page.path("letters").size());
+    if (seen >= 0 && !action.equals("list")) {
+      byte[] report = ask(http, "POST", path + "/" + action + range(first, seen));
+      letters += JsonCalls.parse(report).path("matched").asInt();
+    }
+  }
+
+  private void show(String from, JsonNode letter) {
+    letters++;
+    say(
+        printable(
+            "%s #%s  %s  %s/%s %s  (%s)"
+                .formatted(
+                    from,
+                    letter.path("number").asText(),
+                    letter.path("failed").asText(),
+                    letter.path("to").asText(),
+                    letter.path("method").asText(),
+                    letter.path("arguments"),
+                    letter.path("reason").asText())));
+  }
+
+  private NodeHttp node() {
+    if (where.dir == null) {
+      return NodeHttp.at(Objects.requireNonNull(where.url), authority);
+    }
+    LocalCluster cluster = LocalCluster.open(where.dir);
+    URI node =
+        cluster.nodes().stream()
+            .filter(it -> it.state() == NodeState.RUNNING && cluster.isReady(it.name()))
+            .findFirst()
+            .orElseThrow(() -> new LocalClusterException("No node is ready. See 'tern status'."))
+            .http();
+    return NodeHttp.in(cluster, node, Role.ADMIN);
+  }
+
+  private static byte[] ask(NodeHttp http, String method, String path) throws InterruptedException {
+    try {
+      HttpResponse<byte[]> response = http.send(method, path);
+      if (response.statusCode() != 200) {
+        throw http.refusal(response);
+      }
+      return response.body();
+    } catch (IOException e) {
+      throw new LocalClusterException(http.node() + " gave no answer (" + e + "). Is it up?", e);
+    }
+  }
+
+  private static String range(long first, long last) {
+    return "?first=" + first + "&last=" + last;
+  }
+
+  private static String escape(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+
+  /** Players choose keys, and must not steer an operator's terminal. */
+  private static String printable(String text) {
+    return text.replaceAll("\\p{Cc}", "?");
+  }
+
+  private void say(String line) {
+    command.commandLine().getOut().println(line);
+  }
+}
