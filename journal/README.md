@@ -10,6 +10,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Reads: a fence check for each, or a lease](reads.md)
 - [Ownership: the record is the authority, and the highest generation wins](ownership.md)
 - [Sequencing: copies follow by state deltas, not by replaying updates](sequencing.md)
+- [Stopped runs: only the owner or the sequencer decides](stopped-runs.md)
 - [Receipts: answers from records, and regions that come back](receipts.md)
 - [Views that do not go back](monotonic-views.md)
 - [A lost update that is sent again](resent-updates.md)

@@ -201,6 +201,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | review | `/readyz` answered 200 while the region's store was gone. On a node that hosts nothing, it did so when no host was left. | It [asks the store](readiness.md), and notices the silence of the hosts. | `ReadinessIT`, `TernNodeTest` |
 | review | An overloaded loop refused a hot actor's neighbours along with it. | [Light calls are spared](overload.md#whom-to-shed). | `SheddingTest`, `IntakeTest` |
 | reading `Mailbag` | A letter or reminder with no fallback **vanished** if its update had a bug, as if its receiver had declined it. | Its sender keeps it as a [dead letter](effects.md#dead-letters-stay-with-their-sender), for an operator to retry or drop. | `DeadLetterTest`, `DeadLettersIT` |
+| reading `LiveState`, for stopped runs | A stop would have been taken for an exception: a sequencer would reject innocent updates after a stopped decoding, and a copy would run a poisoned update in every rebase. | A stop [spoils the running state](stopped-runs.md), and only the owner or the sequencer rejects. | `StoppedRunTest` |
 
 ## Known, and not fixed
 
