@@ -24,7 +24,7 @@ Nobody has to remember to undo, because there is no way to get bytes out of it.
 | An undo | Nobody is blamed. An owner runs the updates again and saves after each, which needs no undo. A sequencer tries once more before it does that. |
 | Decoding | Nobody is blamed and the stored bytes stay. Calls are refused, and accepted updates wait. |
 | Saving | As for an undo. An update is rejected only if saving was stopped before and is stopped again for that update alone. |
-| A task | It is rejected as if it had thrown. If it was replaying its log, the attempt ends in doubt and a retry starts again. |
+| A task | It is rejected as if it had thrown. If that keeps it from repeating the calls in its log, the attempt ends in doubt instead. |
 
 A copy never runs confirmed updates, since it [follows by deltas](sequencing.md) of bytes, and a stored tail is made of deltas too. No stop can touch either.
 

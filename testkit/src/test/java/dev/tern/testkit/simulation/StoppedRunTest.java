@@ -37,6 +37,9 @@ final class StoppedRunTest implements StoppableType.Judge {
   private int decodingsToStop;
   private int savesToStop;
 
+  /** Counts down the runs of methods, to one that is stopped by chance. */
+  private int runsToChance;
+
   @BeforeEach
   void deploy() {
     Services services = Services.NONE.with(Greeter.class, new Greeter());
@@ -104,6 +107,19 @@ final class StoppedRunTest implements StoppableType.Judge {
 
     assertThat(tentativeLog()).containsExactly(0L, 2L);
     assertThat(stoppedAtMs).hasSize(3);
+  }
+
+  @Test
+  void anUndoThatIsStoppedDropsNoUpdateFromAView() {
+    inWest(MultiProbeRef.Requests.append("m", 0, 0));
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.look("m"));
+    scenario.partition();
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append("m", 1, 0));
+    runsToChance = 2;
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.appendAndThrow("m", 2));
+
+    assertThat(stoppedAtMs).hasSize(1);
+    assertThat(tentativeLog()).containsExactly(0L, 1L);
   }
 
   @Test
@@ -177,7 +193,7 @@ final class StoppedRunTest implements StoppableType.Judge {
 
   @Override
   public boolean stopsMethod(String name, Input arguments) {
-    return noted(poisoned.contains(name));
+    return noted(--runsToChance == 0 || poisoned.contains(name));
   }
 
   @Override
