@@ -487,9 +487,10 @@ public final class LiveState {
   }
 
   private Stop spoil(RunStopped error, Stop.During during, @Nullable Update update) {
-    if (update != null) {
+    // A second call only shifts the blame for the same stop.
+    if (stop == null && update != null) {
       report(update, error, effectRoomBytes != DISCARDED || !isUpdate(update.method()));
-    } else {
+    } else if (stop == null) {
       String doing = during == Stop.During.SAVING ? "(save)" : ActorFailures.LOADING;
       failures.report(type.name(), doing, id.key(), error, true);
     }
