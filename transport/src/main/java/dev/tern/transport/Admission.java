@@ -22,12 +22,14 @@ final class Admission {
 
   private final TransportSettings settings;
   private final @Nullable Doorman doorman;
+  private final @Nullable RateLimiter limiter;
   private final Crowd crowd = Crowd.ofAtMost(MOST_CONNECTIONS);
 
   private long reportedNanos = System.nanoTime() - REPORT_EVERY_NANOS;
 
   /** With no doorman, everyone is taken for a node. */
-  Admission(TransportSettings settings, @Nullable Doorman doorman) {
+  Admission(TransportSettings settings, @Nullable Doorman doorman, @Nullable RateLimiter limiter) {
+    this.limiter = limiter;
     this.settings = settings;
     this.doorman = doorman;
   }
@@ -48,6 +50,9 @@ final class Admission {
             "the caller has no certificate of this cluster; make it one with `tern certs`");
       }
       crowd.exempt(channel);
+      if (limiter != null) {
+        limiter.exemptNode(channel);
+      }
       return endpoint -> new InboundPeer(endpoint, channel, hello.region());
     }
     Pass pass = verify(doorman, hello.token());

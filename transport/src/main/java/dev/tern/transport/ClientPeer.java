@@ -1,5 +1,6 @@
 package dev.tern.transport;
 
+import dev.tern.api.Identity;
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
@@ -8,6 +9,7 @@ import dev.tern.core.access.Pass;
 import dev.tern.core.access.Visit;
 import dev.tern.core.port.Protocol;
 import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
 
 /** A client that connected to this endpoint. Unlike a node, it is trusted with nothing. */
 final class ClientPeer extends PackingPeer implements Connection.Owner {
@@ -25,12 +27,21 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
   private final Visit visit;
   private final Connection connection;
   private final Hoard.Share share;
+  private final Identity caller;
+  private final @Nullable ClientThrottle throttle;
+  private final Runnable pace;
   private long lapsedMs;
 
   ClientPeer(Endpoint endpoint, Channel channel, String region, Doorman doorman, Pass pass) {
     super(endpoint, endpoint.transport().settings().isFar(region));
     this.name = "client " + channel.remoteAddress();
     this.doorman = doorman;
+    this.caller = pass.identity();
+    this.throttle = endpoint.transport().throttleFor(channel);
+    this.pace = () -> channel.config().setAutoRead(throttle == null || !throttle.paused());
+    if (throttle != null) {
+      throttle.proved(caller);
+    }
     this.visit = new Visit(endpoint, doorman.policy(), endpoint.allowances(), pass, this);
     // Traffic is counted by region, and a client could make up names.
     String counted = endpoint.transport().settings().region();
@@ -55,6 +66,9 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
 
   @Override
   public void receive(Endpoint receiver, Protocol protocol, Input message) {
+    if (throttle != null && !throttle.spend(caller, 1, 0, pace)) {
+      return;
+    }
     if (protocol == Protocol.TOKEN) {
       renew(message.readString());
     } else if (visit.screen(protocol, message) instanceof Input screened) {
@@ -71,7 +85,10 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
   }
 
   @Override
-  public void readEnded() {
+  public void readEnded(int bytes) {
+    if (throttle != null) {
+      throttle.spend(caller, 0, bytes, pace);
+    }
     share.grew();
   }
 

@@ -37,7 +37,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Called after each read, which may have left part of a frame in the buffer. */
-    default void readEnded() {}
+    default void readEnded(int bytes) {}
   }
 
   private final Channel channel;
@@ -160,8 +160,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     unansweredSweeps = 0;
     sweepsSinceRead = 0;
     if (channel.isOpen()) {
+      int count = bytes.readableBytes();
       reader.feed(bytes);
-      owner.readEnded();
+      owner.readEnded(count);
     }
   }
 

@@ -1,7 +1,11 @@
 package dev.tern.transport;
 
 import io.netty.channel.Channel;
+import io.netty.util.NetUtil;
+import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,7 +40,15 @@ public final class Crowd {
     }
 
     private static String addressOf(Channel channel) {
-      return channel.remoteAddress() instanceof InetSocketAddress it ? it.getHostString() : "";
+      return channel.remoteAddress() instanceof InetSocketAddress it ? nameOf(it.getAddress()) : "";
+    }
+
+    /** Whoever has one IPv6 address has its whole /64. */
+    static String nameOf(InetAddress address) {
+      return address instanceof Inet6Address
+          ? NetUtil.bytesToIpAddress(Arrays.copyOf(Arrays.copyOf(address.getAddress(), 8), 16))
+              + "/64"
+          : address.getHostAddress();
     }
   }
 

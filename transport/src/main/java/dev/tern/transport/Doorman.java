@@ -14,4 +14,9 @@ public interface Doorman {
   Pass admit(@Nullable String token);
 
   Policy policy();
+
+  /** Null if nobody is limited, as where no token is asked for. */
+  default @Nullable Rates rates() {
+    return null;
+  }
 }

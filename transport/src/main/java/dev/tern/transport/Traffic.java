@@ -1,9 +1,11 @@
 package dev.tern.transport;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** What has crossed a transport's sockets, by the region at the other end. */
 public final class Traffic {
@@ -15,7 +17,16 @@ public final class Traffic {
 
   private final Map<String, Totals> regions = new ConcurrentHashMap<>();
 
+  private final List<LongAdder> throttled =
+      Stream.of(RateLimiter.Limit.values()).map(_ -> new LongAdder()).toList();
+
   Traffic() {}
+
+  /** How often a client was refused, paused or dropped for going past a limit. */
+  @SuppressWarnings("EnumOrdinal")
+  public LongAdder throttled(RateLimiter.Limit limit) {
+    return throttled.get(limit.ordinal());
+  }
 
   /** A live view, which any thread may read. */
   public Map<String, Totals> byRegion() {

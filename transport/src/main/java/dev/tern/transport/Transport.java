@@ -29,20 +29,22 @@ public final class Transport implements AutoCloseable {
   private final TransportSettings settings;
   private final Sockets sockets;
   private final Traffic traffic = new Traffic();
+  private final @Nullable RateLimiter limiter;
   private final Map<Integer, Endpoint> endpoints = new ConcurrentHashMap<>();
   private volatile String token = "";
   private volatile BiConsumer<Address, String> refusals = (_, _) -> {};
   private volatile @Nullable Address self;
   private @Nullable TurnLoop acceptor;
 
-  private Transport(TransportSettings settings) {
+  private Transport(TransportSettings settings, @Nullable Rates rates) {
+    this.limiter = rates == null ? null : new RateLimiter(rates, traffic);
     this.settings = settings;
     this.sockets = new Sockets(settings);
   }
 
   /** A transport that only makes connections. Its peers answer over those. */
   public static Transport client(TransportSettings settings) {
-    return new Transport(settings);
+    return new Transport(settings, null);
   }
 
   /** A transport that others reach at the address it binds. Port 0 picks a free one. */
@@ -60,8 +62,8 @@ public final class Transport implements AutoCloseable {
       InetSocketAddress bind,
       String advertisedHost,
       @Nullable Doorman doorman) {
-    Admission admission = new Admission(settings, doorman);
-    Transport transport = new Transport(settings);
+    Transport transport = new Transport(settings, doorman == null ? null : doorman.rates());
+    Admission admission = new Admission(settings, doorman, transport.limiter);
     try {
       Channel port = transport.accept(bind, channel -> transport.receive(channel, admission));
       int number = ((InetSocketAddress) port.localAddress()).getPort();
@@ -113,6 +115,11 @@ public final class Transport implements AutoCloseable {
     refusals = listener;
   }
 
+  /** For a channel that {@link #accept} gave. Null if nobody is limited. */
+  public @Nullable ClientThrottle throttleFor(Channel channel) {
+    return limiter == null ? null : new ClientThrottle(limiter, channel);
+  }
+
   public Traffic traffic() {
     return traffic;
   }
@@ -137,7 +144,11 @@ public final class Transport implements AutoCloseable {
                 new SimpleChannelInboundHandler<Channel>() {
                   @Override
                   protected void channelRead0(ChannelHandlerContext context, Channel channel) {
-                    arrivals.accept(channel);
+                    if (limiter == null) {
+                      arrivals.accept(channel);
+                    } else {
+                      limiter.arrive(channel, arrivals);
+                    }
                   }
                 })
             // Never reached, because the handler above keeps every channel.

@@ -1,6 +1,7 @@
 package dev.tern.server.config;
 
 import dev.tern.core.port.Address;
+import dev.tern.transport.Rates;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ public record NodeConfig(
     HostConfig host,
     StoreConfig store,
     SightConfig sight,
+    Rates limits,
     @Nullable SecurityConfig security) {
 
   /** What a node does. Every node also answers HTTP. */
@@ -60,10 +62,19 @@ public record NodeConfig(
             HostConfig.read(settings, base),
             StoreConfig.read(settings, self),
             SightConfig.read(settings),
+            readLimits(settings),
             security);
     settings.rejectUnknown();
     config.checkRoles();
     return config;
+  }
+
+  private static Rates readLimits(Settings settings) {
+    return new Rates(
+        settings.number("limits.subject_calls", 500, 1, 10_000_000),
+        settings.number("limits.stranger_requests", 50, 1, 10_000_000),
+        settings.number("limits.stranger_connections", 25, 1, 10_000_000),
+        settings.list("limits.proxies", List.of(), it -> Rates.range(Values.text(it))));
   }
 
   private void checkRoles() {

@@ -2,10 +2,12 @@ package dev.tern.server.http;
 
 import dev.tern.core.access.Pass;
 import dev.tern.core.access.Role;
-import dev.tern.transport.Doorman;
+import dev.tern.server.security.Access;
+import dev.tern.transport.ClientThrottle;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
@@ -14,10 +16,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What each path asks of a request's token. A path that is not named here needs an operator. */
-record Clearance(Doorman doorman) {
+record Clearance(Access access) {
   /** Probes have no credentials, and a socket brings its token in its first frame. */
   private static final Set<List<String>> PUBLIC =
       Set.of(List.of("healthz"), List.of("readyz"), List.of("v1", "socket"));
+
+  /** What a body of unknown length is charged for. */
+  private static final int CHUNKED_BYTES = 16 << 10;
 
   /** The rules judge each call under these. */
   private static final Set<String> FOR_PLAYERS =
@@ -31,7 +36,7 @@ record Clearance(Doorman doorman) {
     if (PUBLIC.contains(target.path())) {
       return NONE;
     }
-    Pass pass = doorman.admit(tokenIn(request.headers().get(HttpHeaderNames.AUTHORIZATION)));
+    Pass pass = access.admit(tokenIn(request.headers().get(HttpHeaderNames.AUTHORIZATION)));
     String resource =
         target.path().size() > 1 && target.path().get(0).equals("v1") ? target.path().get(1) : "";
     if (FOR_PLAYERS.contains(resource)) {
@@ -44,6 +49,19 @@ record Clearance(Doorman doorman) {
       throw BadRequest.forbidden("this path needs a token with the role " + needed.claim());
     }
     return pass;
+  }
+
+  /** Charges for a request by its headers alone, and returns whether it may go on. */
+  boolean withinLimits(HttpRequest request, ClientThrottle throttle) {
+    String token = tokenIn(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    long bytes =
+        HttpUtil.isTransferEncodingChunked(request)
+            ? CHUNKED_BYTES
+            : Math.min(HttpUtil.getContentLength(request, 0L), Exchange.LARGEST_BODY_BYTES);
+    Pass known = token == null ? null : access.recall(token);
+    return known != null
+        ? throttle.admits(known.identity(), bytes)
+        : throttle.admitsStranger(token != null, bytes);
   }
 
   /** Makes a browser ask for the console's token, but never in the middle of a game. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One request on its way to a response, and its share of the node's memory budget. */
 final class Exchange {
   /** Room for the largest arguments, which take more bytes as JSON. */
-  private static final int LARGEST_BODY_BYTES = 2 * Limits.ARGUMENT_BYTES;
+  static final int LARGEST_BODY_BYTES = 2 * Limits.ARGUMENT_BYTES;
 
   private static final int OVERHEAD_BYTES = 2048;
   private static final int PIECE_OVERHEAD_BYTES = 32;

@@ -1,6 +1,7 @@
 package dev.tern.server.http;
 
 import dev.tern.core.access.Pass;
+import dev.tern.transport.ClientThrottle;
 import dev.tern.transport.Crowd;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Hoard;
@@ -50,6 +51,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** All the requests in one read are started, so this caps a connection's share of a turn. */
   private static final int READ_BYTES = 8192;
 
+  /**
+   * A refusal for going past a limit is held back, and the socket is not read meanwhile. A proxy
+   * sends nothing else on a connection until it has the response, so only the abuser waits.
+   */
+  private static final long HOLD_MS = 1000;
+
+  private static final long HOLD_MORE_MS_EACH = 200;
+
+  private static final Response TOO_FAST =
+      Response.overloaded("this subject or address is past its limit of requests; slow down");
+
   private final Channel channel;
   private final Endpoint loop;
   private final Crowd crowd;
@@ -58,6 +70,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Queue<Exchange> open = new ArrayDeque<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final IdleTimer idle;
+  private final @Nullable ClientThrottle throttle;
+  private @Nullable Exchange firstHeld;
+  private int held;
   private @Nullable Exchange reading;
   private Hoard.@Nullable Share share;
   private @Nullable String subject;
@@ -65,7 +80,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean hangingUp;
   private boolean flushDue;
 
-  HttpConnection(Channel channel, Endpoint loop, Router router, Budget budget, Crowd crowd) {
+  HttpConnection(
+      Channel channel,
+      Endpoint loop,
+      Router router,
+      Budget budget,
+      Crowd crowd,
+      @Nullable ClientThrottle throttle) {
+    this.throttle = throttle;
     this.crowd = crowd;
     this.channel = channel;
     this.loop = loop;
@@ -95,7 +117,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     loop.execute(
         () -> {
           finishing = true;
-          flush();
+          endHold();
         });
     return closed;
   }
@@ -143,6 +165,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** A proxy's connection carries many subjects, and counts as its first one's. */
   private void identify(Pass pass) {
+    if (throttle != null && !pass.identity().isAnonymous()) {
+      throttle.proved(pass.identity());
+    }
     if (share != null
         && (subject == null || (subject.isEmpty() && !pass.identity().isAnonymous()))) {
       subject = pass.identity().subject();
@@ -157,7 +182,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     open.remove().release();
     idle.cancel();
     channel.pipeline().remove(this);
-    door.open(channel, knock.request(), Objects.requireNonNull(share), this::identify);
+    door.open(channel, knock.request(), Objects.requireNonNull(share), throttle, this::identify);
   }
 
   private void begin(HttpRequest request) {
@@ -172,6 +197,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       reading.respond(Response.overloaded("this connection has too many requests open"));
     }
     finishing = !HttpUtil.isKeepAlive(request);
+    if (throttle != null && !router.withinLimits(request, throttle)) {
+      hold(reading);
+    }
+  }
+
+  private void hold(Exchange refused) {
+    refused.respond(TOO_FAST);
+    held++;
+    finishing |= held == MOST_PIPELINED;
+    if (firstHeld == null) {
+      firstHeld = refused;
+      pace();
+      loop.scheduleMs(
+          HOLD_MS, () -> loop.scheduleMs(Math.max(0, held - 1) * HOLD_MORE_MS_EACH, this::endHold));
+    }
+  }
+
+  private void endHold() {
+    firstHeld = null;
+    held = 0;
+    flush();
   }
 
   private static BadRequest unreadable(Throwable cause) {
@@ -197,7 +243,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void flush() {
     flushDue = false;
-    while (!open.isEmpty() && open.element().answered()) {
+    while (!open.isEmpty() && open.element().answered() && !isHeld(open.element())) {
       Exchange exchange = open.remove();
       // A client that was refused before it sent its body may or may not send it now.
       finishing |= exchange.takeContinue();
@@ -208,7 +254,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       // From here the loop's hoard answers for it, so a slow reader holds none of the budget.
       exchange.release();
     }
-    if (!open.isEmpty() && open.element().takeContinue()) {
+    if (!open.isEmpty() && !isHeld(open.element()) && open.element().takeContinue()) {
       channel.write(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE),
           channel.voidPromise());
@@ -222,6 +268,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (share != null) {
       share.grew();
     }
+  }
+
+  private boolean isHeld(Exchange exchange) {
+    return exchange.equals(firstHeld);
   }
 
   private void hangUp() {
@@ -240,7 +290,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void pace() {
-    channel.config().setAutoRead(open.size() < MOST_PIPELINED && channel.isWritable());
+    channel.config().setAutoRead(held == 0 && open.size() < MOST_PIPELINED && channel.isWritable());
   }
 
   @Override

@@ -41,6 +41,7 @@ Connection: close\r
   private final List<Router> routers;
   private final Budget budget = new Budget();
   private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Transport transport;
   private final Channel port;
   private int nextLoop;
 
@@ -55,6 +56,7 @@ Connection: close\r
     this.tls = access.webTls();
     Origins origins = new Origins(config.network(), tls != null);
     this.gateways = gateways;
+    this.transport = transport;
     this.routers =
         gateways.stream()
             .map(
@@ -84,7 +86,13 @@ Connection: close\r
     nextLoop = (nextLoop + 1) % gateways.size();
     Gateway gateway = gateways.get(nextLoop);
     HttpConnection connection =
-        new HttpConnection(channel, gateway.endpoint(), routers.get(nextLoop), budget, crowd);
+        new HttpConnection(
+            channel,
+            gateway.endpoint(),
+            routers.get(nextLoop),
+            budget,
+            crowd,
+            transport.throttleFor(channel));
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
     // Netty reads a half-closed socket even when told not to, so no other loop may see it first.

@@ -3,6 +3,7 @@ package dev.tern.server.http;
 import dev.tern.api.Invalid;
 import dev.tern.core.access.Pass;
 import dev.tern.core.effects.DeadLetterOrder;
+import dev.tern.transport.ClientThrottle;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
@@ -39,6 +40,10 @@ final class Router {
 
   void responded(int code) {
     operator.responded(code);
+  }
+
+  boolean withinLimits(HttpRequest request, ClientThrottle throttle) {
+    return clearance.withinLimits(request, throttle);
   }
 
   /** Says that a client has connected. */

@@ -130,7 +130,6 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    channel.config().setAutoRead(channel.isWritable());
     if (channel.isWritable() && !unpushed.isEmpty()) {
       fanout.enqueue(this);
     }

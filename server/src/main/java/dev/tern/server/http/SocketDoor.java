@@ -1,6 +1,7 @@
 package dev.tern.server.http;
 
 import dev.tern.core.access.Pass;
+import dev.tern.transport.ClientThrottle;
 import dev.tern.transport.Doorman;
 import dev.tern.transport.Hoard;
 import io.netty.buffer.Unpooled;
@@ -16,6 +17,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns connections into WebSockets on one loop, and holds what those share. */
 record SocketDoor(
@@ -36,7 +38,12 @@ record SocketDoor(
   }
 
   /** Answers the knock. From here on the channel carries frames. */
-  void open(Channel channel, HttpRequest knock, Hoard.Share share, Consumer<Pass> admitted) {
+  void open(
+      Channel channel,
+      HttpRequest knock,
+      Hoard.Share share,
+      @Nullable ClientThrottle throttle,
+      Consumer<Pass> admitted) {
     var whole =
         new DefaultFullHttpRequest(
             knock.protocolVersion(),
@@ -48,10 +55,13 @@ record SocketDoor(
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
     new WebSocketServerHandshaker13(PATH, null, false, LARGEST_MESSAGE_BYTES)
         .handshake(channel, whole);
+    SocketThrottle reads = new SocketThrottle(channel, throttle);
     channel
         .pipeline()
         .addLast(
+            reads,
             new WebSocketFrameAggregator(LARGEST_MESSAGE_BYTES),
-            new SocketConnection(channel, this, share, admitted));
+            new SocketConnection(
+                channel, this, share, admitted.andThen(pass -> reads.identify(pass.identity()))));
   }
 }

@@ -9,6 +9,7 @@ import dev.tern.core.access.Rule;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SecurityConfig;
 import dev.tern.transport.Doorman;
+import dev.tern.transport.Rates;
 import dev.tern.transport.Tls;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -28,12 +29,14 @@ public final class Access implements Doorman, AutoCloseable {
       Reloaded<Tls> node, Reloaded<Tls> web, Tokens tokens, ScheduledExecutorService reloader) {}
 
   private final Policy policy;
+  private final Rates rates;
   private final @Nullable Secured secured;
 
   /** Throws {@link dev.tern.server.config.BadConfig} if a certificate or a key is not usable. */
   public Access(NodeConfig config, Catalog catalog) {
     SecurityConfig security = config.security();
     policy = new Policy(catalog, security == null ? List.of() : security.rules());
+    rates = config.limits();
     secured = security == null ? null : secure(config.cluster(), security);
     policy.rules().forEach(rule -> warnIfIdle(rule, catalog));
   }
@@ -86,6 +89,16 @@ public final class Access implements Doorman, AutoCloseable {
   @Override
   public Pass admit(@Nullable String token) {
     return secured == null ? Pass.OPEN : secured.tokens().verify(token);
+  }
+
+  /** The pass of a good token that this node has verified before, and otherwise null. */
+  public @Nullable Pass recall(String token) {
+    return secured == null ? Pass.OPEN : secured.tokens().recall(token);
+  }
+
+  @Override
+  public @Nullable Rates rates() {
+    return secured == null ? null : rates;
   }
 
   @Override

@@ -67,6 +67,12 @@ final class Tokens {
     return pass;
   }
 
+  /** The token's pass, if it is good and that can be told without checking a signature. */
+  @Nullable Pass recall(String token) {
+    Pass pass = verified.getIfPresent(token);
+    return pass != null && pass.validAt(System.currentTimeMillis()) ? pass : null;
+  }
+
   private Pass read(String token) {
     String signer;
     JWTClaimsSet claims;

@@ -9,6 +9,7 @@ import dev.tern.core.state.ActorFailures;
 import dev.tern.store.raft.group.DiskHealth;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.node.DiskStatus;
+import dev.tern.transport.RateLimiter;
 import dev.tern.transport.Traffic;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -110,6 +111,15 @@ public final class NodeMetrics implements AutoCloseable {
             new DiskSpaceMetrics(subject.config().dataDir().toFile()))
         .forEach(it -> it.bindTo(registry));
     subject.recorders().forEach(this::addHost);
+    for (RateLimiter.Limit limit : RateLimiter.Limit.values()) {
+      registry
+          .more()
+          .counter(
+              "tern.throttled",
+              Tags.of("limit", label(limit)),
+              traffic.throttled(limit),
+              LongAdder::sum);
+    }
   }
 
   public String scrape() {

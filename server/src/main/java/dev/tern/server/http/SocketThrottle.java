@@ -1,0 +1,55 @@
+package dev.tern.server.http;
+
+import dev.tern.api.Identity;
+import dev.tern.transport.ClientThrottle;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a WebSocket is read. It charges for every frame, pings and fragments too, before
+ * anything parses it.
+ */
+final class SocketThrottle extends ChannelInboundHandlerAdapter {
+  private final Channel channel;
+  private final @Nullable ClientThrottle throttle;
+  private final Runnable pace = this::pace;
+  private @Nullable Identity caller;
+
+  /** With no throttle, only a client that does not read is paused. */
+  SocketThrottle(Channel channel, @Nullable ClientThrottle throttle) {
+    this.channel = channel;
+    this.throttle = throttle;
+  }
+
+  void identify(Identity known) {
+    caller = known;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (throttle != null && message instanceof WebSocketFrame frame && !admits(throttle, frame)) {
+      frame.release();
+      channel.close();
+    } else {
+      context.fireChannelRead(message);
+    }
+  }
+
+  private boolean admits(ClientThrottle by, WebSocketFrame frame) {
+    int bytes = frame.content().readableBytes();
+    return caller == null ? by.admitsStranger(true, bytes) : by.spend(caller, 1, bytes, pace);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    pace();
+    context.fireChannelWritabilityChanged();
+  }
+
+  private void pace() {
+    channel.config().setAutoRead(channel.isWritable() && (throttle == null || !throttle.paused()));
+  }
+}

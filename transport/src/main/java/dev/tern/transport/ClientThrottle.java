@@ -1,0 +1,140 @@
+package dev.tern.transport;
+
+import dev.tern.api.Identity;
+import dev.tern.core.access.Role;
+import dev.tern.transport.RateLimiter.Limit;
+import io.netty.channel.Channel;
+import java.util.concurrent.TimeUnit;
+
+/** One connection's dealings with the {@link RateLimiter}. One thread at a time may use it. */
+public final class ClientThrottle {
+  /** So many bytes cost as much as one more request. */
+  private static final int UNIT_BYTES = 4096;
+
+  /** What a connection costs its subject, in calls. */
+  private static final int CONNECTION_UNITS = 10;
+
+  /** A stream is dropped if what was read before it could be paused runs up this much debt. */
+  private static final long MOST_DEBT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private static final long FREE_REQUEST_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LEAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final RateLimiter limiter;
+  private final Channel channel;
+  private final String address;
+  private final int strangerBucket;
+  private long freeRequestAtNanos = System.nanoTime();
+  private boolean freeCheck = true;
+  private boolean checking;
+  private boolean refunded;
+  private boolean paused;
+
+  ClientThrottle(RateLimiter limiter, Channel channel) {
+    this.limiter = limiter;
+    this.channel = channel;
+    this.address = Crowd.Client.strangerAt(channel).name();
+    this.strangerBucket =
+        limiter.strangers.bucketOf(limiter.isProxy(channel) ? channel.id().asLongText() : address);
+  }
+
+  /**
+   * Whether a request of nobody known may go on. Whatever its address owes, a connection has one
+   * request a second with no token, for a probe, and its tokens are checked until one is bad. So an
+   * abuser does not lock out its neighbours.
+   *
+   * @param hasToken whether the request may cost the check of a signature
+   */
+  public boolean admitsStranger(boolean hasToken, long bytes) {
+    checking = hasToken;
+    if (hasToken && freeCheck) {
+      freeCheck = false;
+      return true;
+    }
+    if (!hasToken && bytes == 0 && System.nanoTime() - freeRequestAtNanos >= 0) {
+      freeRequestAtNanos = System.nanoTime() + FREE_REQUEST_EVERY_NANOS;
+      return true;
+    }
+    if (limiter.strangers.take(strangerBucket, 1 + bytes / UNIT_BYTES)) {
+      return true;
+    }
+    limiter.report(Limit.STRANGER_REQUESTS, address);
+    return false;
+  }
+
+  /** Whether a request of a known caller may go on. */
+  public boolean admits(Identity caller, long bytes) {
+    checking = false;
+    if (Role.SERVICE.isHeldBy(caller)
+        || limiter.subjects.take(bucketOf(caller), 1 + bytes / UNIT_BYTES)) {
+      return true;
+    }
+    limiter.report(Limit.SUBJECT_CALLS, nameOf(caller));
+    return false;
+  }
+
+  /** Says that a token was good. Its subject takes over the cost of the connection, if it can. */
+  public void proved(Identity caller) {
+    freeCheck |= checking;
+    if (!refunded) {
+      refunded = true;
+      if (Role.SERVICE.isHeldBy(caller)
+          || limiter.subjects.take(bucketOf(caller), CONNECTION_UNITS)) {
+        limiter.refund(channel);
+      }
+    }
+  }
+
+  /**
+   * Charges for what was read from a stream, and pauses it while its subject is in debt. Use it
+   * only on the channel's loop.
+   *
+   * @param pace sets whether the channel is read, by {@link #paused}
+   * @return false if the channel is closed, and the messages must be ignored
+   */
+  public boolean spend(Identity caller, int messages, int bytes, Runnable pace) {
+    int units = messages + bytes / UNIT_BYTES;
+    if (units == 0 || Role.SERVICE.isHeldBy(caller) || !channel.isOpen()) {
+      return channel.isOpen();
+    }
+    int bucket = bucketOf(caller);
+    long debtNanos = limiter.subjects.debtNanos(bucket);
+    if (debtNanos > MOST_DEBT_NANOS) {
+      limiter.report(Limit.SUBJECT_CALLS, nameOf(caller));
+      Sockets.reset(channel);
+      return false;
+    }
+    limiter.subjects.charge(bucket, units);
+    if (debtNanos > 0 && !paused) {
+      limiter.report(Limit.SUBJECT_CALLS, nameOf(caller));
+      pauseWhileInDebt(bucket, pace);
+    }
+    return true;
+  }
+
+  public boolean paused() {
+    return paused;
+  }
+
+  private void pauseWhileInDebt(int bucket, Runnable pace) {
+    long debtNanos = limiter.subjects.debtNanos(bucket);
+    paused = debtNanos > 0 && channel.isOpen();
+    pace.run();
+    if (paused) {
+      channel
+          .eventLoop()
+          .schedule(
+              () -> pauseWhileInDebt(bucket, pace),
+              Math.max(debtNanos, LEAST_PAUSE_NANOS),
+              TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private int bucketOf(Identity caller) {
+    return limiter.subjects.bucketOf(caller.subject());
+  }
+
+  private static String nameOf(Identity caller) {
+    return "subject " + caller.subject();
+  }
+}
