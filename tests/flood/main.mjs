@@ -89,7 +89,7 @@ async function play(ports, tokens, agent, seconds) {
       ),
     );
   }
-  return (await Promise.all(calls)).sort((a, b) => (a === b ? 0 : a - b));
+  return Promise.all(calls);
 }
 
 async function measure(name, { tern, cores, from, seconds }) {
@@ -110,10 +110,13 @@ async function measure(name, { tern, cores, from, seconds }) {
     agent.destroy();
     const answers = await Promise.all(flooders.map((it) => (it.send('stop'), once(it, 'message'))));
     const onTime = times.filter((ms) => ms <= ON_TIME_MS).length;
+    const lastLateS = ((times.findLastIndex((ms) => ms > ON_TIME_MS) + 1) * CALL_EVERY_MS) / 1000;
+    times.sort((a, b) => (a === b ? 0 : a - b));
     const at = (share) => times[Math.floor(times.length * share)].toFixed(0);
     console.log(
       `${name}: ${onTime} of ${times.length} (${((100 * onTime) / times.length).toFixed(1)}%) within ${ON_TIME_MS} ms;`,
-      `median ${at(0.5)} ms, p99 ${at(0.99)} ms; the flood got ${answers.reduce((sum, [n]) => sum + n, 0)} answers`,
+      `median ${at(0.5)} ms, p99 ${at(0.99)} ms; none late after ${lastLateS} s;`,
+      `the flood got ${answers.reduce((sum, [n]) => sum + n, 0)} answers`,
     );
   } finally {
     flooders.forEach((it) => it.kill());

@@ -11,9 +11,6 @@ public final class ClientThrottle {
   /** So many bytes cost as much as one more request. */
   private static final int UNIT_BYTES = 4096;
 
-  /** What a connection costs its subject, in calls. */
-  private static final int CONNECTION_UNITS = 10;
-
   /** A stream is dropped if what was read before it could be paused runs up this much debt. */
   private static final long MOST_DEBT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
@@ -27,6 +24,7 @@ public final class ClientThrottle {
   private long freeRequestAtNanos = System.nanoTime();
   private boolean freeCheck = true;
   private boolean checking;
+  private boolean paid;
   private boolean refunded;
   private boolean paused;
 
@@ -40,8 +38,9 @@ public final class ClientThrottle {
 
   /**
    * Whether a request of nobody known may go on. Whatever its address owes, a connection has one
-   * request a second with no token, for a probe, and its tokens are checked until one is bad. So an
-   * abuser does not lock out its neighbours.
+   * request a second with no token, for a probe, and one after each good request, for a CORS
+   * preflight. Its tokens are checked until one is bad. So an abuser does not lock out its
+   * neighbours.
    *
    * @param hasToken whether the request may cost the check of a signature
    */
@@ -51,7 +50,8 @@ public final class ClientThrottle {
       freeCheck = false;
       return true;
     }
-    if (!hasToken && bytes == 0 && System.nanoTime() - freeRequestAtNanos >= 0) {
+    if (!hasToken && bytes == 0 && (paid || System.nanoTime() - freeRequestAtNanos >= 0)) {
+      paid = false;
       freeRequestAtNanos = System.nanoTime() + FREE_REQUEST_EVERY_NANOS;
       return true;
     }
@@ -76,12 +76,10 @@ public final class ClientThrottle {
   /** Says that a token was good. Its subject takes over the cost of the connection, if it can. */
   public void proved(Identity caller) {
     freeCheck |= checking;
+    paid = true;
     if (!refunded) {
       refunded = true;
-      if (Role.SERVICE.isHeldBy(caller)
-          || limiter.subjects.take(bucketOf(caller), CONNECTION_UNITS)) {
-        limiter.refund(channel);
-      }
+      limiter.refund(channel, caller);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.tern.transport;
 
+import dev.tern.api.Identity;
+import dev.tern.core.access.Role;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.Set;
@@ -25,12 +27,16 @@ public final class RateLimiter {
 
   private static final Logger LOG = LoggerFactory.getLogger(RateLimiter.class);
   private static final long REPORT_EVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final int BURST_S = 4;
+  private static final int BURST_S = 2;
 
-  /** Long, because all who are behind one address connect at once when a node has gone. */
-  private static final int CONNECTION_BURST_S = 20;
+  /** Short, because handshakes are dear. A crowd of players gets in on refunds, not on this. */
+  private static final int CONNECTION_BURST_S = 3;
 
-  private static final long WAIT_MS = 1000;
+  private static final long TRY_EVERY_MS = 50;
+
+  /** They end before a dialler gives up. */
+  private static final int MOST_TRIES = 40;
+
   private static final int MOST_WAITING = 2048;
   private static final int MOST_NODE_ADDRESSES = 4096;
 
@@ -55,16 +61,22 @@ public final class RateLimiter {
   }
 
   /**
-   * Passes on a channel that was just accepted, before any byte of it is read. One too many waits,
-   * and then has a second chance. Closing it at once would only bring the next one sooner.
+   * Passes on a channel that was just accepted, before any byte of it is read. One too many waits
+   * for its turn, and is closed if that does not come.
    */
   void arrive(Channel channel, Consumer<Channel> arrivals) {
-    if (mayEnter(channel)) {
+    String door = doorOf(channel);
+    int bucket = connections.bucketOf(door);
+    if (isProxy(channel) || nodeDoors.contains(door) || connections.take(bucket, 1)) {
       arrivals.accept(channel);
-      return;
+    } else {
+      waitForTurn(channel, bucket, MOST_TRIES, arrivals);
     }
-    report(Limit.STRANGER_CONNECTIONS, Crowd.Client.strangerAt(channel).name());
-    if (waiting == MOST_WAITING) {
+  }
+
+  private void waitForTurn(Channel channel, int bucket, int tries, Consumer<Channel> arrivals) {
+    if (tries == 0 || waiting == MOST_WAITING) {
+      report(Limit.STRANGER_CONNECTIONS, Crowd.Client.strangerAt(channel).name());
       channel.unsafe().closeForcibly();
       return;
     }
@@ -72,28 +84,26 @@ public final class RateLimiter {
     channel
         .parent()
         .eventLoop()
-        .schedule(() -> {}, WAIT_MS, TimeUnit.MILLISECONDS)
+        .schedule(() -> {}, TRY_EVERY_MS, TimeUnit.MILLISECONDS)
         .addListener(
             waited -> {
               waiting--;
-              if (waited.isSuccess() && channel.parent().isOpen() && mayEnter(channel)) {
+              if (!waited.isSuccess() || !channel.parent().isOpen()) {
+                channel.unsafe().closeForcibly();
+              } else if (connections.take(bucket, 1)) {
                 arrivals.accept(channel);
               } else {
-                channel.unsafe().closeForcibly();
+                waitForTurn(channel, bucket, tries - 1, arrivals);
               }
             });
   }
 
-  private boolean mayEnter(Channel channel) {
-    String door = doorOf(channel);
-    return isProxy(channel)
-        || nodeDoors.contains(door)
-        || connections.take(connections.bucketOf(door), 1);
-  }
-
-  /** Gives an address back what a connection cost it. */
-  void refund(Channel channel) {
-    connections.charge(connections.bucketOf(doorOf(channel)), -1);
+  /** Moves the cost of a connection from its address to its subject, if that can bear it. */
+  void refund(Channel channel, Identity caller) {
+    if (Role.SERVICE.isHeldBy(caller)
+        || connections.take(connections.bucketOf("subject " + caller.subject()), 1)) {
+      connections.charge(connections.bucketOf(doorOf(channel)), -1);
+    }
   }
 
   /**

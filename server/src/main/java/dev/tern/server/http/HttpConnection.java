@@ -57,7 +57,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
    */
   private static final long HOLD_MS = 1000;
 
-  private static final long HOLD_MORE_MS_EACH = 200;
+  private static final long HOLD_MORE_MS_EACH = 500;
 
   private static final Response TOO_FAST =
       Response.overloaded("this subject or address is past its limit of requests; slow down");
