@@ -58,6 +58,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Proving that a rejection changed nothing](clean-rejections.md)
 - [A test kit and a first project](test-kit.md)
 - [Security: judged at the door, and what TLS costs](security.md)
+- [Fair shares: limits that come before the work](fair-shares.md)
 - [Sight: sampling on the host, gathering on demand](sight.md)
 - [The launcher and the build](build.md)
 

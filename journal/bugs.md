@@ -202,6 +202,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | review | An overloaded loop refused a hot actor's neighbours along with it. | [Light calls are spared](overload.md#whom-to-shed). | `SheddingTest`, `IntakeTest` |
 | reading `Mailbag` | A letter or reminder with no fallback **vanished** if its update had a bug, as if its receiver had declined it. | Its sender keeps it as a [dead letter](effects.md#dead-letters-stay-with-their-sender), for an operator to retry or drop. | `DeadLetterTest`, `DeadLettersIT` |
 | reading `LiveState`, for stopped runs | A stop would have been taken for an exception: a sequencer would reject innocent updates after a stopped decoding, and a copy would run a poisoned update in every rebase. | A stop [spoils the running state](stopped-runs.md), and only the owner or the sequencer rejects. | `StoppedRunTest` |
+| C5, in review | **A stranger with no token starved a secured region** from 200 pipelining connections a node. So did a flood of `/readyz`, and one real player. | [Limits by connection, address and subject](fair-shares.md) come before handshakes and signatures. | `RateLimitsIT`, `RateTableTest` |
 
 ## Known, and not fixed
 
