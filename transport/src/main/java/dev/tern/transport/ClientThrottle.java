@@ -12,7 +12,7 @@ public final class ClientThrottle {
   private static final int UNIT_BYTES = 4096;
 
   /** A stream is dropped if what was read before it could be paused runs up this much debt. */
-  private static final long MOST_DEBT_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long MOST_DEBT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long FREE_REQUEST_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long LEAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

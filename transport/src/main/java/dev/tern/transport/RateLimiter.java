@@ -27,10 +27,10 @@ public final class RateLimiter {
 
   private static final Logger LOG = LoggerFactory.getLogger(RateLimiter.class);
   private static final long REPORT_EVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final int BURST_S = 2;
+  private static final int BURST_S = 1;
 
   /** Short, because handshakes are dear. A crowd of players gets in on refunds, not on this. */
-  private static final int CONNECTION_BURST_S = 3;
+  private static final int CONNECTION_BURST_S = 2;
 
   private static final long TRY_EVERY_MS = 50;
 

@@ -41,7 +41,7 @@ import org.junit.jupiter.api.TestInstance;
 class RateLimitsIT {
   private static final int CALLS_A_SECOND = 10;
   private static final int STRANGERS_A_SECOND = 2;
-  private static final int CONNECTIONS_A_SECOND = 10;
+  private static final int CONNECTIONS_A_SECOND = 15;
   private static final int CONNECTIONS = 20;
   private static final int PIPELINED = 6;
   private static final String PROXY = "127.0.1.1";
@@ -94,7 +94,7 @@ class RateLimitsIT {
 
     assertThat(count(got, LIMITED)).isPositive();
     assertThat(count(got, "HTTP/1.1 401"))
-        .isBetween(1L, CONNECTIONS + STRANGERS_A_SECOND * (2 + secondsSince(startNanos)));
+        .isBetween(1L, CONNECTIONS + STRANGERS_A_SECOND * (1 + secondsSince(startNanos)));
     assertThat(Files.readString(node.log())).contains("Slowing");
     assertThat(http("127.0.0.1", "GET /metrics HTTP/1.1\r\n" + bearer(token("ops", "admin")), 1))
         .containsPattern("tern_throttled_total\\{limit=\"stranger_requests\"} [1-9]");
@@ -109,7 +109,7 @@ class RateLimitsIT {
     long seconds = secondsSince(startNanos);
     assertThat(count(got, LIMITED)).isPositive();
     assertThat(count(got, "text/plain"))
-        .isBetween(1L, CONNECTIONS * seconds + STRANGERS_A_SECOND * (2 + seconds));
+        .isBetween(1L, CONNECTIONS * seconds + STRANGERS_A_SECOND * (1 + seconds));
   }
 
   @Test
@@ -122,7 +122,7 @@ class RateLimitsIT {
     assertThat(count(got, LIMITED)).isPositive();
     // The first request on each connection may come before the token is known.
     assertThat(count(got, "HTTP/1.1 200"))
-        .isBetween(1L, CONNECTIONS + CALLS_A_SECOND * (2 + secondsSince(startNanos)));
+        .isBetween(1L, CONNECTIONS + CALLS_A_SECOND * (1 + secondsSince(startNanos)));
   }
 
   @Test
@@ -132,7 +132,7 @@ class RateLimitsIT {
     String got = together(200, () -> http("127.0.0.5", READYZ, 1));
 
     assertThat(count(got, "HTTP/1.1 "))
-        .isBetween(1L, Math.min(199, CONNECTIONS_A_SECOND * (3 + secondsSince(startNanos))));
+        .isBetween(1L, Math.min(199, CONNECTIONS_A_SECOND * (2 + secondsSince(startNanos))));
     assertThat(http("127.0.0.6", READYZ, 1)).contains("HTTP/1.1 ").doesNotContain(LIMITED);
   }
 
@@ -161,7 +161,7 @@ class RateLimitsIT {
                 + frame("{\"id\":2,\"op\":\"ping\"}").repeat(500));
 
     long seconds = secondsSince(startNanos);
-    assertThat(count(stranger, "invalid")).isLessThan(2 + STRANGERS_A_SECOND * (2 + seconds));
+    assertThat(count(stranger, "invalid")).isLessThan(2 + STRANGERS_A_SECOND * (1 + seconds));
     assertThat(count(player, "\"id\":2")).isLessThan(2 + CALLS_A_SECOND * (6 + seconds));
     assertThat(
             webSocket(frame(hello.formatted(token("quiet"))) + frame("{\"id\":2,\"op\":\"ping\"}")))
