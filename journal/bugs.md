@@ -203,6 +203,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `Mailbag` | A letter or reminder with no fallback **vanished** if its update had a bug, as if its receiver had declined it. | Its sender keeps it as a [dead letter](effects.md#dead-letters-stay-with-their-sender), for an operator to retry or drop. | `DeadLetterTest`, `DeadLettersIT` |
 | reading `LiveState`, for stopped runs | A stop would have been taken for an exception: a sequencer would reject innocent updates after a stopped decoding, and a copy would run a poisoned update in every rebase. | A stop [spoils the running state](stopped-runs.md), and only the owner or the sequencer rejects. | `StoppedRunTest` |
 | C5, in review | **A stranger with no token starved a secured region** from 200 pipelining connections a node. So did a flood of `/readyz`, and one real player. | [Limits by connection, address and subject](fair-shares.md) come before handshakes and signatures. | `RateLimitsIT`, `RateTableTest` |
+| an actor that exhausts the heap (C2) | One call that asked for a huge array, or one reminder that filled the heap, **ended node after node**, since each new owner ran it again. | [The run is stopped](heap.md), undone and rejected. The JVM no longer exits on every `OutOfMemoryError`; the node does if no run is to blame. | `HeapIT` |
 
 ## Known, and not fixed
 
@@ -241,3 +242,4 @@ These were found by reading.
 - If the only damage to a log is in its last batch, and its sync mark is damaged too, the batch is taken for a torn write and cut off, not set aside. That matters only if no other member has it.
 - One unanswered append can stall a follower's feed for 15 s while its heartbeats succeed.
 - An old build that meets a record with a component which it lacks logs a warning for each update that it refuses.
+- A slow leak into a static field of an actor's code [ends a node](heap.md#what-is-left) each time that it has filled a heap, and no log names the actor.

@@ -1,5 +1,7 @@
 package misbehaving;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +37,8 @@ final class Mischief {
       case "hugeArray" -> sink = new long[2_000_000_000];
       case "hugeString" -> sink = "ab".repeat(1_000_000_000);
       case "fillHeap" -> fill(hoard);
+      case "fillHeapInJdk" -> sink = LongStream.range(0, Long.MAX_VALUE).boxed().collect(toSet());
+      case "churn" -> churn();
       case "fillHeapAndCatch" -> persist(() -> fill(hoard));
       case "overflow" -> sink = descend(count);
       case "leak" -> LEAKED.add(new byte[6 << 20]);
@@ -60,6 +64,13 @@ final class Mischief {
   private static void fill(List<byte[]> hoard) {
     while (true) {
       hoard.add(new byte[4000]);
+    }
+  }
+
+  /** No mistake: more garbage than the heap holds, of which nothing is kept. */
+  private static void churn() {
+    for (int i = 0; i < 5000; i++) {
+      sink = new byte[64 << 10];
     }
   }
 

@@ -7,6 +7,7 @@ import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.ConfigFile;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SightConfig;
+import dev.tern.server.guard.OutOfMemoryExit;
 import dev.tern.server.guard.Watchdog;
 import dev.tern.server.security.Access;
 import dev.tern.server.sight.JsonLogs;
@@ -62,6 +63,7 @@ public final class NodeMain {
       if (config.sight().logFormat() == SightConfig.LogFormat.JSON) {
         JsonLogs.start(config);
       }
+      OutOfMemoryExit.install();
       TernNode node = TernNode.start(config, Apps.loadAllWoven(config.host().apps()));
       Watchdog.whenStuck(() -> Runtime.getRuntime().halt(STUCK));
       Thread hook = new Thread(() -> stop(node), "tern-stop");

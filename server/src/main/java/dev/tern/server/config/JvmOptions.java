@@ -14,7 +14,10 @@ public final class JvmOptions {
     System.out.println(String.join(" ", recommended()));
   }
 
-  /** The recommended options, other than the size of the heap. */
+  /**
+   * The recommended options, other than the size of the heap. Do not add {@code
+   * -XX:+ExitOnOutOfMemoryError}: with it, one actor's huge array ends node after node.
+   */
   public static List<String> recommended() {
     return List.of(
         // epoll and RocksDB are native libraries, and Netty's buffers are cheapest through Unsafe.
@@ -41,8 +44,6 @@ public final class JvmOptions {
         "-XX:-UseDynamicNumberOfCompilerThreads",
         // Otherwise an actor's frequent exception soon comes without a stack.
         "-XX:-OmitStackTraceInFastThrow",
-        // A dead node is replaced in seconds; one that limps on is not.
-        "-XX:+ExitOnOutOfMemoryError",
         // Otherwise the JVM writes its counters to a mapped file, and a slow disk stalls
         // safepoints.
         "-XX:+PerfDisableSharedMem");

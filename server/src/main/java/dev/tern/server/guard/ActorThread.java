@@ -30,6 +30,8 @@ final class ActorThread {
   private int methodId;
   private @Nullable Object context;
 
+  final RunMemory memory = new RunMemory(thread);
+
   private volatile @Nullable RunStopped stop;
   private volatile boolean cleaningUp;
   private boolean thrown;
@@ -106,6 +108,33 @@ final class ActorThread {
     return name;
   }
 
+  /**
+   * Stops this thread's run for the error that it met. If the heap was full through no fault of the
+   * run, the node ends instead, since a stop would have an innocent update rejected for good.
+   */
+  void ranOut(VirtualMachineError error) {
+    if (run() <= IDLE) {
+      return;
+    }
+    try {
+      if (error instanceof OutOfMemoryError && HeapRoom.isFull() && !memory.exceeded(run())) {
+        OutOfMemoryExit.exit(error);
+      } else {
+        RunStopped reason = new RunStopped(RunStopped.Kind.MEMORY);
+        reason.setStackTrace(error.getStackTrace());
+        stop(run(), reason);
+      }
+    } catch (OutOfMemoryError _) {
+      OutOfMemoryExit.exit(error);
+    }
+  }
+
+  /** Stops this thread's run, if it is in one, where it stands. */
+  void stopForMemory() {
+    stop(run(), new RunStopped(RunStopped.Kind.MEMORY));
+    check();
+  }
+
   /** Wakes a stopped run that carries on, and has every check throw from now on. */
   synchronized void insist() {
     if (stop != null) {
@@ -117,7 +146,8 @@ final class ActorThread {
   /** After the first throw, checks pass until {@link #insist}, so that finally blocks can run. */
   void check() {
     if (stop instanceof RunStopped reason && !cleaningUp) {
-      cleaningUp = !thrown;
+      // Code that is filling the heap would finish the job in that time.
+      cleaningUp = !thrown && reason.kind() != RunStopped.Kind.MEMORY;
       thrown = true;
       throw reason;
     }

@@ -1,6 +1,9 @@
 package dev.tern.server.guard;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_Throwable;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import java.lang.classfile.ClassFile;
@@ -11,9 +14,13 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.HashSet;
@@ -26,6 +33,7 @@ final class CheckWeaver implements CodeTransform {
   private static final ClassDesc FUTURE = ClassDesc.of(CompletableFuture.class.getName());
 
   private final Set<Label> passed = new HashSet<>();
+  private final Set<Label> handlers = new HashSet<>();
 
   /** Throws {@link IllegalArgumentException} if the class cannot be woven. */
   static byte[] weave(byte[] original, ClassHierarchyResolver hierarchy) {
@@ -46,8 +54,19 @@ final class CheckWeaver implements CodeTransform {
       case LabelTarget target -> {
         passed.add(target.label());
         code.with(element);
+        if (handlers.contains(target.label())) {
+          code.dup().invokestatic(CHECKS, "caught", MethodTypeDesc.of(CD_void, CD_Throwable));
+        }
       }
-      case BranchInstruction jump when passed.contains(jump.target()) -> poll(code).with(element);
+      case ExceptionCatch handler when handler.catchType().isPresent() -> {
+        handlers.add(handler.handler());
+        code.with(element);
+      }
+      case NewPrimitiveArrayInstruction array ->
+          checkArray(code, bytesOf(array.typeKind())).with(element);
+      case NewReferenceArrayInstruction _ -> checkArray(code, Integer.BYTES).with(element);
+      case BranchInstruction jump when passed.contains(jump.target()) ->
+          code.invokestatic(CHECKS, "pollInLoop", MTD_void).with(element);
       case InvokeInstruction call when isJoin(call) ->
           code.invokestatic(CHECKS, "join", MethodTypeDesc.of(CD_Object, FUTURE));
       default -> code.with(element);
@@ -56,6 +75,20 @@ final class CheckWeaver implements CodeTransform {
 
   private static CodeBuilder poll(CodeBuilder code) {
     return code.invokestatic(CHECKS, "poll", MTD_void);
+  }
+
+  private static CodeBuilder checkArray(CodeBuilder code, int elementBytes) {
+    return code.dup()
+        .loadConstant(elementBytes)
+        .invokestatic(CHECKS, "newArray", MethodTypeDesc.of(CD_void, CD_int, CD_int));
+  }
+
+  private static int bytesOf(TypeKind element) {
+    return switch (element) {
+      case BOOLEAN, BYTE -> 1;
+      case CHAR, SHORT -> 2;
+      default -> Integer.BYTES * element.slotSize();
+    };
   }
 
   private static boolean isJoin(InvokeInstruction call) {

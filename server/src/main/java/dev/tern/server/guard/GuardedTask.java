@@ -36,6 +36,9 @@ final class GuardedTask implements TaskContext {
     ActorThread thread = ActorThread.enter(code, methodId, context);
     try {
       running = type.start(methodId, arguments, this);
+    } catch (OutOfMemoryError | StackOverflowError e) {
+      thread.ranOut(e);
+      throw e;
     } finally {
       stopped = true;
       thread.exit();
@@ -59,6 +62,9 @@ final class GuardedTask implements TaskContext {
       ActorThread thread = ActorThread.enter(code, methodId, context);
       try {
         listener.accept(heard);
+      } catch (OutOfMemoryError | StackOverflowError e) {
+        thread.ranOut(e);
+        throw e;
       } finally {
         thread.exit();
       }

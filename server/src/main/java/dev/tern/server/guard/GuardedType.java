@@ -53,6 +53,9 @@ public final class GuardedType<A> implements ActorType<A> {
       ActorThread thread = ActorThread.enter(code, 0, null);
       try {
         bare.intercept(call);
+      } catch (OutOfMemoryError | StackOverflowError e) {
+        thread.ranOut(e);
+        throw e;
       } finally {
         thread.exit();
       }
@@ -64,6 +67,9 @@ public final class GuardedType<A> implements ActorType<A> {
     ActorThread thread = ActorThread.enter(methods, methodId, context);
     try {
       type.invoke(actor, methodId, arguments, context, result);
+    } catch (OutOfMemoryError | StackOverflowError e) {
+      thread.ranOut(e);
+      throw e;
     } finally {
       thread.exit();
     }
@@ -79,6 +85,9 @@ public final class GuardedType<A> implements ActorType<A> {
     ActorThread thread = ActorThread.enter(creation, 0, context);
     try {
       type.onCreate(actor, context);
+    } catch (OutOfMemoryError | StackOverflowError e) {
+      thread.ranOut(e);
+      throw e;
     } finally {
       thread.exit();
     }
@@ -89,6 +98,9 @@ public final class GuardedType<A> implements ActorType<A> {
     ActorThread thread = ActorThread.enter(deletion, 0, context);
     try {
       type.onDelete(actor, context);
+    } catch (OutOfMemoryError | StackOverflowError e) {
+      thread.ranOut(e);
+      throw e;
     } finally {
       thread.exit();
     }
@@ -99,6 +111,9 @@ public final class GuardedType<A> implements ActorType<A> {
     ActorThread thread = ActorThread.enter(construction, 0, null);
     try {
       return type.create();
+    } catch (OutOfMemoryError | StackOverflowError e) {
+      thread.ranOut(e);
+      throw e;
     } finally {
       thread.exit();
     }
@@ -109,6 +124,9 @@ public final class GuardedType<A> implements ActorType<A> {
     ActorThread thread = ActorThread.enter(coding, 0, null);
     try {
       type.writeState(actor, out);
+    } catch (OutOfMemoryError e) {
+      thread.ranOut(e);
+      throw e;
     } finally {
       thread.exit();
     }
@@ -119,6 +137,9 @@ public final class GuardedType<A> implements ActorType<A> {
     ActorThread thread = ActorThread.enter(coding, 0, null);
     try {
       return type.readState(in);
+    } catch (OutOfMemoryError e) {
+      thread.ranOut(e);
+      throw e;
     } finally {
       thread.exit();
     }

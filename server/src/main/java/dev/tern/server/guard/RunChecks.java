@@ -24,9 +24,41 @@ public final class RunChecks {
     }
   }
 
+  /** As {@link #poll}. A loop can fill the heap between two ticks, so it also judges itself. */
+  public static void pollInLoop() {
+    poll();
+    if (HeapRoom.reserveSpent()) {
+      checkMemory();
+    }
+  }
+
+  private static void checkMemory() {
+    if (ActorThread.current() instanceof ActorThread thread
+        && thread.run() > 0
+        && thread.memory.exceeded(thread.run())) {
+      thread.stopForMemory();
+    }
+  }
+
   private static void check() {
     if (ActorThread.current() instanceof ActorThread thread) {
       thread.check();
+    }
+  }
+
+  /** Stops a run that asks for a huge array, which would first cost two full collections. */
+  public static void newArray(int length, int elementBytes) {
+    if ((long) length * elementBytes > HeapRoom.MAX_ARRAY_BYTES
+        && ActorThread.current() instanceof ActorThread thread) {
+      thread.stopForMemory();
+    }
+  }
+
+  /** Begins each catch block, so that no run can swallow a lack of memory and try again. */
+  public static void caught(Throwable thrown) {
+    if (thrown instanceof OutOfMemoryError error
+        && ActorThread.current() instanceof ActorThread thread) {
+      thread.ranOut(error);
     }
   }
 

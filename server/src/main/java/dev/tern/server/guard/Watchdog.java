@@ -80,6 +80,8 @@ public final class Watchdog {
       ALL.remove(this);
     } else if (watched.stop() instanceof RunStopped reason) {
       pursue(reason);
+    } else if (now > 0 && watched.memory.exceeded(now)) {
+      stopForMemory(now);
     } else if (now != run) {
       run = now;
       cpuNanos = -1;
@@ -87,6 +89,14 @@ public final class Watchdog {
       blockedNanos = 0;
     } else if (now > 0) {
       judge();
+    }
+  }
+
+  private void stopForMemory(long number) {
+    RunStopped reason = new RunStopped(RunStopped.Kind.MEMORY);
+    reason.setStackTrace(watched.thread.getStackTrace());
+    if (watched.stop(number, reason) instanceof String name) {
+      LOG.error("{} is stopped, since it is filling the heap. Mend it.", name, reason);
     }
   }
 
@@ -129,7 +139,8 @@ public final class Watchdog {
     if (ticksSinceStop >= TICKS_TO_CLEAN_UP) {
       watched.insist();
     }
-    if (ticksSinceStop >= TICKS_TO_FORCE && (forced == null || !forced.isAlive())) {
+    if ((ticksSinceStop >= TICKS_TO_FORCE || reason.kind() == RunStopped.Kind.MEMORY)
+        && (forced == null || !forced.isAlive())) {
       forced = new ForcedStop(watched, reason);
       forced.start();
     }

@@ -1,0 +1,44 @@
+# Code that exhausts the heap
+
+## The problem
+
+Nodes ran with `-XX:+ExitOnOutOfMemoryError`. One call that asked for a huge array ended its owner, was retried at the next
+owner, and ended that too. A reminder that filled the heap did the same with no caller at all. The option ends the JVM
+before the error is thrown, so nothing can catch it. It had to go, and something had to take over what it did well.
+
+## What is there now
+
+A greedy run is [stopped](runaway-code.md) like one that spins, and so is undone and rejected. Four things notice it.
+
+| What the code does | What stops it |
+| --- | --- |
+| asks for an array of over a quarter of the heap | A check that is woven in before each `new` of an array. |
+| keeps half of the free heap | The watchdog. The run's own thread must have allocated that much, and the old generation must have grown by as much. |
+| fills the heap between two ticks | Its own loop. A softly held reserve (a sixteenth of the heap, and at most 64 MiB) is the last thing that the JVM gives up before it throws. Once it is gone, each turn of a woven loop judges its run. |
+| meets or throws an `OutOfMemoryError`, or overflows its stack | The guard around the run. A woven `catch` block cannot swallow a lack of memory either. |
+
+If a run meets the error while the heap is full, and has itself taken little, it is innocent. A stop would reject it for good,
+so the node ends instead, with code 3, and the call is retried elsewhere. `OutOfMemoryExit` also ends the node when such an
+error is logged or kills a thread, and when the reserve cannot be renewed for three seconds.
+
+## What was tried, and failed
+
+- **Only catching the error.** The JVM collects the whole heap before it refuses an array. With half of the heap alive, that
+  stopped every thread for 133 to 271 ms at 256 MiB, and for 963 to 1,228 ms at 2 GiB. Hence the check ahead of `new`.
+- **Only the watchdog.** On a busy machine, with a tick of 20 ms, two tests of three lost a node of 256 MiB. In the log that I
+  read, the watchdog had said nothing. A judgement that must come in time has to be made on the thread that allocates.
+- **Believing the size of the old generation.** After a stopped run it is full of garbage, and 1 honest run of 5 that only made
+  garbage was rejected. Now a collection comes before the heap is called full.
+- **Letting a stopped run clean up.** Checks used to pass for some ticks after the first throw. A loop that caught the stop
+  used that time to fill the heap, and ended nodes. A run that is stopped for memory gets no such time.
+
+After these changes, 35 calls on three clusters (25 greedy, and 10 that made 320 MB of garbage each) cost no node and rejected no honest call.
+
+## What is left
+
+- **A slow leak is not attributed.** The JVM tells who allocates, but not who keeps. A leak into a static field ends a node, whose
+  last words advise a heap dump. The next owner starts with an empty field, and lasts as long again if the calls go on.
+- A huge array that the JDK asks for, as `String.repeat` does, still costs those collections.
+- A loop that stays inside the JDK is stopped by force, which races with the loop. If it loses, the node ends.
+- An honest run that makes garbage of half the free heap, just while another thread fills the heap, is stopped with it.
+- Work under `TaskContext.blocking` has no budget.

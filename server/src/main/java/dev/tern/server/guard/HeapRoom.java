@@ -1,0 +1,69 @@
+package dev.tern.server.guard;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.ref.SoftReference;
+import java.util.List;
+
+/**
+ * How much of the heap is free, and a reserve of it. The JVM clears every soft reference before it
+ * throws an {@link OutOfMemoryError}, so the reserve both warns of one and puts it off.
+ */
+final class HeapRoom {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  static final long MAX_ARRAY_BYTES = HEAP_BYTES / 4;
+  static final int RESERVE_BYTES = (int) Math.min(HEAP_BYTES / 16, 64 << 20);
+
+  /** With less room than this, any run might meet an error. */
+  static final long FULL_BYTES = HEAP_BYTES / 16 + RESERVE_BYTES;
+
+  /** So that the array does not spill into one more of the collector's regions. */
+  private static final int HEADER_BYTES = 64;
+
+  /** Only the old generation has a usage threshold. */
+  private static final List<MemoryPoolMXBean> OLD_POOLS =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+          .toList();
+
+  /** Until there is a reserve, it refers to something that is never collected. */
+  private static volatile SoftReference<Object> reserve = new SoftReference<>(HeapRoom.class);
+
+  private HeapRoom() {}
+
+  /** What the old generation leaves, whose garbage counts as used until it is collected. */
+  static long bytes() {
+    long roomBytes = HEAP_BYTES;
+    for (MemoryPoolMXBean pool : OLD_POOLS) {
+      roomBytes -= pool.getUsage().getUsed();
+    }
+    return roomBytes;
+  }
+
+  /** Collects before it says yes, since a run that was stopped leaves much garbage. */
+  static boolean isFull() {
+    if (bytes() < FULL_BYTES) {
+      System.gc();
+    }
+    return bytes() < FULL_BYTES;
+  }
+
+  /** Returns false if there is no room for it. */
+  static boolean renewReserve() {
+    if (isFull()) {
+      return false;
+    }
+    try {
+      reserve = new SoftReference<>(new byte[RESERVE_BYTES - HEADER_BYTES]);
+      return true;
+    } catch (OutOfMemoryError _) {
+      return false;
+    }
+  }
+
+  static boolean reserveSpent() {
+    return reserve.get() == null;
+  }
+}
