@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetterOrder;
+import dev.tern.core.effects.DeadLetterOrder.Action;
 import dev.tern.core.effects.Delivery;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -114,8 +115,10 @@ public final class Market {
     }
     awaitAll(List.of(ArchiveRef.Requests.mend(Archive.KEY)));
     world.runForMs(QUIET_MS);
-    awaitAll(traders.stream().map(Market::retryDeadLetters).toList());
+    awaitAll(traders.stream().map(key -> order(Action.RETRY, key)).toList());
     world.runForMs(RETRY_MS);
+    // Only letters to nowhere are left, which carry no gold.
+    awaitAll(traders.stream().map(key -> order(Action.DROP, key)).toList());
     Map<String, Answer> answers = new LinkedHashMap<>();
     traders.forEach(key -> insist(books(key), answers));
     mayflies.forEach(key -> insist(MayflyRef.Requests.books(key), answers));
@@ -167,7 +170,7 @@ public final class Market {
               : SingleTraderRef.Requests.cancel(key, name),
           _ -> {});
     } else if (draw < 0.88) {
-      pick(client.region().nodes()).call(retryDeadLetters(key), _ -> {});
+      pick(client.region().nodes()).call(order(Action.RETRY, key), _ -> {});
     } else if (draw < 0.95) {
       call(client, books(key), _ -> {});
     } else {
@@ -239,8 +242,8 @@ public final class Market {
             });
   }
 
-  private static Request retryDeadLetters(String key) {
-    return new DeadLetterOrder(DeadLetterOrder.Action.RETRY, 0, Long.MAX_VALUE)
+  private static Request order(Action action, String key) {
+    return new DeadLetterOrder(action, 0, Long.MAX_VALUE)
         .toRequest(isMulti(key) ? MultiTraderType.INSTANCE : SingleTraderType.INSTANCE, key);
   }
 
