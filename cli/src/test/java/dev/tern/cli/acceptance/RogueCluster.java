@@ -40,6 +40,11 @@ final class RogueCluster implements AutoCloseable {
     return cluster;
   }
 
+  /** The folder of the actors' classes. */
+  Path app() {
+    return app;
+  }
+
   /** The first node of Virginia. */
   HttpEntrance http() {
     return cluster.http("virginia").getFirst();

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.quarantine.Callers;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,8 @@ public record Question(ActorId actor, int method, View view, byte[] arguments) {
   /** The ordinary call that answers the question once. */
   public CallMessage.Call call() {
     return new CallMessage.Call(
-        0, actor, method, CallId.NONE, 0, view, Request.ANY_VERSION, false, arguments);
+            0, actor, method, CallId.NONE, 0, view, Request.ANY_VERSION, false, arguments)
+        .withCaller(Callers.ofWatch(arguments));
   }
 
   public int weightBytes() {

@@ -45,7 +45,7 @@ record Teller(
       return;
     }
     if (attempt.isQuery()) {
-      receipts.show(attempt, query(attempt.call()));
+      receipts.show(attempt, query(attempt));
     } else if (position == null && call.named()) {
       receipts.recall(call, memory -> updateNamed(attempt, memory));
     } else if (position == null) {
@@ -72,7 +72,7 @@ record Teller(
   Answer withdraw(CallId named, int method, long untilS) {
     shard.site().stats().add(Stats.Event.KEY_WITHDRAWN);
     copy.follow();
-    return accept(Update.withdrawal(named, method, untilS), null);
+    return accept(Update.withdrawal(named, method, untilS), null, null);
   }
 
   /** The lookup starts at once, so that a stream's lookups are under way side by side. */
@@ -164,7 +164,11 @@ record Teller(
         copy.usedAtS());
   }
 
-  private Answer query(CallMessage.Call call) {
+  private Answer query(Attempt attempt) {
+    if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
+      return banned;
+    }
+    CallMessage.Call call = attempt.call();
     boolean tentative = call.view() == View.TENTATIVE && !journal.isEmpty();
     LiveState source = paused() ? null : tentative ? view.current() : prefix.live();
     if (source == null) {
@@ -174,7 +178,7 @@ record Teller(
     if (answer == null) {
       answer = source.query(call.method(), call.arguments(), shard.site().loop().wallMs());
     }
-    pauseIfStopped(source);
+    pauseIfStopped(source, attempt);
     if (!(answer instanceof Answer.Confirmed it)) {
       return answer;
     }
@@ -199,8 +203,10 @@ record Teller(
         return;
       }
       answer = withdraw(call.id(), call.method(), Long.MAX_VALUE);
+    } else if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
+      answer = banned;
     } else {
-      answer = accept(Update.of(attempt.call(), shard.site().loop().wallMs()), position);
+      answer = accept(Update.of(attempt.call(), shard.site().loop().wallMs()), position, attempt);
     }
     if (answer instanceof Answer.Tentative) {
       receipts.issue(attempt, answer, shard.clock().receiptTimeS(issuedAtS));
@@ -228,7 +234,8 @@ record Teller(
     }
   }
 
-  private Answer accept(Update update, @Nullable StreamPosition position) {
+  private Answer accept(
+      Update update, @Nullable StreamPosition position, @Nullable Attempt attempt) {
     if (position != null && !journal.marks().hasRoomFor(position)) {
       // Marks expire only when they are saved.
       saves.soon();
@@ -242,7 +249,7 @@ record Teller(
       return Stop.REFUSAL;
     }
     Answer outcome = state.unreadable() instanceof Answer refusal ? refusal : view.apply(update);
-    pauseIfStopped(state);
+    pauseIfStopped(state, attempt);
     Answer.Tentative answer;
     switch (outcome) {
       case Answer.Confirmed it -> answer = tentative(it.result(), null, journal.accepted() + 1);
@@ -271,9 +278,12 @@ record Teller(
     return shard.stoppedRuns().pauseMs(copy.id(), true) > 0;
   }
 
-  private void pauseIfStopped(LiveState state) {
+  private void pauseIfStopped(LiveState state, @Nullable Attempt attempt) {
     if (state.stop() instanceof Stop stop) {
       shard.stoppedRuns().pause(copy.id(), true, stop.during() == Stop.During.METHOD);
+      if (attempt != null && stop.during() == Stop.During.METHOD) {
+        shard.site().quarantine().stopped(attempt);
+      }
     }
   }
 

@@ -3,6 +3,8 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.port.Loop;
+import dev.tern.core.quarantine.Callers;
+import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.sequencer.Batch;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
@@ -220,10 +222,17 @@ final class TentativeView {
 
   private void applyTo(LiveState state, Update update, Batch batch, int index) {
     long position = batch.first() + index;
+    Quarantine quarantine = shard.site().quarantine();
+    if (quarantine.objection(
+            Callers.TENTATIVE_VIEW, activation.id(), update.method(), update.wallMs())
+        != null) {
+      return;
+    }
     if (state.stop() == null && (stops.isEmpty() || stops.getOrDefault(position, 0) < MOST_STOPS)) {
       state.apply(update, batch, index);
       if (state.stop() instanceof Stop stop && stop.during() == Stop.During.METHOD) {
         stops.merge(position, 1, Integer::sum);
+        quarantine.stopped(Callers.TENTATIVE_VIEW, activation.id(), update.method());
       }
     }
   }

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.shard.Passes;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.LiveState;
@@ -49,7 +50,7 @@ final class Turns {
       answers = run(turns, passes);
     }
     if (passes.culprit() >= 0) {
-      passes.convict(null, turns.get(passes.culprit()).from());
+      passes.convict(quarantine().callerOf(turns.get(passes.culprit()).from(), id));
     }
     return answers;
   }
@@ -68,6 +69,10 @@ final class Turns {
     for (Turn turn : turns) {
       Answer answer = stalled.get(turn.from());
       answer = answer != null ? answer : passes.withheld(answers.size(), live);
+      if (answer == null && quarantine().active()) {
+        answer =
+            quarantine().objection(quarantine().callerOf(turn.from(), id), id, turn.method(), 0);
+      }
       if (answer == null) {
         live.keepEffects(turn.roomBytes());
         answer = passes.apply(live, update(turn));
@@ -79,6 +84,10 @@ final class Turns {
       answers.add(answer);
     }
     return answers;
+  }
+
+  private Quarantine quarantine() {
+    return shard.site().quarantine();
   }
 
   private Update update(Turn turn) {

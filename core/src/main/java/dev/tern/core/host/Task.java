@@ -317,7 +317,8 @@ final class Task {
     CallMessage.Call call = first.call();
     shard
         .stoppedRuns()
-        .convicted(new Conviction(call.actor(), call.method(), stop.kind(), call.id(), call, null));
+        .convicted(
+            new Conviction(call.actor(), call.method(), stop.kind(), call.id(), first.caller()));
     if (replaying && !log.earlier().isEmpty()) {
       end(Attempt::answer, INTERRUPTED);
       return;

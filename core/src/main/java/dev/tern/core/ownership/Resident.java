@@ -289,6 +289,10 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     }
     if (attempt.isQuery() && queued.isEmpty() && sequencer == null && live().unreadable() == null) {
       CallMessage.Call call = attempt.call();
+      if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
+        attempt.answer(banned);
+        return;
+      }
       Answer answer = live().query(call.method(), call.arguments(), shard.site().loop().wallMs());
       if (live().stop() instanceof Stop stop) {
         revert();
@@ -296,7 +300,8 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         shard
             .stoppedRuns()
             .convicted(
-                new Conviction(id, call.method(), stop.error().kind(), call.id(), call, null));
+                new Conviction(
+                    id, call.method(), stop.error().kind(), call.id(), attempt.caller()));
       }
       if (home.settled() && shard.tenure().leased()) {
         attempt.answer(answer);
@@ -360,7 +365,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       run = new Run(attempts, passes);
     }
     if (passes.culprit() >= 0) {
-      passes.convict(attempts.get(passes.culprit()).call(), null);
+      passes.convict(attempts.get(passes.culprit()).caller());
     }
     byte[] state = Objects.requireNonNull(live().encode());
     if (run.remember()) {
@@ -395,6 +400,8 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         }
         CallMessage.Call call = attempts.get(i).call();
         Answer withheld = passes.withheld(i, live());
+        withheld =
+            withheld != null ? withheld : shard.site().quarantine().objection(attempts.get(i));
         answers[i] =
             !attempts.get(i).isQuery()
                 ? update(i, Update.of(call, wallMs), passes, withheld)
@@ -432,6 +439,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       for (int index : ran.values()) {
         CallMessage.Call call = attempts.get(index).call();
         if (answers[index] instanceof Answer.Refused
+            || Answers.turnedAway(answers[index])
             || (answers[index] instanceof Answer.Invalid it
                 && it.flaw() == Answer.Flaw.MALFORMED)) {
           continue;

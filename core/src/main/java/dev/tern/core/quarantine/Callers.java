@@ -2,16 +2,17 @@ package dev.tern.core.quarantine;
 
 import dev.tern.api.Identity;
 import dev.tern.core.access.Role;
+import java.util.Arrays;
 
 /** The names under which runs are held against whoever asked for them. Operators read them. */
 public final class Callers {
   /** In a ban, every caller. In an offence, that of a run which cost its node. */
   public static final String ANYONE = "anyone";
 
-  /** A call that came with no token, or one that a host made, as it does for a watch. */
+  /** A call that came with no token. */
   public static final String UNNAMED = "unnamed callers";
 
-  /** An actor's own reminders and timers. */
+  /** An actor's own reminders and timers, and its letters to itself. */
   public static final String SCHEDULE = "the schedule";
 
   /** An accepted update at its sequencer, which does not know who sent it. */
@@ -34,11 +35,16 @@ public final class Callers {
         : (Role.SERVICE.isHeldBy(identity) ? "service " : PLAYER) + identity.subject();
   }
 
+  /** All who watch one question share its runs, so a ban takes in only those who ask the same. */
+  public static String ofWatch(byte[] arguments) {
+    return "watch " + Integer.toHexString(Arrays.hashCode(arguments));
+  }
+
   public static String ofClient(long client) {
     return CLIENT + Long.toHexString(client);
   }
 
-  public static String ofActor(String type, String key) {
+  static String ofActor(String type, String key) {
     return ACTOR + type + "/" + key;
   }
 

@@ -118,6 +118,13 @@ public final class Quarantine {
     return null;
   }
 
+  /** Whom a letter, a reminder or a timer is held against. */
+  public String callerOf(ActorId sender, ActorId receiver) {
+    return sender.equals(receiver)
+        ? Callers.SCHEDULE
+        : Callers.ofActor(nameOfType(sender.type()), sender.key());
+  }
+
   public void stopped(Attempt attempt) {
     stopped(attempt.caller(), attempt.call().actor(), attempt.call().method());
   }
@@ -178,7 +185,7 @@ public final class Quarantine {
   /** A ban in words, for an operator. */
   public String describe(Ban ban) {
     ActorType<?> type = catalog.type(ban.type());
-    String typeName = type == null ? Integer.toHexString(ban.type()) : type.name();
+    String typeName = nameOfType(ban.type());
     return "%s of %s, for %s"
         .formatted(
             type != null && type.method(ban.method()) instanceof ActorMethod it
@@ -186,6 +193,10 @@ public final class Quarantine {
                 : "the deletion",
             ban.key() == null ? "every " + typeName : typeName + " '" + ban.key() + "'",
             ban.caller());
+  }
+
+  private String nameOfType(int id) {
+    return catalog.type(id) instanceof ActorType<?> it ? it.name() : Integer.toHexString(id);
   }
 
   private void receive(Peer from, Input message) {

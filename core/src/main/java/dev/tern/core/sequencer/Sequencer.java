@@ -270,7 +270,7 @@ public final class Sequencer {
     stint = started;
     shard.site().stats().add(Stats.Event.ORDERED_ASIDE);
     Runnable ended = activation.pinned(() -> stintEnded(started));
-    started.start(shard.site().loop(), id, lent, () -> shard.run(ended));
+    started.start(shard.site().loop(), shard.site().quarantine(), lent, () -> shard.run(ended));
   }
 
   private void stintEnded(Stint ended) {
@@ -391,7 +391,7 @@ public final class Sequencer {
     if (from.filling == null) {
       from.filling = new Verdicts.Builder(id, from.region, ruling.batch);
     }
-    ruling.run(seat.live(), from.filling, checkingSize);
+    ruling.run(seat.live(), shard.site().quarantine(), from.filling, checkingSize);
     if (from.filling.weightBytes() >= shard.site().thresholds().verdictPageBytes()) {
       feed.closePage(from);
     }

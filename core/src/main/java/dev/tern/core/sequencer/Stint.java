@@ -1,7 +1,7 @@
 package dev.tern.core.sequencer;
 
-import dev.tern.core.ActorId;
 import dev.tern.core.port.Loop;
+import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.state.LiveState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,13 +54,13 @@ final class Stint {
   }
 
   /** {@code ended} runs on the loop, in a later turn. */
-  void start(Loop loop, ActorId id, LiveState live, Runnable ended) {
+  void start(Loop loop, Quarantine quarantine, LiveState live, Runnable ended) {
     beganNanos = loop.nanos();
     live.useOwnScratch();
     BooleanSupplier step =
         () -> {
           try {
-            if (runNext(id, live)) {
+            if (runNext(quarantine, live)) {
               return true;
             }
           } catch (RuntimeException | Error e) {
@@ -92,10 +92,10 @@ final class Stint {
   }
 
   /** Runs one batch, and returns whether another should follow. */
-  private boolean runNext(ActorId id, LiveState live) {
+  private boolean runNext(Quarantine quarantine, LiveState live) {
     Ruling ruling = planned.get(done.size());
-    Verdicts.Builder page = new Verdicts.Builder(id, ruling.from.region, ruling.batch);
-    ruling.run(live, page, false);
+    Verdicts.Builder page = new Verdicts.Builder(live.id(), ruling.from.region, ruling.batch);
+    ruling.run(live, quarantine, page, false);
     done.add(new Ruled(ruling, page));
     verdictBytes += page.weightBytes();
     return done.size() < planned.size()

@@ -2,6 +2,7 @@ package dev.tern.core.sequencer;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.quarantine.Callers;
 import dev.tern.core.shard.Conviction;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Stop;
@@ -50,7 +51,8 @@ final class Suspects {
       shard
           .stoppedRuns()
           .convicted(
-              new Conviction(id, culprit.method(), stop.error().kind(), culprit.id(), null, null));
+              new Conviction(
+                  id, culprit.method(), stop.error().kind(), culprit.id(), Callers.JOURNAL));
     } else if (stop.during() != Stop.During.DECODING) {
       unexplained++;
       savingStopped |= saving;

@@ -3,7 +3,6 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
-import dev.tern.core.call.CallMessage;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Stop;
 import dev.tern.core.state.Update;
@@ -84,13 +83,12 @@ public final class Passes {
     return guilt == null ? -1 : end;
   }
 
-  /** Reports the {@link #culprit}, which came as a call or from a sender. */
-  public void convict(CallMessage.@Nullable Call call, @Nullable ActorId sender) {
+  /** Reports the {@link #culprit}, and whose it was. */
+  public void convict(String caller) {
     Stop stop = Objects.requireNonNull(guilt);
     Update update = Objects.requireNonNull(stop.update());
     shard
         .stoppedRuns()
-        .convicted(
-            new Conviction(id, update.method(), stop.error().kind(), update.id(), call, sender));
+        .convicted(new Conviction(id, update.method(), stop.error().kind(), update.id(), caller));
   }
 }

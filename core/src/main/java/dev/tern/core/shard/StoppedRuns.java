@@ -34,6 +34,7 @@ public final class StoppedRuns {
    */
   public void convicted(Conviction conviction) {
     shard.site().stats().add(Stats.Event.RUN_CONVICTED);
+    shard.site().quarantine().stopped(conviction.caller(), conviction.actor(), conviction.method());
   }
 
   /**

@@ -185,6 +185,10 @@ public final class LiveState {
     return type.method(method) instanceof ActorMethod it && it.kind() == ActorMethod.Kind.UPDATE;
   }
 
+  public ActorId id() {
+    return id;
+  }
+
   public long version() {
     return version;
   }

@@ -2,6 +2,7 @@ package dev.tern.testkit.cluster;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.access.Policy;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipSettings;
@@ -12,9 +13,11 @@ import dev.tern.core.host.Host;
 import dev.tern.core.host.HostSettings;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.world.Internet;
 import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -66,6 +69,18 @@ public final class SimNode {
   /** What its first loop would tell an operator. */
   public MembershipStatus status() {
     return loops.getFirst().membership().status();
+  }
+
+  /** What its first loop declines to run. */
+  public Quarantine quarantine() {
+    return loops.getFirst().host().quarantine();
+  }
+
+  /** Dies of a run that cannot be stopped, with just the time to tell the other hosts. */
+  public void condemnAndCrash(ActorId actor, int method) {
+    Run first = loops.getFirst();
+    quarantine().condemn(first.loop(), first.network(), actor, method);
+    cluster.world.after(2 * World.MS, this::crash);
   }
 
   /** Starts a new run, unless one is going or the region is gone. */

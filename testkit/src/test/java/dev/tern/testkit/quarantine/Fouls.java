@@ -1,0 +1,19 @@
+package dev.tern.testkit.quarantine;
+
+import dev.tern.api.spi.RunStopped;
+
+/**
+ * Stands in for a node's watchdog, and counts the stalls that a real one would have sat through.
+ */
+final class Fouls {
+  static final ThreadLocal<int[]> STOPS = ThreadLocal.withInitial(() -> new int[1]);
+
+  private Fouls() {}
+
+  static void stopIf(boolean foul) {
+    if (foul) {
+      STOPS.get()[0]++;
+      throw new RunStopped(RunStopped.Kind.SPINNING);
+    }
+  }
+}
