@@ -61,6 +61,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Security: judged at the door, and what TLS costs](security.md)
 - [Fair shares: limits that come before the work](fair-shares.md)
 - [Sight: sampling on the host, gathering on demand](sight.md)
+- [Quarantine: whom to ban when runs keep being stopped](quarantine.md)
 - [The launcher and the build](build.md)
 
 ## Finding out what is wrong

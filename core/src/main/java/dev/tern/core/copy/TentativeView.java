@@ -231,8 +231,9 @@ final class TentativeView {
     if (state.stop() == null && (stops.isEmpty() || stops.getOrDefault(position, 0) < MOST_STOPS)) {
       state.apply(update, batch, index);
       if (state.stop() instanceof Stop stop && stop.during() == Stop.During.METHOD) {
-        stops.merge(position, 1, Integer::sum);
-        quarantine.stopped(Callers.TENTATIVE_VIEW, activation.id(), update.method());
+        if (stops.merge(position, 1, Integer::sum) == MOST_STOPS) {
+          quarantine.stopped(Callers.TENTATIVE_VIEW, activation.id(), update.method());
+        }
       }
     }
   }

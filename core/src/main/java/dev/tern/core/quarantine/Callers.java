@@ -21,6 +21,7 @@ public final class Callers {
   /** An accepted update that a copy runs again for its tentative view. */
   public static final String TENTATIVE_VIEW = "the tentative view";
 
+  private static final String PLAYERS = "any player";
   private static final String LETTERS = "any letter";
   private static final String PLAYER = "player ";
   private static final String CLIENT = "client ";
@@ -51,7 +52,7 @@ public final class Callers {
   /** Whom a ban names when many like this caller offend. One that speaks for many is its own. */
   static String groupOf(String caller) {
     if (caller.startsWith(PLAYER) || caller.startsWith(CLIENT)) {
-      return ANYONE;
+      return PLAYERS;
     }
     return caller.startsWith(ACTOR) ? LETTERS : caller;
   }

@@ -39,6 +39,7 @@ final class Recorder {
   record Issued(Subject subject, long tag, String region, String token) {}
 
   private final World world;
+  private final boolean stopsDealt;
   private final Map<Subject, List<Operation>> operations = new LinkedHashMap<>();
   private final IdentityHashMap<Request, Operation> byRequest = new IdentityHashMap<>();
 
@@ -49,7 +50,9 @@ final class Recorder {
   private final ClientStreams streams = new ClientStreams();
   private final List<Issued> receipts = new ArrayList<>();
 
-  Recorder(World world) {
+  /** {@code stopsDealt} says whether runs are stopped, so that a call may be quarantined. */
+  Recorder(World world, boolean stopsDealt) {
+    this.stopsDealt = stopsDealt;
     this.world = world;
   }
 
@@ -173,7 +176,21 @@ final class Recorder {
     return operation;
   }
 
-  private void hear(Operation operation, Answer answer, @Nullable Sight sight) {
+  /**
+   * A quarantined call is held to what a refusal promises: it was not applied, and never will be.
+   */
+  private Answer asRefusalIfQuarantined(Answer answer) {
+    if (stopsDealt
+        && answer instanceof Answer.Invalid it
+        && it.reason().contains("is quarantined")) {
+      world.count("call quarantined");
+      return new Answer.Refused(Answer.Cause.OVERLOADED, it.reason());
+    }
+    return answer;
+  }
+
+  private void hear(Operation operation, Answer given, @Nullable Sight sight) {
+    Answer answer = asRefusalIfQuarantined(given);
     operation.heard().add(new Heard(world.nanos(), answer, sight));
     world.count("answer: " + answer.getClass().getSimpleName());
     world.trace(() -> "HEARD " + operation);

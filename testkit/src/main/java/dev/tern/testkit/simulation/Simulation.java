@@ -92,7 +92,7 @@ public final class Simulation {
       // One subject for all, because the clients repeat each other's keys and ask after receipts.
       cluster.secure(List.of(), Pass.until(Long.MAX_VALUE, Identity.of("game", "service")));
     }
-    this.recorder = new Recorder(world);
+    this.recorder = new Recorder(world, hasStops(seed));
     cluster.internet().onCall(recorder::sent);
     this.workload = new Workload(world, recorder, shape.magnitude());
     this.audience = new Audience(world, recorder, workload::clients);

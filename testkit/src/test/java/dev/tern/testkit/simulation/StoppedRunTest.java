@@ -209,6 +209,8 @@ final class StoppedRunTest implements StoppableType.Judge {
   private boolean noted(boolean stopped) {
     if (stopped) {
       stoppedAtMs.add(scenario.world.millis());
+      // Each stop passes for another build's, so that the quarantine spares none of these runs.
+      scenario.cluster.nodes().forEach(it -> it.quarantine().setBuildDigest(stoppedAtMs.size()));
     }
     return stopped;
   }

@@ -1,0 +1,36 @@
+# Quarantine: whom to ban when runs keep being stopped
+
+Stopping a runaway run saves the node, but only after the run has held its loop for some hundreds of milliseconds. Whoever can repeat the call can repeat the stall.
+[The operator's page](../docs/operating/quarantine.md) has the rules. This page says why they are as they are. The options below were weighed and not built, and the
+thresholds were chosen and not measured.
+
+## Whom to ban
+
+Banning the actor lets one player close a lobby, and banning the method lets him close the game. So the caller is banned first, and a wider ban needs many different callers.
+A host did not know the caller of an HTTP call or of a forwarded one, and the id of a keyed call is different each time. So a node that passes a call on now names its caller
+in it. A client that does so is dropped. A call with no token carries nothing more than before, unless it is forwarded.
+
+A sequencer gets updates in batches that name nobody. The copy that accepts an update also runs it, and knows the caller, so it is the copy that bans him. What is left is a backlog that is
+poison only on the sequencer's state, as after a partition. A lasting ban on that would close the lobby, so this one covers only the updates that were accepted before it.
+
+## Where bans are kept
+
+A record in each actor would not see a caller who walks over many. A record in each shard would need gossip, and tombstones for releases. Instead the owner of shard 0 is the region's `BanKeeper`. It
+gets its fence and its failover from the shard, and sends nothing while there is no ban. Each host also applies the rules to its own offences at once, so a burst is cut short even while the keeper is away.
+
+A ban is tested where the run would start, after the search for an earlier outcome. At the door it would have missed the calls that are already queued, and hidden the outcome of an update that was applied before.
+While there is no ban, the test is one read of a field.
+
+The answer is `FORBIDDEN` and not a refusal, because callers retry refusals, and slow all their other calls for `OVERLOADED`.
+
+## What the seeds found
+
+At first every stop in a copy's rebase counted as an offence. In seeds that stop runs by chance, a tentative view then lacked honest updates. Now only an update that is stopped in two rebases counts.
+That also showed that a ban which stops at copies had earned could make a sequencer reject accepted updates. So a ban on players does not reach a backlog.
+
+## What is left
+
+- Players behind a service, or behind one sending actor, cannot be told apart. One who controls 5 actors that send letters can close a method of an actor to letters.
+- A watch is not held against a player, since its runs are shared. One who varies a poisoned query's arguments in each watch is never banned.
+- A backlog's ban compares the wall clocks of two regions. If the copy's is ahead, a few more updates are run and stopped.
+- A run that costs the only host of a region is not recorded, because the keeper is on that host.
