@@ -1,5 +1,7 @@
 package dev.tern.testkit.simulation;
 
+import dev.tern.core.quarantine.Quarantine;
+
 import static java.util.function.UnaryOperator.identity;
 
 import dev.tern.api.Identity;
@@ -163,6 +165,9 @@ public final class Simulation {
 
   private void storm() {
     stops.runUntilMs(world.millis() + 1000 + shape.stormMs());
+    if (hasStops(seed)) {
+      world.after((1000 + shape.stormMs()) * World.MS, this::releaseBans);
+    }
     workload.runUntilMs(world.millis() + 1000 + shape.stormMs());
     // Not in every run, because a watched shard is never idle, and idle ones have their own traps.
     if (seed % 3 == 0) {
@@ -180,6 +185,14 @@ public final class Simulation {
     nemesis.onStarve(node -> workload.rush(node.region()));
     nemesis.unleash();
     world.runForMs(shape.stormMs() + 1);
+  }
+
+  /** Once the storm is over, an operator lifts each ban that appears. */
+  private void releaseBans() {
+    cluster.nodes().stream()
+        .filter(it -> it.process().alive() && it.quarantine().active())
+        .forEach(it -> it.quarantine().release(Quarantine.ALL));
+    world.after(500 * World.MS, this::releaseBans);
   }
 
   /**
