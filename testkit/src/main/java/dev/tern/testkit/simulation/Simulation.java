@@ -1,7 +1,5 @@
 package dev.tern.testkit.simulation;
 
-import dev.tern.core.quarantine.Quarantine;
-
 import static java.util.function.UnaryOperator.identity;
 
 import dev.tern.api.Identity;
@@ -10,6 +8,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.access.Pass;
+import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;

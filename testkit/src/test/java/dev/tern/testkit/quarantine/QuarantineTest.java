@@ -121,7 +121,7 @@ final class QuarantineTest {
     world.runForMs(30_000);
 
     assertThat(answers.stream().filter(Answer.Rejected.class::isInstance)).hasSize(200);
-    assertThat(stops()).isBetween(8, 11);
+    assertThat(stops()).as("eight at the sequencer, and three twice in rebases").isEqualTo(14);
     assertThat(call(abroad, enter(false))).isInstanceOf(Answer.Confirmed.class);
   }
 
