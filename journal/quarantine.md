@@ -8,7 +8,7 @@ thresholds were chosen and not measured.
 
 Banning the actor lets one player close a lobby, and banning the method lets him close the game. So the caller is banned first, and a wider ban needs many different callers.
 A host did not know the caller of an HTTP call or of a forwarded one, and the id of a keyed call is different each time. So a node that passes a call on now names its caller
-in it. A client that does so is dropped. A call with no token carries nothing more than before, unless it is forwarded.
+in it. A name that a client gives is ignored. A call with no token carries nothing more than before, unless it is forwarded.
 
 A sequencer gets updates in batches that name nobody. The copy that accepts an update also runs it, and knows the caller, so it is the copy that bans him. What is left is a backlog that is
 poison only on the sequencer's state, as after a partition. A lasting ban on that would close the lobby, so this one covers only the updates that were accepted before it.

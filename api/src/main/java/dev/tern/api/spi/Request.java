@@ -60,7 +60,7 @@ public record Request(
         method, key, arguments, view, idempotencyKey, ifVersion, true, trace, caller);
   }
 
-  /** For a node that passes a call on: whom to hold it against. A client may not name anyone. */
+  /** For a node that passes a call on: whom to hold it against. It is ignored from a client. */
   public Request withCaller(String name) {
     return name.equals(caller)
         ? this

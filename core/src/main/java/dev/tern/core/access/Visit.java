@@ -125,9 +125,6 @@ public final class Visit implements Peer {
   }
 
   private @Nullable CallMessage screen(CallMessage.Call call) {
-    if (!call.caller().isEmpty()) {
-      throw new Malformed("only nodes may say whose a call is");
-    }
     ActorMethod method = policy.catalog().method(call.actor(), call.method());
     if (method == null) {
       return decline(call.ticket(), policy.catalog().lacking(call.actor()));

@@ -29,6 +29,10 @@ final class BanKeeper {
   BanKeeper(Shard shard, Network network, long build) {
     this.shard = shard;
     this.network = network;
+    loaded = !shard.hasQuarantine();
+    if (loaded) {
+      return;
+    }
     shard.read(
         Keys.quarantine(),
         stored -> {
@@ -63,7 +67,7 @@ final class BanKeeper {
 
   private void answer(Peer to, List<Offence> counted, boolean changed) {
     if (changed) {
-      shard.put(Keys.quarantine(), log.toBytes());
+      shard.putQuarantine(log.toBytes());
       startAnnouncing();
     }
     QuarantineMessage bans = bans(counted);

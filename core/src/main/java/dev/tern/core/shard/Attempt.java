@@ -86,10 +86,11 @@ public final class Attempt implements Runnable {
 
   /** Whom the call is held against, if its run has to be stopped. */
   public String caller() {
-    if (!call.caller().isEmpty()) {
-      return call.caller();
+    // A client's own word on that counts for nothing.
+    if (from instanceof Visit client) {
+      return client.callerOf(call);
     }
-    return from instanceof Visit client ? client.callerOf(call) : Callers.UNNAMED;
+    return call.caller().isEmpty() ? Callers.UNNAMED : call.caller();
   }
 
   public boolean isQuery() {

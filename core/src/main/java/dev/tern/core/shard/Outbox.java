@@ -73,6 +73,10 @@ public final class Outbox {
               meta = ShardMeta.Stored.read(new Input(entry.value()));
               continue;
             }
+            if (Arrays.equals(entry.key(), Keys.HAS_QUARANTINE)) {
+              shard.hasQuarantine = true;
+              continue;
+            }
             Sender sender = new Sender(Keys.roleOf(entry.key()), Keys.actorOf(entry.key()));
             if (senders.isEmpty() || !senders.getLast().equals(sender)) {
               senders.add(sender);
@@ -81,7 +85,7 @@ public final class Outbox {
           if (!page.more()) {
             done.accept(meta, senders);
           } else if (senders.isEmpty()) {
-            survey(shard, Keys.after(Keys.META), meta, senders, done);
+            survey(shard, Keys.after(page.entries().getLast().key()), meta, senders, done);
           } else {
             Sender last = senders.getLast();
             survey(shard, Keys.beyond(Keys.outbox(last.role(), last.actor())), meta, senders, done);

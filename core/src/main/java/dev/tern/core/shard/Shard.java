@@ -45,6 +45,7 @@ public final class Shard {
   private long confirmedSequence;
   private final StoppedRuns stoppedRuns = new StoppedRuns(this);
   private boolean closed;
+  boolean hasQuarantine;
   private long lastTicket;
   private Commit.@Nullable Visitor tap;
   private @Nullable Consumer<ActorId> changeListener;
@@ -189,6 +190,16 @@ public final class Shard {
 
   public void put(byte[] key, byte[] value) {
     write(Commit.Operation.PUT, key, value, value.length);
+  }
+
+  /** Whether the shard held the region's bans when it was opened. */
+  public boolean hasQuarantine() {
+    return hasQuarantine;
+  }
+
+  public void putQuarantine(byte[] value) {
+    put(Keys.HAS_QUARANTINE, new byte[0]);
+    put(Keys.quarantine(), value);
   }
 
   public void delete(byte[] key) {
