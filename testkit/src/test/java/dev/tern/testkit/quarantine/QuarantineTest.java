@@ -67,11 +67,14 @@ final class QuarantineTest {
 
   @Test
   void aBurstOfUpdatesAndQueriesThatIsAlreadyInTheHostIsNotRun() {
-    for (int i = 0; i < 100; i++) {
-      rogue.caller().call(move("t", true), _ -> {});
-      rogue.caller().call(TableRef.Requests.moves("t", true), _ -> {});
+    // Most of a burst is refused while the actor pauses, so one alone may not reach either ban.
+    for (int burst = 0; burst < 10; burst++) {
+      for (int i = 0; i < 100; i++) {
+        rogue.caller().call(move("t", true), _ -> {});
+        rogue.caller().call(TableRef.Requests.moves("t", true), _ -> {});
+      }
+      world.runForMs(5000);
     }
-    world.runForMs(5000);
 
     assertThat(stops()).isEqualTo(6);
     assertThat(moves("t")).isZero();
