@@ -205,6 +205,8 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | C5, in review | **A stranger with no token starved a secured region** from 200 pipelining connections a node. So did a flood of `/readyz`, and one real player. | [Limits by connection, address and subject](fair-shares.md) come before handshakes and signatures. | `RateLimitsIT`, `RateTableTest` |
 | an actor that exhausts the heap (C2) | One call that asked for a huge array, or one reminder that filled the heap, **ended node after node**, since each new owner ran it again. | [The run is stopped](heap.md), undone and rejected. The JVM no longer exits on every `OutOfMemoryError`; the node does if no run is to blame. | `HeapIT` |
 | C1, C2 | Code that was stopped could be called again without end, and **stalled its loop each time**, on every node that took the shard. | The caller, or failing that the method, is [quarantined](quarantine.md) in the region's store. | `QuarantineTest`, `QuarantineIT` |
+| case C1 | A letter, reminder or journaled update that spun or blocked **hung every node** that its shard moved to, and again after a restart. | [A watchdog stops the run](runaway-code.md), and names the actor. | `RunawayCodeIT`, `WatchdogTest` |
+| case C3 | A `join()` in any step of a task **held its loop for ever**. | The same. | `RunawayCodeIT` |
 
 ## Known, and not fixed
 
@@ -227,6 +229,7 @@ These were found by reading.
 
 ### These cost time, or need an operator's word to lose anything
 
+- Actor code that waits for ever to enter `synchronized`, or stays in native code other than a socket's, [cannot be stopped](runaway-code.md). It costs a node, and native code may cost two.
 - **A node that has just restarted can answer late.** On 2-core machines with five minutes of data, 2,660 answers of 1.7 million
   took over 2 s, the worst 3.7 s, all in the first seconds after a region resumed. On 1a1b2d35, 124 of 682,131 did, the worst 2.5 s. None was wrong. We have no profile of it.
   A node that comes back empty is also given shards some seconds before it is ready.

@@ -89,6 +89,12 @@
       <artifactId>tern-codegen</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.openjdk.jmh</groupId>
+      <artifactId>jmh-core</artifactId>
+      <version>1.37</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -104,6 +110,11 @@
                   <groupId>dev.tern</groupId>
                   <artifactId>tern-codegen</artifactId>
                   <version>${project.version}</version>
+                </path>
+                <path>
+                  <groupId>org.openjdk.jmh</groupId>
+                  <artifactId>jmh-generator-annprocess</artifactId>
+                  <version>1.37</version>
                 </path>
               </annotationProcessorPaths>
             </configuration>

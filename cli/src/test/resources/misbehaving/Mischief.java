@@ -25,6 +25,8 @@ final class Mischief {
     }
     switch (how.replace("2nd-", "").replace("1st-", "")) {
       case "nothing" -> {}
+      case "toil" -> toil();
+      case "waitForMonitor" -> waitForMonitor();
       case "spin" -> spin();
       case "spinInJdk" -> sink = LongStream.range(0, Long.MAX_VALUE).sum();
       case "spinAndCatch" -> persist(Mischief::spin);
@@ -43,6 +45,36 @@ final class Mischief {
       case "overflow" -> sink = descend(count);
       case "leak" -> LEAKED.add(new byte[6 << 20]);
       default -> throw new IllegalArgumentException("there is no mischief called " + how);
+    }
+  }
+
+  /** Honest work, well within the limit. */
+  private static void toil() {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < 100_000_000) {
+      Thread.onSpinWait();
+    }
+    // After a pause the loop above ends at once, and a watchdog needs time to misjudge it.
+    for (int i = 0; i < 200_000; i++) {
+      sink = System.nanoTime();
+    }
+  }
+
+  /** Nothing in the JVM ends a wait for a monitor. */
+  private static void waitForMonitor() {
+    Object monitor = new Object();
+    CompletableFuture<Boolean> held = new CompletableFuture<>();
+    Runnable holder =
+        () -> {
+          synchronized (monitor) {
+            held.complete(true);
+            sleep();
+          }
+        };
+    Thread.ofPlatform().daemon().start(holder);
+    held.join();
+    synchronized (monitor) {
+      sink = monitor;
     }
   }
 

@@ -65,7 +65,8 @@ public final class NodeMain {
       }
       OutOfMemoryExit.install();
       TernNode node = TernNode.start(config, Apps.loadAllWoven(config.host().apps()));
-      Watchdog.whenStuck(() -> Runtime.getRuntime().halt(STUCK));
+      Watchdog.whenUnstoppable(node::condemn);
+      Watchdog.whenStuck(() -> halt(STUCK));
       Thread hook = new Thread(() -> stop(node), "tern-stop");
       Runtime.getRuntime().addShutdownHook(hook);
       OptimizingCompiler.yieldToCalls();
@@ -145,10 +146,14 @@ public final class NodeMain {
 
   private static void stop(TernNode node) {
     node.close();
+    // The JVM would report the signal, and a service manager would take that for a failure.
+    halt(0);
+  }
+
+  private static void halt(int exitCode) {
     if (LoggerFactory.getILoggerFactory() instanceof LoggerContext logs) {
       logs.stop();
     }
-    // The JVM would report the signal, and a service manager would take that for a failure.
-    Runtime.getRuntime().halt(0);
+    Runtime.getRuntime().halt(exitCode);
   }
 }

@@ -1,6 +1,7 @@
 package dev.tern.server;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.BadConfig;
@@ -33,6 +34,7 @@ public final class TernNode implements AutoCloseable {
 
   private final NodeConfig config;
   private final NodeOperations operations;
+  private final Parts parts;
   private final IdentityAgent identity;
   private final CompletableFuture<String> refusal;
 
@@ -66,7 +68,7 @@ public final class TernNode implements AutoCloseable {
       Transport transport = listen(config, access, backing);
       stops.push(transport::close);
       BuildMark build = new BuildMark(folder, BuildDigest.of(config.host().apps()));
-      Parts parts = Parts.start(config, transport, catalog, folder.store(), backing, build);
+      parts = Parts.start(config, transport, catalog, folder.store(), backing, build);
       if (parts.store() != null) {
         stops.push(() -> await("close the replicas", parts.store().stop(), 15));
       }
@@ -166,6 +168,11 @@ public final class TernNode implements AutoCloseable {
         new InetSocketAddress(network.bind(), network.port()),
         network.host(),
         access);
+  }
+
+  /** Has the region quarantine a method of an actor, whose run this node could not end. */
+  void condemn(ActorId actor, int method) {
+    parts.condemn(actor, method);
   }
 
   public NodeConfig config() {

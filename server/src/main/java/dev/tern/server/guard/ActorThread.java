@@ -2,11 +2,15 @@ package dev.tern.server.guard;
 
 import dev.tern.api.Context;
 import dev.tern.api.TaskContext;
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.RunStopped;
+import dev.tern.core.ActorId;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that runs the application's code from time to time, and the run that it is in. */
@@ -154,11 +158,27 @@ final class ActorThread {
   }
 
   String name() {
-    String name = code.nameWith(methodId);
+    return code.nameWith(methodId) + (key() instanceof String key ? " of '" + key + "'" : "");
+  }
+
+  /** Tells the actor and method of a stopped run, if it is of a method. */
+  synchronized void tellOf(ObjIntConsumer<ActorId> listener) {
+    if (run() == STOPPED
+        && code.type() instanceof ActorType<?> type
+        && key() instanceof String key) {
+      listener.accept(ActorId.of(type.id(), key), methodId);
+    }
+  }
+
+  long cpuNanos() {
+    return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
+  }
+
+  private @Nullable String key() {
     return switch (context) {
-      case Context it -> name + " of '" + it.key() + "'";
-      case TaskContext it -> name + " of '" + it.key() + "'";
-      case null, default -> name;
+      case Context it -> it.key();
+      case TaskContext it -> it.key();
+      case null, default -> null;
     };
   }
 

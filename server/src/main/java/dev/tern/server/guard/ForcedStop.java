@@ -51,6 +51,7 @@ final class ForcedStop extends Thread {
   private final ActorThread watched;
   private final Thread target;
   private final RunStopped reason;
+  private volatile long thrownAtCpuNanos = -1;
 
   ForcedStop(ActorThread watched, RunStopped reason) {
     super("tern-forced-stop");
@@ -58,6 +59,11 @@ final class ForcedStop extends Thread {
     this.target = watched.thread;
     this.reason = reason;
     setDaemon(true);
+  }
+
+  /** A second throw must not queue up behind one that has yet to land, or it could land late. */
+  boolean isOver() {
+    return !isAlive() && thrownAtCpuNanos != watched.cpuNanos();
   }
 
   @Override
@@ -104,11 +110,12 @@ final class ForcedStop extends Thread {
         return;
       }
       inSocket = inSocket(target.getStackTrace()[0]);
+      thrownAtCpuNanos = watched.cpuNanos();
       Jvm.require(Jvm.call(Jvm.TOOL, TOOL_STOP_THREAD, thread, error, 0));
     } finally {
       Jvm.call(Jvm.TOOL, TOOL_RESUME_THREAD, thread, 0, 0);
     }
-    // A second throw must not queue up behind this one, or it would land after the run.
+    // The throw lands when the system call returns, which a signal makes it do.
     StackTraceElement[] thrownAt = target.getStackTrace();
     while (inSocket && stillStopped() && thrownAt.length > 0 && inSocket(thrownAt[0])) {
       long tgkill = Linker.nativeLinker().defaultLookup().findOrThrow("tgkill").address();
@@ -138,7 +145,11 @@ final class ForcedStop extends Thread {
       if (type.startsWith("dev.tern.server.guard.Guarded")) {
         return i > 0;
       }
-      if (type.startsWith("dev.tern.core.") || type.equals(ActorThread.class.getName())) {
+      // These share their state with the rest of the node.
+      if (type.startsWith("dev.tern.core.")
+          || type.startsWith("ch.qos.logback.")
+          || type.equals(ActorThread.class.getName())
+          || stack[i].getMethodName().equals("loadClass")) {
         return false;
       }
     }

@@ -1,11 +1,13 @@
 package dev.tern.server.guard;
 
 import dev.tern.api.spi.RunStopped;
+import dev.tern.core.ActorId;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,8 +31,13 @@ public final class Watchdog {
 
   private static final int TICKS_TO_CLEAN_UP = 6;
   private static final int TICKS_TO_FORCE = 12;
+
+  /** Time for force to work. It cannot at a monitor, so that is told before the shards move. */
+  private static final int TICKS_TO_CONDEMN = 80;
+
   private static final int TICKS_TO_GIVE_UP = 2000;
 
+  private static volatile ObjIntConsumer<ActorId> whenUnstoppable = (_, _) -> {};
   private static volatile Runnable whenStuck = () -> {};
 
   static {
@@ -43,6 +50,7 @@ public final class Watchdog {
   private long spunNanos;
   private long blockedNanos;
   private @Nullable RunStopped stop;
+  private @Nullable RunStopped condemned;
   private int ticksSinceStop;
   private @Nullable ForcedStop forced;
 
@@ -53,6 +61,11 @@ public final class Watchdog {
   /** Sets what the process does about a run that nothing has ended ten seconds after its stop. */
   public static void whenStuck(Runnable action) {
     whenStuck = action;
+  }
+
+  /** Sets who is told the actor and method of a run that even force has not ended. */
+  public static void whenUnstoppable(ObjIntConsumer<ActorId> action) {
+    whenUnstoppable = action;
   }
 
   static void watch(ActorThread thread) {
@@ -102,7 +115,7 @@ public final class Watchdog {
 
   private void judge() {
     long before = cpuNanos;
-    cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(watched.thread.threadId());
+    cpuNanos = watched.cpuNanos();
     long usedNanos = before < 0 ? 0 : Math.min(cpuNanos - before, MOST_PER_TICK_NANOS);
     StackTraceElement[] stack = watched.thread.getStackTrace();
     if (has(stack, "loadClass")) {
@@ -139,10 +152,15 @@ public final class Watchdog {
     if (ticksSinceStop >= TICKS_TO_CLEAN_UP) {
       watched.insist();
     }
-    if ((ticksSinceStop >= TICKS_TO_FORCE || reason.kind() == RunStopped.Kind.MEMORY)
-        && (forced == null || !forced.isAlive())) {
+    if ((ticksSinceStop % TICKS_TO_FORCE == 0 || reason.kind() == RunStopped.Kind.MEMORY)
+        && (forced == null || forced.isOver())) {
       forced = new ForcedStop(watched, reason);
       forced.start();
+    }
+    boolean atMonitor = watched.thread.getState() == Thread.State.BLOCKED;
+    if (reason != condemned && ticksSinceStop >= (atMonitor ? TICKS_TO_FORCE : TICKS_TO_CONDEMN)) {
+      condemned = reason;
+      watched.tellOf(whenUnstoppable);
     }
     if (ticksSinceStop == TICKS_TO_GIVE_UP) {
       LOG.error(

@@ -1,0 +1,72 @@
+# Runaway code: woven checks, and force as the last resort
+
+## The problem
+
+An actor's code runs on a loop that hundreds of shards share. One letter whose update spun held that loop for ever. The loop's
+heartbeats stopped, its shards moved, and the letter went with them, until every node of the region hung (case C1). A `join()` in a
+task did the same (C3). Java no longer has `Thread.stop`, an interrupt ends neither a loop nor a `join()`, and code may catch anything.
+
+## What a node does
+
+1. **`GuardedType`** marks the start and end of every run: an update, query, hook, constructor, codec, interceptor, or one step of a task.
+2. The **`Watchdog`** looks every 5 ms. It charges a run for its thread's CPU time, and for each tick at which it sees the thread waiting.
+   It never reads the time of day, so a paused process, a collection or a lack of cores is charged to nobody. Loading a class is free.
+3. At `host.run_limit_ms` (400), it logs the actor, the method and the stack, marks the run as stopped, and interrupts the thread. A loop may
+   be silent for about 600 ms before it loses its shards, so one stop moves none.
+4. **`WeavingLoader`** has put a check at the start of each of the application's methods and at each backward jump, and has replaced
+   `CompletableFuture.join` with a wait that an interrupt ends. The first check throws `RunStopped`. Checks then pass for up to 30 ms, so that
+   `finally` blocks can release what they hold. After that every check throws, which carries the stop out of any loop that catches it.
+5. A run that has not ended after 60 ms is in the JDK or in a library. **`ForcedStop`** suspends the thread through the JVM's tool interface,
+   sees that it is not within Tern's core, the logger or a class loader, and throws the stop into it. On Linux a signal wakes it from a socket.
+   This ends a regular expression, an endless stream, an uninterruptible lock and a socket's read.
+6. However the code ends, the run ends in `RunStopped`, and the interrupt is cleared. The thread is the loop's own, so nothing is left behind that could commit.
+
+Nothing ends a wait to enter `synchronized`, or a call that stays in other native code. The node then has that method of that actor
+[quarantined](../docs/operating/quarantine.md), and exits with code 4 ten seconds later. **That case still costs one node.**
+
+## The options, measured
+
+`GuardBenchmark` (JMH, one fork, JDK 25) runs an update that changes a map and adds up an array. **The machine was busy**, with a load of 37 to 87
+on 32 cores. Times are in ns: the mean, and in brackets the best one-second iteration.
+
+| design | no array | 64 slots | 1,000 slots |
+| --- | --- | --- | --- |
+| no guard | 11 (10) | 25 (23) | 313 (297) |
+| abandon the loop's thread: runs are only marked | 28 (19) | 48 (34) | 440 (416) |
+| **marked and woven** | 23 (20) | 41 (39) | 907 (509) |
+| abandon a worker: each run is handed to another thread | 9,526 (8,020) | 5,879 (5,375) | 7,780 (6,832) |
+
+The cheapest workload costs [11 µs of CPU a call](peak.md), so 3% is 330 ns. Marking and weaving add 10 to 16 ns to a run, and a call is one
+run, or a few if its actor is loaded or saved. A tight loop also pays about 0.2 ns a turn by the best iterations, and 0.6 by the means. So an
+update that does little but loop over thousands of numbers can pay more than 3%. We did not measure a whole cluster with and without the guard.
+
+**Handing each run to a worker** adds half a call's cost or more. **Abandoning the loop's thread** costs a good call no less than weaving does, as far as
+these figures can tell, and we built no more of it than the marks. The thread owns the loop's sockets and shards, so each stop would be a failover. An
+abandoned thread that spins also keeps a core until the process ends, so a player could use up a node by repeating the call.
+
+**Force alone** would need no class loader. But a throw at an arbitrary instruction can break a structure that others share, and a loop that catches
+`Throwable` swallows it: `WatchdogTest` hangs without the woven checks. So it is kept for code that has no checks, and it carries that risk there.
+We did not try retransforming the JDK's classes: it does not change a method that is already running, and would not end a lock or a read.
+
+```sh
+mvn -q -Dquick -pl server -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -cp "server/target/test-classes:server/target/classes:$(cat server/target/classpath)" org.openjdk.jmh.Main GuardBenchmark
+```
+
+## Which classes are woven
+
+All that is in `host.apps` is woven. A node that is a process of its own also weaves each entry of its class path that has actors or interceptors, or
+provides a service that they declare. It leaves the class path alone if Tern is packed into the same jar. An [embedded node](../docs/embedding.md)
+shares its class path with its program, so those classes are not loaded again, and are stopped by the interrupt and by force alone.
+
+## What went wrong
+
+- We first told the quarantine of an unstoppable run 400 ms after its stop. By then the shard had moved, and a second node had begun the same letter.
+  A wait for a monitor is now told after 60 ms. A call that stays in native code is still told after 400 ms, and so may reach a second node.
+- The line that says why the node exits was lost, because the process halted before the log was flushed.
+
+## What is left
+
+- Stops add up. Several in a row on one loop cost it its shards for a moment, and its other actors wait 400 ms for each until the quarantine acts.
+- A run that takes 300 ms each time is never stopped.
+- A static initializer that is stopped leaves its class unusable until the node restarts, which is why it gets four times the limit.
