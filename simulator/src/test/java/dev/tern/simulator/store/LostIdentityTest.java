@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
+import dev.tern.store.raft.wire.GroupView;
 import dev.tern.testkit.world.Mishaps;
 import dev.tern.testkit.world.World;
 import java.io.IOException;
@@ -78,6 +79,39 @@ final class LostIdentityTest {
 
           cluster.world.runForMs(2_000);
           assertThat(kept(cluster, victim)).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("changes")
+  void theDirectoryIsTakenBackFromBesideUnmarkedReplicasWhereverThePowerFails(int change) {
+    run(
+        change,
+        3,
+        (cluster, operator) -> {
+          StoreMachine victim = cluster.machines.getFirst();
+          cluster.world.runForMs(2_000);
+          loseIdentity(victim);
+          String directory = "/" + GroupView.nameOf(GroupView.DIRECTORY) + "/";
+          Path root = victim.disk.mount();
+          try {
+            for (String file : List.copyOf(victim.disk.files().keySet())) {
+              if (file.contains("/group@") && !file.contains(directory)) {
+                Files.delete(root.resolve(file.substring(1)));
+              }
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          victim.crashAtChange(change, false, 10);
+          victim.start();
+          cluster.world.runForMs(5_000);
+          operator.heal();
+
+          assertThat(victim.disk.files().keySet())
+              .filteredOn(file -> file.startsWith(KEPT))
+              .anyMatch(file -> file.contains("/" + GroupView.nameOf(0) + "/"))
+              .noneMatch(file -> file.contains(directory));
         });
   }
 

@@ -7,7 +7,12 @@ import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.io.UncheckedIOException;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -70,6 +75,70 @@ class KeptDataTest {
       assertThat(KeptData.folderFor(unsure.path()))
           .isDirectory()
           .matches(it -> Folder.holds(it, givenUp));
+    }
+  }
+
+  /** Every disk goes back, which nobody can notice, and later one of the newer disks returns. */
+  @ParameterizedTest
+  @ValueSource(strings = {"its log", "its snapshot", "its machine alone"})
+  void aDiskThatHasConfirmedOtherEntriesThanItsLeaderIsKeptAndCopiedAfresh(String witness)
+      throws IOException {
+    try (LocalGroup group = new LocalGroup(root.resolve("store"), 3)) {
+      group.start();
+      group.write(5);
+      group.assertNothingLost(group.nodes);
+      group.cutPower();
+      int shared = group.confirmed.size();
+      List<Path> older = new ArrayList<>();
+      for (Node node : group.nodes) {
+        older.add(Files.move(node.folder.backUp(), root.resolve("older" + older.size())));
+      }
+      Node returning = group.nodes.getFirst();
+      Path snapshots = returning.folder.path().resolve("snapshots");
+      boolean inSnapshot = witness.equals("its snapshot");
+      if (inSnapshot) {
+        group.tuning = settings -> settings.withSnapshotLogBytes(64 << 10);
+      }
+      group.start();
+      group.await(
+          () -> {
+            group.write(20);
+            return !inSnapshot || hasSnapshot(snapshots);
+          });
+      group.assertNothingLost(group.nodes);
+      group.cutPower();
+      Path newer = returning.folder.backUp();
+      if (witness.equals("its machine alone")) {
+        Files.delete(newer.resolve("committed"));
+      }
+      byte[] forgotten = Ledger.entry(group.confirmed.getLast(), 100);
+      group.confirmed.subList(shared, group.confirmed.size()).clear();
+
+      group.tuning = settings -> settings;
+      for (int i = 0; i < older.size(); i++) {
+        Folder folder = group.nodes.get(i).folder;
+        Path ballot = Files.copy(folder.path().resolve("ballot"), root.resolve("ballot" + i));
+        folder.restore(older.get(i));
+        Files.move(ballot, folder.path().resolve("ballot"), StandardCopyOption.REPLACE_EXISTING);
+      }
+      group.start();
+      group.write(10);
+      returning.vanish();
+      returning.folder.restore(newer);
+      returning.start();
+
+      group.assertNothingLost(group.nodes);
+      assertThat(KeptData.folders(root.resolve("store")))
+          .containsExactly(KeptData.folderFor(returning.folder.path()))
+          .allMatch(it -> Folder.holds(it, forgotten));
+    }
+  }
+
+  private static boolean hasSnapshot(Path snapshots) {
+    try {
+      return Snapshot.newestIndex(snapshots) > 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -172,6 +172,40 @@ class SegmentLogTest {
   }
 
   @Test
+  void aDamagedLastBatchIsKeptAndReportedIfTheSyncMarkIsDamagedToo() throws IOException {
+    try (SegmentLog log = open(Position.NONE)) {
+      append(log, 1, 1, 2);
+      append(log, 1, 3, 6);
+      log.markSynced();
+    }
+    flip(0, 2 * FRAME_BYTES + 40);
+    Path mark = root.resolve("log/synced");
+    byte[] bytes = Files.readAllBytes(mark);
+    bytes[3] ^= 16;
+    Files.write(mark, bytes);
+    for (int start = 0; start < 2; start++) {
+      try (SegmentLog log = open(Position.NONE)) {
+        assertThat(log.last()).isEqualTo(new Position(1, 2));
+      }
+    }
+    assertThat(losses).containsExactly(new Position(1, 3));
+    Position damaged = new Position(1, 3);
+    assertThat(Salvage.entries(damaged, Salvage.after(damaged, Folders.list(root).getFirst())))
+        .containsExactly(entry(1, 4), entry(1, 5), entry(1, 6));
+  }
+
+  @Test
+  void aSyncMarkThatAPowerCutLeftBlankDoesNotMakeATornBatchDamage() throws IOException {
+    fill(3);
+    flip(0, 2 * FRAME_BYTES + 40);
+    Files.write(root.resolve("log/synced"), new byte[20]);
+    try (SegmentLog log = open(Position.NONE)) {
+      assertThat(log.last()).isEqualTo(new Position(1, 2));
+    }
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
   void aScrubFindsAnEntryThatNothingReads() throws IOException {
     fill(25);
     try (SegmentLog log = open(Position.NONE)) {
