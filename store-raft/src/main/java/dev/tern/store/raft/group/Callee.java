@@ -20,6 +20,7 @@ import dev.tern.store.raft.group.guard.Guard;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.jraft.RaftNode;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ final class Callee {
   private final Admission admission;
   private final Elections elections;
   private final Runnable onOutdated;
+  private final Consumer<Diverged> onDiverged;
   private @Nullable Reply install;
   private volatile long nextChunkNanos;
   private long nextCommitMs = Long.MIN_VALUE;
@@ -50,7 +52,8 @@ final class Callee {
       RaftNode node,
       Admission admission,
       Elections elections,
-      Runnable onOutdated) {
+      Runnable onOutdated,
+      Consumer<Diverged> onDiverged) {
     this.wire = wire;
     this.disk = disk;
     ballot = disk.ballot;
@@ -58,6 +61,7 @@ final class Callee {
     this.admission = admission;
     this.elections = elections;
     this.onOutdated = onOutdated;
+    this.onDiverged = onDiverged;
     nextChunkNanos = wire.loop().nanos();
   }
 
@@ -75,10 +79,11 @@ final class Callee {
       }
       unclaimedBytes -= entry.getDataLen();
     }
-    long prevIndex = request.getPrevLogIndex();
-    int overlap = Math.clamp(disk.end().index() - prevIndex, 0, request.getEntriesCount());
-    long term = overlap == 0 ? request.getPrevLogTerm() : request.getEntries(overlap - 1).getTerm();
-    if (endIfGivenUp(envelope, new Position(term, prevIndex + overlap))) {
+    if (endIfGivenUp(envelope, nearest(disk.end(), request))) {
+      return;
+    }
+    Position applied = disk.everApplied();
+    if (endIfDiverged(envelope, request.getTerm(), applied, nearest(applied, request))) {
       return;
     }
     if (disk.snapshot() instanceof Snapshot snapshot
@@ -96,6 +101,32 @@ final class Callee {
       reply.send(response);
     }
     elections.heardLeader(envelope.sender(), request.getTerm());
+  }
+
+  /** Of the leader's entries that a request names, the one whose index is nearest to this one's. */
+  private static Position nearest(Position own, AppendEntriesRequest request) {
+    long prevIndex = request.getPrevLogIndex();
+    int overlap = Math.clamp(own.index() - prevIndex, 0, request.getEntriesCount());
+    long term = overlap == 0 ? request.getPrevLogTerm() : request.getEntries(overlap - 1).getTerm();
+    return new Position(term, prevIndex + overlap);
+  }
+
+  /**
+   * Ends the run if the leader's log cannot hold an entry that was applied here. Every leader has
+   * all that is committed, unless it has been deposed, or a loss was accepted, or nobody noticed
+   * one. In the last case this disk may be the only copy, so the next run keeps it whole.
+   */
+  private boolean endIfDiverged(Envelope request, long term, Position applied, Position ofLeader) {
+    if (!applied.contradicts(ofLeader)
+        || applied.equals(Position.NONE)
+        || ofLeader.term() == 0
+        || term < disk.term()
+        || Guard.predatesLoss(applied, new Position(term, 0))) {
+      return false;
+    }
+    refuse(wire, request, "this replica has applied other entries than the leader has");
+    onDiverged.accept(new Diverged(applied, ofLeader));
+    return true;
   }
 
   /**
@@ -176,8 +207,9 @@ final class Callee {
       return; // A repeat, and the install is still under way.
     }
     SnapshotMeta offered = request.getMeta();
-    if (endIfGivenUp(
-        envelope, new Position(offered.getLastIncludedTerm(), offered.getLastIncludedIndex()))) {
+    Position ofLeader = new Position(offered.getLastIncludedTerm(), offered.getLastIncludedIndex());
+    if (endIfGivenUp(envelope, ofLeader)
+        || endIfDiverged(envelope, request.getTerm(), disk.everApplied(), ofLeader)) {
       return;
     }
     install = new Reply(wire, envelope);

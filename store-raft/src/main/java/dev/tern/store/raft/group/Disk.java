@@ -26,7 +26,9 @@ final class Disk {
     /** Rebuild the machine from the snapshot and the log, if the snapshot is sound. */
     MACHINE,
     /** The group has since grown from this one member, or accepted a loss: set everything aside. */
-    OUTGROWN
+    OUTGROWN,
+    /** It has applied entries that the group lacks: keep it whole, and begin on an empty folder. */
+    DIVERGED
   }
 
   static final String LOG_FOLDER = "log";
@@ -46,12 +48,16 @@ final class Disk {
   private final Background background;
   private final Path logFolder;
   private final Path machineFolder;
+  private final Position machineAtOpening;
   private volatile @Nullable Snapshot snapshot;
 
   Disk(Wire wire, Machine.Opener opener, Doubt doubt, Consumer<IOException> onFailure)
       throws IOException {
     settings = wire.settings();
     background = wire.background();
+    if (doubt == Doubt.DIVERGED) {
+      keepWhole(settings.folder());
+    }
     Path folder = Folders.create(settings.folder());
     snapshots = folder.resolve(SNAPSHOTS);
     logFolder = folder.resolve(LOG_FOLDER);
@@ -81,6 +87,14 @@ final class Disk {
     // may lack the end of it. Nothing from that list on counts on this replica.
     if (isLeftToOne(wire.self()) && machine.appliedIndex() < log.rosterIndex()) {
       log.truncateSuffix(log.rosterIndex() - 1);
+    }
+    machineAtOpening = log.positionAt(machine.appliedIndex());
+  }
+
+  /** An earlier run may have done so already, and then failed to open the new folder. */
+  private static void keepWhole(Path folder) throws IOException {
+    if (!furthest(folder).max(new CommitMark(folder).position()).equals(Position.NONE)) {
+      KeptData.keep(folder, folder);
     }
   }
 
@@ -229,6 +243,11 @@ final class Disk {
   /** The last entry that the machine was given, singly or in a snapshot. */
   Position applied() {
     return log.applied().max(snapshotPosition());
+  }
+
+  /** The last entry that this disk shows to have been applied, in this run or an earlier one. */
+  Position everApplied() {
+    return applied().max(machineAtOpening).max(commitMark.position());
   }
 
   /** The last entry that is durable here. */

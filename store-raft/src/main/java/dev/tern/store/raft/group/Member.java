@@ -68,7 +68,12 @@ final class Member {
     elections =
         new Elections(
             wire, disk, engine, admission, patience, !verdict.leaderless(), this::mayEnter);
-    callee = new Callee(wire, disk, engine.node, admission, elections, this::outdate);
+    Consumer<Diverged> onDiverged =
+        cause -> {
+          outdated = true;
+          onFailure.accept(cause);
+        };
+    callee = new Callee(wire, disk, engine.node, admission, elections, this::outdate, onDiverged);
     leadership = new Leadership(wire, disk, engine);
     proposals = new Proposals(wire.loop(), engine.node, elections::leader);
     barriers =

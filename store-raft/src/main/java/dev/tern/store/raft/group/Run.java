@@ -73,7 +73,7 @@ final class Run {
         () -> {
           Disk disk = new Disk(wire, opener, doubt, this::fail);
           diskToClose = disk;
-          boolean mayFound = wire.settings().founding() && doubt != Disk.Doubt.OUTGROWN;
+          boolean mayFound = wire.settings().founding() && doubt.compareTo(Disk.Doubt.OUTGROWN) < 0;
           boolean empty = disk.end().max(disk.damage.lost()).equals(Position.NONE);
           EmptiedMark mark = new EmptiedMark(wire.settings().folder(), empty && !mayFound);
           onLoop(() -> ask(disk, mark, mayFound));
@@ -371,7 +371,12 @@ final class Run {
 
   /** From any thread. */
   private void fail(Exception cause) {
-    Disk.Doubt doubt = cause instanceof Corrupt ? Disk.Doubt.MACHINE : Disk.Doubt.NONE;
+    Disk.Doubt doubt =
+        switch (cause) {
+          case Corrupt _ -> Disk.Doubt.MACHINE;
+          case Diverged _ -> Disk.Doubt.DIVERGED;
+          default -> Disk.Doubt.NONE;
+        };
     onLoop(() -> owner.failed(this, cause, doubt));
   }
 

@@ -66,6 +66,7 @@ final class UnidentifiedReplicas {
       }
     }
     if (!Files.exists(partial)) {
+      takeBackDirectory(identity);
       return;
     }
     Folders.sync(kept);
@@ -77,6 +78,34 @@ final class UnidentifiedReplicas {
     // The files that are left are the damaged identity, and hints that the node will learn again.
     Folders.delete(partial);
     Folders.sync(kept);
+  }
+
+  /** Takes the directory's replica alone from among others of which no mark names the store. */
+  private void takeBackDirectory(StoreIdentity identity) throws IOException {
+    String name = GroupView.nameOf(GroupView.DIRECTORY);
+    long cluster = identity.cluster().id();
+    for (Path whole : foldersIn(kept).reversed()) {
+      Path directory = whole.resolve(name);
+      if (!Files.exists(store.resolve(name))
+          && Files.exists(directory.resolve(ReplicaMark.nameFor(cluster)))
+          && !hasOtherMark(whole, cluster)) {
+        LOG.info("Taking back the replica in {}, which belongs to this cluster", directory);
+        Files.move(directory, store.resolve(name));
+        Folders.sync(store);
+        Folders.sync(whole);
+      }
+    }
+  }
+
+  private static boolean hasOtherMark(Path whole, long id) throws IOException {
+    for (Path replica : foldersIn(whole)) {
+      for (Path file : Folders.list(replica)) {
+        if (ReplicaMark.isForeign(file.getFileName().toString(), id)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**

@@ -11,6 +11,12 @@ public record Position(long term, long index) implements Comparable<Position> {
     return compareTo(other) >= 0;
   }
 
+  /** Whether no one log can hold both entries, since terms never fall along a log. */
+  public boolean contradicts(Position other) {
+    return (index <= other.index && term > other.term)
+        || (index >= other.index && term < other.term);
+  }
+
   public Position max(Position other) {
     return reaches(other) ? this : other;
   }

@@ -63,12 +63,17 @@ final class Recovery {
 
     Position end = kept.isEmpty() ? snapshot : kept.getLast().last();
     Position seen = SyncMark.read(folder);
+    boolean markDamaged = SyncMark.isDamaged(folder);
     int firstSuspect = Math.max(to - 1, 0);
     for (int i = firstSuspect; i < all.size(); i++) {
       Segment suspect = all.get(i);
       // Even an empty segment shows that the one before it was complete.
       Position before = new Position(i < to ? 0 : end.term(), suspect.firstIndex - 1);
       seen = seen.max(before).max(suspect.last()).max(beyondDamage.get(i));
+      if (markDamaged && i == all.size() - 1 && suspect.hasRemains()) {
+        // Only the mark could have told that these are a torn write, or a recycled file's.
+        seen = seen.max(new Position(Math.max(end.term(), 1), end.index() + 1));
+      }
       if (suspect.isUnreadable()) {
         // What could not be read may be entries, and is not known to be a torn write.
         seen = seen.max(new Position(Math.max(end.term(), 1), end.index() + 1));

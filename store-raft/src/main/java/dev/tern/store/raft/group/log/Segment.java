@@ -259,6 +259,13 @@ final class Segment implements Closeable {
     return firstIndex + count;
   }
 
+  /** Whether anything but zeros follows the frames that were taken in. */
+  boolean hasRemains() throws IOException {
+    int used = usedBytes();
+    byte[] rest = read(used, Math.clamp(file.size() - used, 0, Integer.MAX_VALUE - 8)).array();
+    return !Arrays.equals(rest, new byte[rest.length]);
+  }
+
   /** Whether the disk has refused to give some block of the file. */
   boolean isUnreadable() {
     return unreadable;

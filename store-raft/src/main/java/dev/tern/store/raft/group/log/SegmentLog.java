@@ -122,10 +122,15 @@ public final class SegmentLog implements LogStorage, Closeable {
 
   /** Whether the log has this very entry, and so all that went before it in any other log. */
   public boolean holds(Position entry) {
-    Map.Entry<Long, Segment> holder = segments.floorEntry(entry.index());
-    return holder != null
-        && entry.index() < holder.getValue().nextIndex()
-        && holder.getValue().position(entry.index()).equals(entry);
+    return !entry.equals(Position.NONE) && positionAt(entry.index()).equals(entry);
+  }
+
+  /** The entry that the log has at an index, or {@code NONE}. */
+  public Position positionAt(long index) {
+    Map.Entry<Long, Segment> holder = segments.floorEntry(index);
+    return holder != null && index < holder.getValue().nextIndex()
+        ? holder.getValue().position(index)
+        : Position.NONE;
   }
 
   /** Notes on the disk how far the log is fsynced; see {@link SyncMark}. Any thread may call it. */

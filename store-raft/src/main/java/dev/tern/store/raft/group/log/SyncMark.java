@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
@@ -30,11 +31,23 @@ final class SyncMark {
     } catch (IOException missingOrUnreadable) {
       return Position.NONE;
     }
-    if (bytes.limit() != POSITION_BYTES + Integer.BYTES
-        || bytes.getInt(POSITION_BYTES) != checksum(bytes)) {
-      return Position.NONE;
+    return isSound(bytes) ? new Position(bytes.getLong(), bytes.getLong()) : Position.NONE;
+  }
+
+  /** Whether a mark was written and no longer reads. A power cut may leave one blank, no worse. */
+  static boolean isDamaged(Path folder) {
+    Path file = folder.resolve(FILE);
+    try {
+      byte[] bytes = Files.exists(file) ? UncachedFile.readAll(file) : new byte[0];
+      return !Arrays.equals(bytes, new byte[bytes.length]) && !isSound(ByteBuffer.wrap(bytes));
+    } catch (IOException unreadable) {
+      return true;
     }
-    return new Position(bytes.getLong(), bytes.getLong());
+  }
+
+  private static boolean isSound(ByteBuffer bytes) {
+    return bytes.limit() == POSITION_BYTES + Integer.BYTES
+        && bytes.getInt(POSITION_BYTES) == checksum(bytes);
   }
 
   static void write(Path folder, Position synced) throws IOException {
