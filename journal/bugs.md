@@ -207,6 +207,9 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | C1, C2 | Code that was stopped could be called again without end, and **stalled its loop each time**, on every node that took the shard. | The caller, or failing that the method, is [quarantined](quarantine.md) in the region's store. | `QuarantineTest`, `QuarantineIT` |
 | case C1 | A letter, reminder or journaled update that spun or blocked **hung every node** that its shard moved to, and again after a restart. | [A watchdog stops the run](runaway-code.md), and names the actor. | `RunawayCodeIT`, `WatchdogTest` |
 | case C3 | A `join()` in any step of a task **held its loop for ever**. | The same. | `RunawayCodeIT` |
+| reading `Callee` | A newer disk was put back after a loss that nobody had noticed. It **skipped the leader's entries**, or never caught up, and said nothing. | A replica whose leader contradicts what it has applied is [kept whole and copied afresh](replica-guard.md#a-newer-disk-after-a-loss-that-nobody-noticed). | `KeptDataTest` |
+| reading `UnidentifiedReplicas` | A disk that lost its identity took nothing back if only its directory was marked and another replica lay beside that, so an old disk and a laggard could go on without it. | It takes the directory's replica back alone. | `LostIdentityTest` |
+| reading `Recovery` | A log whose last batch and sync mark were both damaged was cut off as torn. | What follows the sound entries counts as damage if the mark is damaged, and is set aside. | `SegmentLogTest` |
 
 ## Known, and not fixed
 
@@ -216,12 +219,9 @@ These were found by reading.
 
 - **One old disk, one damaged disk and a lagging third** can still lose what was confirmed after the damaged disk's last sound batch was written, which includes that batch.
   If no batch of its log is left, that is about its last second, or more if its [commit mark](replica-guard.md#an-old-disk-beside-a-damaged-one) is damaged too.
-  If the newer disk is put back after such a loss, `Callee` joins the leader's entries onto its snapshot without seeing that they differ, so that replica may stop or diverge.
-- A disk that loses its identity while its only marked replica is the directory's, and another folder lies beside that (a first replica of shards that has yet to catch up), takes nothing back.
-  For the directory it then counts as empty, so an old disk and a laggard could go on without what it keeps.
-- A first attempt at a task, with no idempotency key, that a paused host holds across a region's whole loss and restore is not known for a repeat.
-- While two builds run, an old client or task that reads a record and passes it on zeroes a component that only the new build has.
-- A restore that is cut short, and repeated with a backup of another cluster alone, is not refused.
+  If the newer disk is put back after such a loss, it is [kept aside](replica-guard.md#a-newer-disk-after-a-loss-that-nobody-noticed) once its terms contradict the leader's.
+  They do not if the group has used the same term again, which takes the loss of every ballot that knew it, so that replica may diverge. And if the leader's log begins after the disk's last
+  applied entry, a snapshot replaces the disk's contents without a word.
 - The sequencer [remembers a key that an heir and a namesake share](receipts.md#a-key-that-two-regions-hold) for 20 minutes. If one of them applies it, and the other has accepted it too and stays
   cut off or down for longer, it is applied twice. A region whose shard clock stood still for that long could likewise call it lost.
 - An heir's host that hears nothing of a leave until the name has joined again does not mark its keys as shared, so a key that is sent to both regions could be applied twice.
@@ -243,7 +243,5 @@ These were found by reading.
   unless an operator follows it. A node's hint that two members came back empty also names the command when no copy is left.
 - **An accepted loss can give up more than it must** (store seed 8071913, on 7a708b64). If the emptied members hear from a node that the group has just left,
   while the survivor is silent, they go on from that node's shorter log. The survivor's replica is then set aside and kept, but the group does not use it.
-- If the only damage to a log is in its last batch, and its sync mark is damaged too, the batch is taken for a torn write and cut off, not set aside. That matters only if no other member has it.
 - One unanswered append can stall a follower's feed for 15 s while its heartbeats succeed.
-- An old build that meets a record with a component which it lacks logs a warning for each update that it refuses.
 - A slow leak into a static field of an actor's code [ends a node](heap.md#what-is-left) each time that it has filled a heap, and no log names the actor.

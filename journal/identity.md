@@ -25,6 +25,7 @@ otherwise a lone node that is started with `--init` would serve an empty store b
 At first the replicas stayed there, and an old disk and a laggard went on without entries that only they held. Now the disk takes them back just before it takes the identity
 that its neighbours name, if a replica's folder is marked with that store's id. They then face the guard like any other disk, old or damaged. The move is the first one reversed,
 so a crash in it ends with everything set aside again. The replicas of another store stay aside, and so do those of a disk on which none had ever caught up, since none has a mark.
+The directory's mark names only the cluster, so if no other replica has a mark, the directory's is taken back alone.
 
 **Founding** is one durable write, on the region's first founder, at an operator's command. Every founder and seed must just have shown a
 blank disk. The record has a random id, the fixed settings, and the ids of the founders' disks. The others learn of it by asking.

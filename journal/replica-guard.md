@@ -111,6 +111,15 @@ The mark never asks for an operator needlessly: a committed entry that no member
 The guard hears the newer of the file and the batches that damage has set aside. What remains is the entries that the disk had not yet applied when it wrote its last sound batch.
 If no batch is left, it is about a second's worth, or more if the file is damaged too. We did not measure what the 16 bytes cost.
 
+### A newer disk after a loss that nobody noticed
+
+If a group has gone on from old disks, and a newer one is put back, that one has applied entries at indexes where the leader has others. So `Callee` compares each append and each offered
+snapshot with the last entry that the disk shows to be applied, in its snapshot, its commit mark or its machine. Terms never fall along a log, so two positions are enough to
+show a contradiction. A deposed leader proves nothing, and is not compared.
+
+The replica's whole folder then moves to `GROUP.kept/` in one rename, and the replica begins empty. We did not use `damaged/`, because that is deleted once the replica has caught up, and is salvaged from until then.
+One false alarm is possible, and costs a copy: a crash after the machine has saved an entry, and before the log has dropped the one that it replaces.
+
 ### Two disks from before a third member
 
 A group grows by one member at a time, so for a moment it has two. Two copies from that moment agree with each other and name nobody else. So restarted
