@@ -29,11 +29,16 @@ final class QuarantineIT {
       assertThat(rogues.http().call("Rogue/k/act", "nothing").detail()).contains("quarantined");
 
       quarantine(cluster, "release", "all");
-      assertThat(quarantine(cluster, "list")).contains("nothing is quarantined");
-      assertThat(served(rogues).length()).isEqualTo(3);
+      assertThat(rogues.http().call("Rogue/k/act", "nothing").length()).isEqualTo(3);
+      // A node reuses its last survey of the cluster for a moment.
+      Patience.until(
+          "the list",
+          () -> quarantine(cluster, "list"),
+          it -> it.contains("nothing is quarantined"));
 
       offendUntilBanned(rogues);
       Files.writeString(rogues.app().resolve("mended.txt"), "another build");
+      cluster.local().replaceApps(List.of(rogues.app()));
       restart(cluster.local());
       assertThat(served(rogues).length()).isEqualTo(4);
       rogues.assertNoNodeDied();
