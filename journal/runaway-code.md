@@ -40,6 +40,9 @@ The cheapest workload costs [11 µs of CPU a call](peak.md), so 3% is 330 ns. Ma
 run, or a few if its actor is loaded or saved. A tight loop also pays about 0.2 ns a turn by the best iterations, and 0.6 by the means. So an
 update that does little but loop over thousands of numbers can pay more than 3%. We did not measure a whole cluster with and without the guard.
 
+Those figures are from before each loop also [watched the heap](heap.md). With that, at a load of about 30, the woven row is 19, 100 and 2,002 ns against
+11, 19 and 285 with no guard. A run still pays about 10 ns, but a tight loop now pays 1.3 to 1.7 ns a turn, so an update passes 3% at about 200 turns.
+
 **Handing each run to a worker** adds half a call's cost or more. **Abandoning the loop's thread** costs a good call no less than weaving does, as far as
 these figures can tell, and we built no more of it than the marks. The thread owns the loop's sockets and shards, so each stop would be a failover. An
 abandoned thread that spins also keeps a core until the process ends, so a player could use up a node by repeating the call.
