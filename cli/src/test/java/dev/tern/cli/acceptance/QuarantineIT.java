@@ -38,7 +38,7 @@ final class QuarantineIT {
 
       offendUntilBanned(rogues);
       Files.writeString(rogues.app().resolve("mended.txt"), "another build");
-      cluster.local().replaceApps(List.of(rogues.app()));
+      cluster.local().rollout().stage(List.of(rogues.app()));
       restart(cluster.local());
       assertThat(served(rogues).length()).isEqualTo(4);
       rogues.assertNoNodeDied();
