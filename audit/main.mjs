@@ -4,7 +4,7 @@ import net from 'node:net';
 import os from 'node:os';
 import { parseArgs } from 'node:util';
 import { judge } from './check/verdict.mjs';
-import { buildApp } from './faults/app.mjs';
+import { buildApp, buildTraps } from './faults/app.mjs';
 import { LocalCluster } from './faults/local-cluster.mjs';
 import { Postgres } from './faults/postgres.mjs';
 import { SCENARIOS } from './faults/scenarios.mjs';
@@ -99,7 +99,7 @@ async function deposeHosts(folder, cluster) {
 }
 
 async function runScenario(name, folder) {
-  const { regions: count, nodes = 3, joins, secure, postgres, loses, prepare, play, afterwards, ...settings } = SCENARIOS[name];
+  const { regions: count, nodes = 3, joins, secure, postgres, loses, traps, heapMib, prepare, play, afterwards, ...settings } = SCENARIOS[name];
   const basePort = Number(options['base-port'] ?? (await freeBasePort()));
   const cluster = new LocalCluster(`${folder}/cluster`);
   if (postgres) cluster.postgres = new Postgres(basePort + 100);
@@ -107,9 +107,10 @@ async function runScenario(name, folder) {
   const survive = (work) => work.catch((error) => cluster.mishaps.push(error.message.trim()));
   process.on('exit', destroy);
   console.log(`${name}:`);
-  const size = ['--loops', 1, '--heap-mib', name === 'quick' ? 384 : 1024];
+  const size = ['--loops', 1, '--heap-mib', heapMib ?? (name === 'quick' ? 384 : 1024)];
   const shape = ['--regions', count, '--nodes', nodes, '--base-port', basePort, ...size];
   if (settings.tradesPerS) shape.push('--app', await buildApp(cluster, 'first'));
+  if (traps) shape.push(...(await buildTraps(cluster)));
   await cluster.tern('up', ...shape, '--fault-shim', ...(secure ? ['--secure'] : []), ...(postgres ? ['--postgres', cluster.postgres.url] : []));
   const secrets = secure && (await cluster.secrets());
   useSecrets(secrets);

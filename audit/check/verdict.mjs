@@ -2,6 +2,7 @@
 import fs from 'node:fs';
 import { isCall } from '../record/client.mjs';
 import { readJson, readRecords, writeJson } from '../record/run.mjs';
+import { checkBadCode } from './bad-code.mjs';
 import { checkGold } from './gold.mjs';
 import { byActor, groupBy } from './history.mjs';
 import { checkOperator } from './operator.mjs';
@@ -30,6 +31,7 @@ export function checkSafety(records, timeline) {
   checkGold(game, timeline.run, report, (first, last) => timeline.wrongClocks(first, last));
   checkTrades(game.filter(({ type }) => type === 'Purse'), report);
   checkOperator(records.filter(({ op }) => op === 'observe'), calls, report);
+  checkBadCode(records.filter(({ op }) => op === 'bad-code'), calls, report);
   const isKeptOut = ({ status }) => ['refused', 'unsent', 'broken', 'in_doubt'].includes(status);
   records.filter((r) => r.op === 'haunt' && !isKeptOut(r)).forEach((call) => report('unknown-region-refused', call));
   for (const restore of records.filter(({ op }) => op === 'restore')) {
@@ -53,6 +55,8 @@ function describeCoverage(records) {
     'updates over sockets': (r) => r.socket !== undefined && r.op === 'write' && r.id,
     'calls to unknown regions refused': (r) => r.op === 'haunt' && r.status === 'refused' && r,
     'things shown to an operator': (r) => r.op === 'observe' && r,
+    'calls of faulty code rejected': (r) => r.op === 'bad-code' && r.status === 'rejected' && r.id,
+    'nodes lost to faulty code': (r) => r.kind === 'node-lost' && r,
     'undone updates repeated': (r) => r.undone && r.id && r.restored + r.id,
     'values pushed': (r) => r.op === 'push' && r,
     'writes after the load': (r) => r.witness && r.op === 'write' && r.status === 'confirmed' && !r.readBack && r,

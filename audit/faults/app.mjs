@@ -28,3 +28,15 @@ export async function buildApp(cluster, build) {
   fs.writeFileSync(`${project}/src/main/java/audit/Purse.java`, BUILDS[build](fs.readFileSync(PURSE, 'utf8')));
   return project;
 }
+
+/** Adds the faulty actors, and lets every player call them. Returns the options for `tern up`. */
+export async function buildTraps(cluster) {
+  const project = await buildApp(cluster, 'first');
+  for (const file of ['Trap.java', 'MultiTrap.java', 'Bugs.java']) {
+    fs.copyFileSync(new URL(file, PURSE), `${project}/src/main/java/audit/${file}`);
+  }
+  const sample = fs.readFileSync(`${project}/src/main/resources/dev/tern/lanternfall/rules.toml`, 'utf8');
+  const open = ['Trap', 'MultiTrap'].map((actor) => `\n[[security.rules]]\nactor = "${actor}"\nkey = "*"\nmethods = ["*"]\n`);
+  fs.writeFileSync(`${project}/rules.toml`, sample + open.join(''));
+  return ['--app', project, '--rules', `${project}/rules.toml`];
+}

@@ -1,4 +1,5 @@
 // What is done to the cluster while it is under load. Every scenario ends with a cut of all power.
+import { BAD_CODE } from './bad-code.mjs';
 import * as disk from './disk.mjs';
 import { RARE_SCENARIOS } from './rare-scenarios.mjs';
 import {
@@ -204,4 +205,5 @@ export const SCENARIOS = {
     ),
   },
   ...RARE_SCENARIOS,
+  'bad-code': BAD_CODE,
 };
