@@ -33,11 +33,15 @@ async function withNeighbour(c, bad) {
   await players.insist(honest(type, shared));
   const startMs = c.nowMs();
   const verdict = players.insist(bad);
-  await seconds(method === 'remind' ? 0.3 : 0.1);
-  const { status } = await players.insist(honest(type, shared));
-  players.note('neighbour', { type, key, method, how, status, tookMs: c.nowMs() - startMs });
+  // A letter or a reminder runs later than its call, so the neighbour keeps calling, and its longest wait counts.
+  let [status, tookMs] = ['confirmed', 0];
+  for (let sinceMs = startMs; status === 'confirmed' && sinceMs < startMs + 800; sinceMs = c.nowMs()) {
+    await seconds(0.1);
+    ({ status } = await players.insist(honest(type, shared)));
+    tookMs = Math.max(tookMs, c.nowMs() - sinceMs);
+  }
+  players.note('neighbour', { type, key, method, how, status, tookMs });
   await verdict;
-  await seconds(0.3);
   await countNodes(c, how);
 }
 
