@@ -4,6 +4,7 @@ import fs from 'node:fs';
 import { isDecided, Players } from '../record/players.mjs';
 import { readRecords } from '../record/run.mjs';
 import { isAlive } from './local-cluster.mjs';
+import { run } from './operator.mjs';
 import { crash, cut, pause, seconds, silent } from './steps.mjs';
 
 const HOWS = ['spin', 'sleep', 'join', 'throw', 'huge-array', 'fill-heap'];
@@ -17,7 +18,7 @@ let serial = 0;
 const senderOf = (how) => PLAYERS[HOWS.indexOf(how) % 3];
 const call = (player, type, key, method, how, more) => ({ player, type, key, method, how, id: `c${serial++}`, ...more });
 const honest = (type, key, more) => call('honest', type, key, 'act', 'nothing', more);
-const output = (c, ...words) => c.tern(...words).catch((error) => error).then(({ stdout, stderr }) => `${stdout}${stderr}`);
+const output = (c, ...words) => run([...words, '--dir', c.folder], 60, Infinity).then((shown) => shown.output);
 
 /** Notes the nodes that have died by themselves, and starts them again. */
 async function countNodes(c, how) {

@@ -7,9 +7,9 @@ import { seconds } from './steps.mjs';
 
 const EXIT_WITHIN_S = 40;
 
-const run = (words, limitS = 600) => new Promise((resolve) => {
+export const run = (words, limitS = 600, keptChars = 3000) => new Promise((resolve) => {
   execFile(TERN, words, { timeout: limitS * 1000, killSignal: 'SIGKILL' }, (error, out, err) =>
-    resolve({ exited: !error?.killed, exitCode: error ? error.code : 0, output: (out + err).slice(-3000) }));
+    resolve({ exited: !error?.killed, exitCode: error ? error.code : 0, output: (out + err).slice(-keptChars) }));
 });
 
 export async function until(limitS, holds) {
