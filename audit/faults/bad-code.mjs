@@ -9,7 +9,7 @@ import { crash, cut, pause, seconds, silent } from './steps.mjs';
 
 const HOWS = ['spin', 'sleep', 'join', 'throw', 'huge-array', 'fill-heap'];
 const PLACES = [['Trap', 'act'], ['Trap', 'look'], ['Trap', 'work'], ['Trap', 'post'], ['Trap', 'remind'], ['MultiTrap', 'act']];
-const PLAYERS = ['ann', 'ben', 'cat', 'mallory', 'honest'];
+const PLAYERS = ['ann', 'ben', 'cat', 'dan', 'mallory', 'honest'];
 const REGIONS = ['virginia', 'oregon'];
 let players;
 let serial = 0;
@@ -28,21 +28,21 @@ async function countNodes(c, how) {
 }
 
 /** No actor is surer to share a loop with the bad run than its own, so that is the neighbour which is called. */
-async function withNeighbour(c, bad) {
-  const { type, key, method, how } = bad;
+async function withNeighbour(c, ...bad) {
+  const [{ type, key, method, how }] = bad;
   const shared = method === 'post' ? `${key}-receiver` : key;
   await players.insist(honest(type, shared));
   const startMs = c.nowMs();
-  const verdict = players.insist(bad);
+  const verdicts = Promise.all(bad.map((one) => players.insist(one)));
   // A letter or a reminder runs later than its call, so the neighbour keeps calling, and its longest wait counts.
   let [status, tookMs] = ['confirmed', 0];
-  for (let sinceMs = startMs; status === 'confirmed' && sinceMs < startMs + 800; sinceMs = c.nowMs()) {
+  for (let sinceMs = startMs; status === 'confirmed' && sinceMs < startMs + 800 * Math.min(bad.length, 5); sinceMs = c.nowMs()) {
     await seconds(0.1);
     ({ status } = await players.insist(honest(type, shared)));
     tookMs = Math.max(tookMs, c.nowMs() - sinceMs);
   }
   players.note('neighbour', { type, key, method, how, status, tookMs });
-  await verdict;
+  await verdicts;
   await countNodes(c, how);
 }
 
@@ -56,6 +56,22 @@ async function everyBugInEveryPlace(c) {
     const logged = new RegExp(`\\b${method} of '.*\\n(.*\\n){1,3}\\s+at .*audit\\.Bugs`).test(logs);
     players.note('shown', { method, logged, status });
   }
+}
+
+/** One player sends many at once; and one bug in a reminder falls due on many actors together. */
+async function bursts(c) {
+  const many = (count, make) => Array.from({ length: count }, (_, i) => make(i));
+  await withNeighbour(c, ...many(12, () => call('dan', 'Trap', 'burst', 'act', 'spin')));
+  await withNeighbour(c, ...many(12, () => call('dan', 'MultiTrap', 'burst', 'act', 'spin', { query: '?wait=tentative' })));
+  await withNeighbour(c, ...many(30, (i) => call('dan', 'Trap', `alarm${i}`, 'remind', 'spin')));
+}
+
+/** Of six bad letters, some are likely to be running on the node as it dies. */
+async function killDuringBadLetters(c) {
+  await Promise.all(HOWS.map((how) => players.insist(call(senderOf(how), 'Trap', `killed-${how}`, 'post', how))));
+  await seconds(0.2);
+  await crash(c, 'virginia-3', 1);
+  await countNodes(c, 'letters in a failover');
 }
 
 /** Updates that go wrong only together are journaled on both sides of a cut, and each side loses a node. */
@@ -107,8 +123,11 @@ async function repeatOffender(c) {
 
 /** What a run has put in a static field is not freed by stopping it. The reminder would follow its shard. */
 async function leakingReminder(c) {
-  await players.insist(call('ann', 'Trap', 'leaker', 'remind', 'leak'));
-  for (let looks = 0; looks < 5; looks++) await seconds(2).then(() => countNodes(c, 'leak'));
+  for (let leaks = 0; leaks < 5; leaks++) {
+    await players.insist(call('ann', 'Trap', 'leaker', 'remind', 'leak'));
+    await seconds(3);
+    await countNodes(c, 'leak');
+  }
 }
 
 export const BAD_CODE = {
@@ -125,7 +144,7 @@ export const BAD_CODE = {
     players = new Players(c, Object.fromEntries(await Promise.all(PLAYERS.map(token))));
   },
   play: async (c) => {
-    for (const step of [everyBugInEveryPlace, repeatOffender, pausesDuringSoundRuns, journalsMeet, leakingReminder]) {
+    for (const step of [everyBugInEveryPlace, bursts, repeatOffender, killDuringBadLetters, pausesDuringSoundRuns, journalsMeet, leakingReminder]) {
       await step(c);
       await seconds(2);
     }
