@@ -20,6 +20,9 @@ final class StopDealer implements StoppableType.Judge {
   /** Codecs that are stopped again and again are not taken for chance, and rightly so. */
   private static final long CODEC_GAP_MS = 1500;
 
+  private static final Class<?> COPY_RUNS = coreClass("dev.tern.core.copy.TentativeView");
+  private static final Class<?> UNDO_RUNS = coreClass("dev.tern.core.state.RedoLog");
+
   private final World world;
   private final SplittableRandom random;
 
@@ -66,14 +69,27 @@ final class StopDealer implements StoppableType.Judge {
     return stopsCodec("stop of a save");
   }
 
-  /** Whether this is a run at a copy, or one that an undo repeats. */
+  /** Whether the run under way is one at a copy. */
+  static boolean atACopy() {
+    return calledFrom(COPY_RUNS);
+  }
+
   private static boolean decidesNothing() {
-    return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames
-                    .map(StackWalker.StackFrame::getClassName)
-                    .anyMatch(it -> it.endsWith(".TentativeView") || it.endsWith(".RedoLog")));
+    return atACopy() || calledFrom(UNDO_RUNS);
+  }
+
+  private static boolean calledFrom(Class<?> caller) {
+    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .walk(frames -> frames.anyMatch(it -> it.getDeclaringClass() == caller));
+  }
+
+  /** The classes are not public. Looking them up makes a rename fail every seed. */
+  private static Class<?> coreClass(String name) {
+    try {
+      return Class.forName(name);
+    } catch (ClassNotFoundException e) {
+      throw new IllegalStateException(name + " is gone; give StopDealer its new name", e);
+    }
   }
 
   private boolean stopsCodec(String what) {
