@@ -8,10 +8,12 @@ import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.core.shard.Stats;
+import dev.tern.core.state.ActorFailures;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import java.util.ArrayList;
@@ -62,6 +64,8 @@ final class UnreadableStateTest {
     "MULTI, sulk, too gloomy"
   })
   void theUpdateIsRejectedAndTheActorOutlivesARestart(Instances kind, String method, String why) {
+    Throwable cause = method.equals("put") ? new Malformed(why) : new AssertionError();
+    String reference = new ActorFailures(() -> 0).report("Bag", method, "", cause, false);
     deploy(kind);
     assertThat(together(scenario.inWest, "put", "put", "put"))
         .hasOnlyElementsOfType(Answer.Confirmed.class);
@@ -69,7 +73,7 @@ final class UnreadableStateTest {
     assertThat(together(scenario.inWest, method).getFirst())
         .isInstanceOfSatisfying(
             Answer.Rejected.class,
-            it -> assertThat(it.reason()).contains("read back", "bug-").doesNotContain(why));
+            it -> assertThat(it.reason()).contains("read back", reference).doesNotContain(why));
     deploy(kind);
     assertThat(coins()).isEqualTo(3);
   }
