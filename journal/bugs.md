@@ -210,6 +210,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `Callee` | A newer disk was put back after a loss that nobody had noticed. It **skipped the leader's entries**, or never caught up, and said nothing. | A replica whose leader contradicts what it has applied is [kept whole and copied afresh](replica-guard.md#a-newer-disk-after-a-loss-that-nobody-noticed). | `KeptDataTest` |
 | reading `UnidentifiedReplicas` | A disk that lost its identity took nothing back if only its directory was marked and another replica lay beside that, so an old disk and a laggard could go on without it. | It takes the directory's replica back alone. | `LostIdentityTest` |
 | reading `Recovery` | A log whose last batch and sync mark were both damaged was cut off as torn. | What follows the sound entries counts as damage if the mark is damaged, and is set aside. | `SegmentLogTest` |
+| a review of stopped runs | After two stops in rebases, a tentative view **dropped an update that it had shown**, and which the sequencer then confirmed. | The old view serves on until the prefix covers that update. | `StoppedRunTest` |
 
 ## Known, and not fixed
 

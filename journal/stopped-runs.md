@@ -20,7 +20,7 @@ Nobody has to remember to undo, because there is no way to get bytes out of it.
 | An owner's update, hook, query, letter, reminder or timer (`Passes`) | The state is dropped. Those before it in the turn run again from the saved state, it is rejected without running, and the rest are refused. The rejection is committed like any other outcome. A watch ends with its query's rejection. |
 | A sequencer's update, on the loop or in a stint (`Suspects`) | All unsaved verdicts are taken back, and their batches return to the inboxes. The verdict is noted by region and position. After 50 ms the ordering starts again, and saves what precedes the batch first, so that a stream of poison cannot keep anything from being saved. |
 | A copy's first run of an update (`TentativeView`) | The update is accepted with an objection and goes to the sequencer. The view goes back to its checkpoint and redo log. The copy does not run the update again. |
-| A rebase, or a journal that is read back | The new view is given up and the old one serves on. With no old one, tentative calls are refused meanwhile. An update that is stopped twice counts as one that fails on this view. |
+| A rebase, or a journal that is read back | The new view is given up and the old one serves on. With no old one, tentative calls are refused meanwhile. After two stops of one update, the old view stays until the sequencer has decided that update. Only a copy with no old view leaves it out. |
 | An undo | Nobody is blamed. An owner runs the updates again and saves after each, which needs no undo. A sequencer tries once more before it does that. |
 | Decoding | Nobody is blamed and the stored bytes stay. Calls are refused, and accepted updates wait. |
 | Saving | As for an undo. An update is rejected only if saving was stopped before and is stopped again for that update alone. |
@@ -48,4 +48,6 @@ We did not teach the check an excuse. The dealer now spares that one run, so the
 ## What it does not do
 
 - The calls that a task had asked for in the step that was stopped are still made, as they are when a task throws.
-- An innocent update that is stopped in its first run at a copy, or in two rebases, is missing from that copy's tentative view until it is confirmed.
+- An innocent update that is stopped in its first run at a copy, or twice as its journal is read back, is missing from that copy's tentative view until it is confirmed.
+  In the first case its caller was given an objection. In the second it may have been given a result. To refuse instead would let one poisoned update close the actor for as long as its region is cut off.
+- The journal does not record stops. A copy that is loaded meets each poisoned update in it twice more, and refuses tentative calls until then.

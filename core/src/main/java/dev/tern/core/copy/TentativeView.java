@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * while the view on the older prefix goes on serving. What has been spilled is read back for it, a
  * page at a time.
  *
- * <p>A stop decides nothing here. An update that is stopped as it is accepted, or twice in rebases,
- * counts as one that fails on this view, and is not run here again.
+ * <p>A stop decides nothing here. An update that is stopped as it is accepted counts as one that
+ * fails on this view, and is not run here again. If one is stopped twice in rebases, the old view
+ * serves on until the prefix covers it. Only with no old view is it left out.
  */
 final class TentativeView {
   private static final int SHORT_QUEUE = 128;
@@ -68,6 +69,9 @@ final class TentativeView {
 
   /** How many rebases in a row were stopped. After one, only the background makes another. */
   private int stoppedRebases;
+
+  /** The position of an update that the view holds and no rebase could finish, or 0. */
+  private long unfinishable;
 
   /** {@code prefix} gives a new running instance of the confirmed state each time. */
   TentativeView(Shard shard, Activation activation, Journal journal, Supplier<LiveState> prefix) {
@@ -142,7 +146,8 @@ final class TentativeView {
     if (outdated
         && (view != null || stoppedRebases > 0)
         && shadow == null
-        && nowMs >= restUntilMs) {
+        && nowMs >= restUntilMs
+        && (view == null || journal.contains(unfinishable))) {
       outdated = false;
       Shadow started = new Shadow();
       shadow = started;
@@ -233,6 +238,7 @@ final class TentativeView {
       if (state.stop() instanceof Stop stop && stop.during() == Stop.During.METHOD) {
         if (stops.merge(position, 1, Integer::sum) == MOST_STOPS) {
           quarantine.stopped(Callers.TENTATIVE_VIEW, activation.id(), update.method());
+          unfinishable = view == null ? 0 : position;
         }
       }
     }
@@ -285,6 +291,7 @@ final class TentativeView {
         return false;
       }
       stoppedRebases = 0;
+      unfinishable = 0;
       view = state;
       baseVersion = version;
       behindSinceMs = shadowBehindSinceMs;

@@ -124,7 +124,7 @@ final class QuarantineTest {
     world.runForMs(30_000);
 
     assertThat(answers.stream().filter(Answer.Rejected.class::isInstance)).hasSize(200);
-    assertThat(stops()).as("eight at the sequencer, and three twice in rebases").isEqualTo(14);
+    assertThat(stops()).as("eight at the sequencer, and one twice in rebases").isEqualTo(10);
     assertThat(call(abroad, enter(false))).isInstanceOf(Answer.Confirmed.class);
   }
 

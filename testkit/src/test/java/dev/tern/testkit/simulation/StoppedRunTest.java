@@ -40,6 +40,8 @@ final class StoppedRunTest implements StoppableType.Judge {
   /** Counts down the runs of methods, to one that is stopped by chance. */
   private int runsToChance;
 
+  private boolean stopsAtCopies;
+
   @BeforeEach
   void deploy() {
     Services services = Services.NONE.with(Greeter.class, new Greeter());
@@ -107,6 +109,31 @@ final class StoppedRunTest implements StoppableType.Judge {
 
     assertThat(tentativeLog()).containsExactly(0L, 2L);
     assertThat(stoppedAtMs).hasSize(3);
+  }
+
+  @Test
+  void aViewKeepsAnUpdateThatNoRebaseCanFinish() {
+    inWest(MultiProbeRef.Requests.append("m", 0, 0));
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.look("m"));
+    scenario.world.runForMs(1000);
+    scenario.call(scenario.inWest, MultiProbeRef.Requests.append("m", 1, 0));
+    scenario.world.runForMs(20);
+    List<Answer> answers = scenario.call(scenario.inEast, MultiProbeRef.Requests.append("m", 2, 0));
+    scenario.world.runForMs(10);
+    assertThat(answers).singleElement().isInstanceOf(Answer.Tentative.class);
+    stopsAtCopies = true;
+    for (int ms = 0; ms < 1000 && stoppedAtMs.isEmpty(); ms++) {
+      scenario.call(scenario.inEast, MultiProbeRef.Requests.look("m").withView(View.TENTATIVE));
+      scenario.world.runForMs(1);
+    }
+    scenario.partition();
+    scenario.world.runForMs(10_000);
+
+    assertThat(stoppedAtMs).hasSize(2);
+    assertThat(tentativeLog()).containsExactly(0L, 2L);
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+    assertThat(tentativeLog()).containsExactly(0L, 1L, 2L);
   }
 
   @Test
@@ -193,7 +220,8 @@ final class StoppedRunTest implements StoppableType.Judge {
 
   @Override
   public boolean stopsMethod(String name, Input arguments) {
-    return noted(--runsToChance == 0 || poisoned.contains(name));
+    boolean atCopy = stopsAtCopies && name.equals("append") && StopDealer.atACopy();
+    return noted(--runsToChance == 0 || poisoned.contains(name) || atCopy);
   }
 
   @Override
