@@ -64,10 +64,6 @@ final class RunningTasks {
       earlier.join(attempt);
       return;
     }
-    if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
-      attempt.answer(banned);
-      return;
-    }
     TaskStorage records = storage.get();
     // A first attempt that was held up does not know of its retry, which may have run and been
     // undone. A caller that is merely late to hear of the restore will try again.

@@ -3,6 +3,7 @@ package dev.tern.core.host;
 import static dev.tern.core.host.TaskDoubts.CUT_SHORT;
 import static dev.tern.core.host.TaskDoubts.DIVERGED;
 import static dev.tern.core.host.TaskDoubts.INTERRUPTED;
+import static dev.tern.core.host.TaskDoubts.QUARANTINED;
 import static dev.tern.core.host.TaskDoubts.STRANDED;
 
 import dev.tern.api.InDoubt;
@@ -138,6 +139,11 @@ final class Task {
   }
 
   private void run() {
+    if (shard.site().quarantine().objection(first) instanceof Answer banned) {
+      // Only the log can tell that nothing of the task has happened.
+      end(Attempt::answer, log.earlier().isEmpty() ? banned : QUARANTINED);
+      return;
+    }
     CompletableFuture<byte[]> running;
     try {
       running = type.start(method(), new Input(first.call().arguments()), code);

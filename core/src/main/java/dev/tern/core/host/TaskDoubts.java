@@ -7,6 +7,9 @@ final class TaskDoubts {
   static final Answer INTERRUPTED =
       new Answer.InDoubt(
           "an actor or service that the task called did not answer; retry with the same id");
+  static final Answer QUARANTINED =
+      new Answer.InDoubt(
+          "the task has begun, and is now quarantined; retry with the same id once it is released");
   static final Answer CUT_SHORT =
       new Answer.InDoubt("the task could not go on at this host; retry with the same id");
   static final Answer.InDoubt DIVERGED =

@@ -166,6 +166,23 @@ final class QuarantineTest {
   }
 
   @Test
+  void aRepeatOfWhatWasConfirmedBeforeTheBanGetsItsOutcome() {
+    List<Request> paid =
+        List.of(
+            move("t", false).withIdempotencyKey("update"),
+            TableRef.Requests.play("t", false).withIdempotencyKey("task"));
+    paid.forEach(it -> assertThat(call(rogue, it)).isInstanceOf(Answer.Confirmed.class));
+    IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
+    IntStream.range(0, 3).forEach(_ -> call(rogue, TableRef.Requests.play("t", true)));
+
+    assertQuarantined(call(rogue, move("t", false)));
+    assertQuarantined(call(rogue, TableRef.Requests.play("t", true)));
+    paid.forEach(it -> assertThat(call(rogue, it)).isInstanceOf(Answer.Confirmed.class));
+    assertThat(stops()).isEqualTo(6);
+    assertThat(moves("t")).isEqualTo(2);
+  }
+
+  @Test
   void aBanOutlivesEveryNodeUntilItIsReleasedAndSoDoesItsRelease() {
     IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
     restartAll();

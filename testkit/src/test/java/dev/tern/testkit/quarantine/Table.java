@@ -3,8 +3,11 @@ package dev.tern.testkit.quarantine;
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
+import dev.tern.api.Task;
+import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
+import java.util.concurrent.CompletableFuture;
 
 /** Counts the moves that are not foul. */
 @Actor(Instances.SINGLE)
@@ -20,6 +23,12 @@ public class Table {
   @Update
   public void relay(UpdateContext context, String key, boolean foul) {
     context.send(TableRef.to(key).move(foul));
+  }
+
+  @Task
+  public static CompletableFuture<Void> play(TaskContext context, boolean foul) {
+    Fouls.stopIf(foul);
+    return TableRef.of(context, context.key()).move(false);
   }
 
   @Query
