@@ -100,6 +100,12 @@ public final class Affairs {
     agenda.write(out);
   }
 
+  /** Sets the room for callers' updates. Dead letters take first from that of other letters. */
+  public void limitEffects(LiveState live) {
+    live.keepEffects(Math.min(ROOM_BYTES + dead.weightBytes(), LETTERS_ROOM_BYTES) - weightBytes());
+    live.setFailedSends(dead.byMethod());
+  }
+
   public long weightBytes() {
     return mailbag.weightBytes() + dead.weightBytes() + agenda.weightBytes() + timers.weightBytes();
   }

@@ -10,17 +10,19 @@ import dev.tern.core.effects.DeadLetterOrder.Report;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Effect.Send;
+import dev.tern.core.state.FailedSends;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One actor's {@link DeadLetter}s. They are in its header, so each is saved in the batch that takes
- * it off its channel, and goes wherever the actor goes. They take up the room of undelivered
- * letters, so a full list holds its sender back, and loses nothing.
+ * it off its channel, and goes wherever the actor goes. They take up the room of further letters of
+ * their method, so a full list holds its sender back, and loses nothing.
  */
 final class DeadLetters {
   private static final Logger LOG = LoggerFactory.getLogger(DeadLetters.class);
@@ -36,6 +38,9 @@ final class DeadLetters {
   private final List<Asked> orders = new ArrayList<>(0);
   private long weightBytes;
 
+  /** Null if it must be worked out again. */
+  private @Nullable FailedSends byMethod;
+
   DeadLetters(Post post, ActorId id) {
     this.post = post;
     this.id = id;
@@ -49,6 +54,16 @@ final class DeadLetters {
     return weightBytes;
   }
 
+  FailedSends byMethod() {
+    if (letters.isEmpty()) {
+      return FailedSends.NONE;
+    }
+    if (byMethod == null) {
+      byMethod = FailedSends.of(letters.stream().map(DeadLetter::letter));
+    }
+    return byMethod;
+  }
+
   /** The header must be saved in the same turn. */
   void add(DeadLetter dead) {
     if (letters.isEmpty()) {
@@ -60,6 +75,7 @@ final class DeadLetters {
     }
     post.shard().site().stats().add(Stats.Event.LETTER_DEAD);
     letters.add(dead);
+    byMethod = null;
     weightBytes += dead.letter().weightBytes();
     index(letters.size());
   }
@@ -119,6 +135,7 @@ final class DeadLetters {
       return new Report(matched.size(), matched.subList(0, shown));
     }
     letters.removeIf(order::covers);
+    byMethod = null;
     index(letters.size());
     for (DeadLetter dead : matched) {
       weightBytes -= dead.letter().weightBytes();

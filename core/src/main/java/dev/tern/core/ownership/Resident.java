@@ -201,7 +201,11 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
           new LiveState(
               type, id, savedState(), version, shard.site().scratch(), shard.site().failures());
     }
-    live.keepEffects(Affairs.ROOM_BYTES - (affairs == null ? 0 : affairs.weightBytes()));
+    if (affairs == null) {
+      live.keepEffects(Affairs.ROOM_BYTES);
+    } else {
+      affairs.limitEffects(live);
+    }
     return live;
   }
 

@@ -99,6 +99,7 @@ public final class LiveState {
 
   private long effectBytes;
   private long effectRoomBytes = DISCARDED;
+  private FailedSends failedSends = FailedSends.NONE;
 
   /** Whether an undo ran an update again to another effect than it had been answered with. */
   private boolean diverged;
@@ -156,6 +157,10 @@ public final class LiveState {
    */
   public void keepEffects(long roomBytes) {
     effectRoomBytes = roomBytes;
+  }
+
+  public void setFailedSends(FailedSends failed) {
+    failedSends = failed;
   }
 
   /** Whether the answer just given is the actor's own decision, as its deletion was too. */
@@ -354,7 +359,8 @@ public final class LiveState {
     if (effectRoomBytes == DISCARDED) {
       return true;
     }
-    if (context.effectBytes() > Math.max(0, effectRoomBytes - effectBytes)) {
+    long roomBytes = effectRoomBytes - effectBytes - failedSends.bytesLike(asked);
+    if (context.effectBytes() > Math.max(0, roomBytes)) {
       return false;
     }
     effectBytes += context.effectBytes();

@@ -119,6 +119,25 @@ final class DeadLetterTest {
   }
 
   @Test
+  void aFullListHoldsBackOnlyLettersOfTheMethodThatFilledIt() {
+    for (int bytes = 1 << 18; bytes > 0; bytes /= 2) {
+      Request nowhere = MailerRef.Requests.send(ana, "~57~nobody", "take", bytes);
+      for (int i = 0; i < 4; i++) {
+        scenario.settled(scenario.inWest, nowhere);
+      }
+    }
+    assertThat(scenario.settled(scenario.inWest, MailerRef.Requests.send(ana, bo, "take", 0)))
+        .isInstanceOf(Answer.Refused.class);
+
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      scenario.inWest.caller().call(MailerRef.Requests.sendMend(ana, bo), answers::add);
+    }
+    scenario.world.runForMs(3000);
+    assertThat(answers).hasSize(100).hasOnlyElementsOfType(Answer.Confirmed.class);
+  }
+
+  @Test
   void aClientOfASecuredClusterCannotGiveOrders() {
     confirm(MailerRef.Requests.send(ana, bo, "throw", 0));
     var drop = new DeadLetterOrder(Action.DROP, 0, Long.MAX_VALUE);

@@ -25,6 +25,11 @@ public class Mailer {
   }
 
   @Update
+  public void sendMend(UpdateContext context, String to) {
+    context.send(MailerRef.to(to).mend());
+  }
+
+  @Update
   public void remind(UpdateContext context, String how) {
     context.remind(how, Duration.ofMillis(100), MailerRef.self().take(how, new byte[0]));
   }
