@@ -177,6 +177,15 @@ public final class SimNode {
     return process.alive() ? loops.stream().mapToLong(it -> it.host().deadLetters()).sum() : 0;
   }
 
+  /** The actors that hold them, each as {@code Type/key}. */
+  public List<String> deadLetterSenders() {
+    return loops.stream()
+        .filter(_ -> process.alive())
+        .flatMap(it -> it.host().deadLetterSenders("", Integer.MAX_VALUE).stream())
+        .map(it -> it.getKey())
+        .toList();
+  }
+
   /** What each of its loops has sent since last asked. */
   public List<Internet.Traffic> takeTraffic() {
     return loops.stream().map(it -> it.network().takeTraffic()).toList();

@@ -115,10 +115,10 @@ public final class Market {
     }
     awaitAll(List.of(ArchiveRef.Requests.mend(Archive.KEY)));
     world.runForMs(QUIET_MS);
-    awaitAll(traders.stream().map(key -> order(Action.RETRY, key)).toList());
+    orderListed(Action.RETRY);
     world.runForMs(RETRY_MS);
     // Only letters to nowhere are left, which carry no gold.
-    awaitAll(traders.stream().map(key -> order(Action.DROP, key)).toList());
+    orderListed(Action.DROP);
     Map<String, Answer> answers = new LinkedHashMap<>();
     traders.forEach(key -> insist(books(key), answers));
     mayflies.forEach(key -> insist(MayflyRef.Requests.books(key), answers));
@@ -245,6 +245,18 @@ public final class Market {
   private static Request order(Action action, String key) {
     return new DeadLetterOrder(action, 0, Long.MAX_VALUE)
         .toRequest(isMulti(key) ? MultiTraderType.INSTANCE : SingleTraderType.INSTANCE, key);
+  }
+
+  /** An order wakes its trader, so only those that Tern lists as having dead letters get one. */
+  private void orderListed(Action action) {
+    awaitAll(
+        cluster.nodes().stream()
+            .flatMap(node -> node.deadLetterSenders().stream())
+            .map(sender -> sender.substring(sender.indexOf('/') + 1))
+            .filter(traders::contains)
+            .distinct()
+            .map(key -> order(action, key))
+            .toList());
   }
 
   private void awaitAll(List<Request> requests) {
