@@ -1,8 +1,8 @@
 package dev.tern.core.quarantine;
 
 import dev.tern.api.Identity;
+import dev.tern.core.CallId;
 import dev.tern.core.access.Role;
-import java.util.Arrays;
 
 /** The names under which runs are held against whoever asked for them. Operators read them. */
 public final class Callers {
@@ -38,7 +38,7 @@ public final class Callers {
 
   /** All who watch one question share its runs, so a ban takes in only those who ask the same. */
   public static String ofWatch(byte[] arguments) {
-    return "watch " + Integer.toHexString(Arrays.hashCode(arguments));
+    return "watch " + Long.toHexString(CallId.digestOf(arguments).client());
   }
 
   public static String ofClient(long client) {
