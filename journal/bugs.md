@@ -207,6 +207,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | C1, C2 | Code that was stopped could be called again without end, and **stalled its loop each time**, on every node that took the shard. | The caller, or failing that the method, is [quarantined](quarantine.md) in the region's store. | `QuarantineTest`, `QuarantineIT` |
 | reading `RunningTasks` | A repeat of a task that had been confirmed, or was half done, was told that it **was not run** once its caller was quarantined. | The ban is tested after the task's log is read. | `QuarantineTest` |
 | reading `Callers` | A watch was known by the hash code of its arguments, so poison made to match it got **an honest question banned** for all its watchers. | It is known by a digest. | `CallersTest` |
+| reading `Market.audit` | Its order to retry dead letters woke every trader, so a sender that Tern had forgotten passed: `letter-mark-left-at-handover` failed 0 seeds of 400. | Only listed senders get the order. It now fails 14. | that planted bug |
 | reading `Affairs` | A player who named receivers in no region filled a hub with dead letters, and **all its sending updates were refused** until an operator came. | Dead letters take the room of their own method first. That method is still closed. | `DeadLetterTest` |
 | case C1 | A letter, reminder or journaled update that spun or blocked **hung every node** that its shard moved to, and again after a restart. | [A watchdog stops the run](runaway-code.md), and names the actor. | `RunawayCodeIT`, `WatchdogTest` |
 | case C3 | A `join()` in any step of a task **held its loop for ever**. | The same. | `RunawayCodeIT` |
