@@ -12,6 +12,7 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
@@ -33,6 +34,12 @@ final class CheckWeaver implements CodeTransform {
   private static final ClassDesc FUTURE = ClassDesc.of(CompletableFuture.class.getName());
 
   private final Set<Label> passed = new HashSet<>();
+
+  /**
+   * The labels since the last instruction that may allocate. A loop to one cannot fill the heap.
+   */
+  private final Set<Label> sinceAllocation = new HashSet<>();
+
   private final Set<Label> handlers = new HashSet<>();
 
   /** Throws {@link IllegalArgumentException} if the class cannot be woven. */
@@ -50,9 +57,13 @@ final class CheckWeaver implements CodeTransform {
 
   @Override
   public void accept(CodeBuilder code, CodeElement element) {
+    if (element instanceof Instruction it && mayAllocate(it)) {
+      sinceAllocation.clear();
+    }
     switch (element) {
       case LabelTarget target -> {
         passed.add(target.label());
+        sinceAllocation.add(target.label());
         code.with(element);
         if (handlers.contains(target.label())) {
           code.dup().invokestatic(CHECKS, "caught", MethodTypeDesc.of(CD_void, CD_Throwable));
@@ -65,6 +76,8 @@ final class CheckWeaver implements CodeTransform {
       case NewPrimitiveArrayInstruction array ->
           checkArray(code, bytesOf(array.typeKind())).with(element);
       case NewReferenceArrayInstruction _ -> checkArray(code, Integer.BYTES).with(element);
+      case BranchInstruction jump when sinceAllocation.contains(jump.target()) ->
+          poll(code).with(element);
       case BranchInstruction jump when passed.contains(jump.target()) ->
           code.invokestatic(CHECKS, "pollInLoop", MTD_void).with(element);
       case InvokeInstruction call when isJoin(call) ->
@@ -88,6 +101,19 @@ final class CheckWeaver implements CodeTransform {
       case BOOLEAN, BYTE -> 1;
       case CHAR, SHORT -> 2;
       default -> Integer.BYTES * element.slotSize();
+    };
+  }
+
+  private static boolean mayAllocate(Instruction instruction) {
+    return switch (instruction.opcode().kind()) {
+      case INVOKE,
+          INVOKE_DYNAMIC,
+          NEW_OBJECT,
+          NEW_PRIMITIVE_ARRAY,
+          NEW_REF_ARRAY,
+          NEW_MULTI_ARRAY ->
+          true;
+      default -> false;
     };
   }
 
