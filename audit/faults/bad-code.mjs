@@ -151,7 +151,8 @@ export const BAD_CODE = {
   },
   afterwards: async (c, folder) => {
     const calls = (await readRecords(folder)).filter(({ op, kind }) => op === 'bad-code' && kind === 'call');
-    const actors = new Map(calls.map(({ type, key }) => [`${type}/${key}`, { type, key }]));
+    const receivers = calls.filter(({ method }) => method === 'post').map(({ type, key }) => ({ type, key: `${key}-receiver` }));
+    const actors = new Map([...calls, ...receivers].map(({ type, key }) => [`${type}/${key}`, { type, key }]));
     await Promise.all([...actors.values()].map(({ type, key }) =>
       players.insist({ player: 'honest', type, key, method: 'entries', query: type === 'MultiTrap' ? '?view=latest' : '' })));
     players.note('dead-letters', { output: await output(c, 'letters', 'list') });
