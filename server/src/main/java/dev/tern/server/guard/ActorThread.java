@@ -114,7 +114,8 @@ final class ActorThread {
 
   /**
    * Stops this thread's run for the error that it met. If the heap was full through no fault of the
-   * run, the node ends instead, since a stop would have an innocent update rejected for good.
+   * run, the node ends instead, since a stop would have an innocent update rejected for good. A
+   * process that may not be ended stops the run all the same: other hosts will not meet the error.
    */
   void ranOut(VirtualMachineError error) {
     if (run() <= IDLE) {
@@ -123,11 +124,10 @@ final class ActorThread {
     try {
       if (error instanceof OutOfMemoryError && HeapRoom.isFull() && !memory.exceeded(run())) {
         OutOfMemoryExit.exit(error);
-      } else {
-        RunStopped reason = new RunStopped(RunStopped.Kind.MEMORY);
-        reason.setStackTrace(error.getStackTrace());
-        stop(run(), reason);
       }
+      RunStopped reason = new RunStopped(RunStopped.Kind.MEMORY);
+      reason.setStackTrace(error.getStackTrace());
+      stop(run(), reason);
     } catch (OutOfMemoryError _) {
       OutOfMemoryExit.exit(error);
     }
