@@ -149,12 +149,20 @@ final class ForcedStop extends Thread {
       if (type.startsWith("dev.tern.core.")
           || type.startsWith("ch.qos.logback.")
           || type.equals(ActorThread.class.getName())
-          || stack[i].getMethodName().equals("loadClass")) {
+          || stack[i].getMethodName().equals("loadClass")
+          || initializesSharedClass(stack[i])) {
         return false;
       }
     }
     // The JVM reports only the top of a very deep stack.
     return true;
+  }
+
+  /** A class of the JDK whose initializer throws is of no use to anybody until a restart. */
+  private static boolean initializesSharedClass(StackTraceElement frame) {
+    return frame.getMethodName().equals("<clinit>")
+        && frame.getModuleName() instanceof String module
+        && (module.startsWith("java.") || module.startsWith("jdk."));
   }
 
   private boolean inSocket(StackTraceElement top) {
