@@ -39,6 +39,7 @@ After these changes, 35 calls on three clusters (25 greedy, and 10 that made 320
 - **A slow leak is not attributed.** The JVM tells who allocates, but not who keeps. A leak into a static field ends a node, whose
   last words advise a heap dump. The next owner starts with an empty field, and lasts as long again if the calls go on.
 - A huge array that the JDK asks for, as `String.repeat` does, still costs those collections.
-- A loop that stays inside the JDK is stopped by force, which races with the loop. If it loses, the node ends.
+- A loop that stays inside the JDK is stopped by force, which races with the loop. If it loses, the node ends, as a rule before it has had
+  the method quarantined, so the next owner runs the same race.
 - An honest run that makes garbage of half the free heap, just while another thread fills the heap, is stopped with it.
 - Work under `TaskContext.blocking` has no budget.

@@ -17,7 +17,7 @@ task did the same (C3). Java no longer has `Thread.stop`, an interrupt ends neit
    `CompletableFuture.join` with a wait that an interrupt ends. The first check throws `RunStopped`. Checks then pass for up to 30 ms, so that
    `finally` blocks can release what they hold. After that every check throws, which carries the stop out of any loop that catches it.
 5. A run that has not ended after 60 ms is in the JDK or in a library. **`ForcedStop`** suspends the thread through the JVM's tool interface,
-   sees that it is not within Tern's core, the logger or a class loader, and throws the stop into it. On Linux a signal wakes it from a socket.
+   sees that it is not within Tern's core, the logger, a class loader or an initializer of the JDK, and throws the stop into it. On Linux a signal wakes it from a socket.
    This ends a regular expression, an endless stream, an uninterruptible lock and a socket's read.
 6. However the code ends, the run ends in `RunStopped`, and the interrupt is cleared. The thread is the loop's own, so nothing is left behind that could commit.
 
@@ -42,6 +42,7 @@ update that does little but loop over thousands of numbers can pay more than 3%.
 
 Those figures are from before each loop also [watched the heap](heap.md). With that, at a load of about 30, the woven row is 19, 100 and 2,002 ns against
 11, 19 and 285 with no guard. A run still pays about 10 ns, but a tight loop now pays 1.3 to 1.7 ns a turn, so an update passes 3% at about 200 turns.
+So a loop that has no call and no `new` in it, and thus cannot fill the heap, now gets only the first check again. Other loops still pay for both.
 
 **Handing each run to a worker** adds half a call's cost or more. **Abandoning the loop's thread** costs a good call no less than weaving does, as far as
 these figures can tell, and we built no more of it than the marks. The thread owns the loop's sockets and shards, so each stop would be a failover. An
