@@ -57,6 +57,22 @@ mvn -q -Dquick -pl server -am test-compile dependency:build-classpath -Dmdep.out
 java -cp "server/target/test-classes:server/target/classes:$(cat server/target/classpath)" org.openjdk.jmh.Main GuardBenchmark
 ```
 
+## Bursts
+
+Stops first ran back to back, 400 ms each. The audit had one player set a spinning reminder on 30 actors: a neighbour waited 4,446 ms, and calls of
+the usual load went unanswered. Twelve spins of one multi-instance actor cost 3,796 ms, and the coordinator dropped the host.
+
+Each thread now has `RunLimits`. For two seconds after a stop, the same method has an eighth of its limit, and after a second stop a fortieth, but at least 10 ms.
+Other methods keep their limit until two have been stopped. It is then halved for each further one, down to an eighth. We did not try giving the loop a turn after each stop:
+that needs a change at every place that runs code, and the loop would still spend nearly all its time on poison.
+
+A short limit could reject honest runs, so it is hedged:
+
+- Spinning shortens only the limit of runs that mostly compute, and blocking that of runs that mostly wait.
+- One tick is charged at most half of a short limit, so a pause that shows up as CPU time convicts nobody.
+- The limit stays at twice the longest run of the method that the thread has finished in the last ten seconds.
+- Later stops do not prolong the two seconds. Loading, saving and static initializers keep their limits.
+
 ## Which classes are woven
 
 All that is in `host.apps` is woven. A node that is a process of its own also weaves each entry of its class path that has actors or interceptors, or
@@ -71,6 +87,8 @@ shares its class path with its program, so those classes are not loaded again, a
 
 ## What is left
 
-- Stops add up. Several in a row on one loop cost it its shards for a moment, and its other actors wait 400 ms for each until the quarantine acts.
+- A burst can still cost a loop its shards for a moment. Code that only force ends takes 60 ms more for each stop, and two methods take a full limit each.
+- In a burst, an honest run that takes over 10 ms, and is much slower than its method's recent runs, is stopped and counts towards a ban.
+  A player who can make a method slow without being stopped can keep its limit long.
 - A run that takes 300 ms each time is never stopped.
 - A static initializer that is stopped leaves its class unusable until the node restarts, which is why it gets four times the limit.

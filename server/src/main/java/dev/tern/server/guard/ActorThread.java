@@ -91,8 +91,8 @@ final class ActorThread {
     return run.get();
   }
 
-  long limitMs() {
-    return code.limitMs();
+  RunLimits.Target target() {
+    return new RunLimits.Target(code, methodId);
   }
 
   /** What has stopped the run that is under way, if anything has. */

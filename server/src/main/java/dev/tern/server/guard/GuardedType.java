@@ -36,7 +36,7 @@ public final class GuardedType<A> implements ActorType<A> {
     creation = new ActorCode(type.name() + "'s @OnCreate", null, limitMs);
     deletion = new ActorCode(type.name() + "'s @OnDelete", null, limitMs);
     construction = new ActorCode(type.name() + "'s constructor", null, limitMs);
-    coding = new ActorCode("Loading or saving a " + type.name(), null, CODEC_SLACK * limitMs);
+    coding = new ActorCode("Loading or saving a " + type.name(), null, CODEC_SLACK * limitMs, true);
   }
 
   /** The same actors and interceptors, none of which may hold a thread for longer than this. */

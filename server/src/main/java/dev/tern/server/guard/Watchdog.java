@@ -45,7 +45,12 @@ public final class Watchdog {
   }
 
   private final ActorThread watched;
+  private final RunLimits limits = new RunLimits();
   private long run;
+
+  /** What the run is of, from when it is first judged until it is stopped. */
+  private RunLimits.@Nullable Target judged;
+
   private long cpuNanos;
   private long spunNanos;
   private long blockedNanos;
@@ -88,6 +93,7 @@ public final class Watchdog {
   }
 
   private void tick() {
+    limits.advance(TICK_NANOS / MS);
     long now = watched.run();
     if (!watched.thread.isAlive()) {
       ALL.remove(this);
@@ -96,8 +102,13 @@ public final class Watchdog {
     } else if (now > 0 && watched.memory.exceeded(now)) {
       stopForMemory(now);
     } else if (now != run) {
+      if (judged != null) {
+        // The watchdog misses up to a tick at each end of a run.
+        limits.finished(judged, (spunNanos + blockedNanos + 2 * TICK_NANOS) / MS);
+        judged = null;
+      }
       run = now;
-      cpuNanos = -1;
+      cpuNanos = limits.inBurst() ? watched.cpuNanos() : -1;
       spunNanos = 0;
       blockedNanos = 0;
     } else if (now > 0) {
@@ -121,25 +132,39 @@ public final class Watchdog {
     if (has(stack, "loadClass")) {
       return;
     }
-    spunNanos += usedNanos;
+    RunLimits.Target target = watched.target();
+    if (watched.run() != run) {
+      return;
+    }
+    judged = target;
+    long fullMs = target.code().limitMs();
+    long spinMs = limits.limitMs(target, RunStopped.Kind.SPINNING);
+    // One tick, which may hold a pause, must not use up a short limit.
+    spunNanos += spinMs < fullMs ? Math.min(usedNanos, spinMs * MS / 2) : usedNanos;
     if (watched.thread.getState() != Thread.State.RUNNABLE || waitsForInput(stack)) {
       blockedNanos += Math.max(0, TICK_NANOS - usedNanos);
     }
-    long limitMs = watched.limitMs() * (has(stack, "<clinit>") ? INITIALIZER_SLACK : 1);
+    RunStopped.Kind kind =
+        spunNanos > blockedNanos ? RunStopped.Kind.SPINNING : RunStopped.Kind.BLOCKED;
+    long limitMs =
+        has(stack, "<clinit>") ? INITIALIZER_SLACK * fullMs : limits.limitMs(target, kind);
     if (spunNanos + blockedNanos < limitMs * MS) {
       return;
     }
-    RunStopped reason =
-        new RunStopped(
-            spunNanos > blockedNanos ? RunStopped.Kind.SPINNING : RunStopped.Kind.BLOCKED);
+    RunStopped reason = new RunStopped(kind);
     reason.setStackTrace(stack);
     if (watched.stop(run, reason) instanceof String name) {
+      limits.stopped(target, kind);
+      judged = null;
       LOG.error(
           "{} is stopped, having computed for {} ms and waited for {} ms. Mend it, move the work"
-              + " to TaskContext.blocking, or raise host.run_limit_ms.",
+              + " to TaskContext.blocking, or raise host.run_limit_ms.{}",
           name,
           spunNanos / MS,
           blockedNanos / MS,
+          limitMs < fullMs
+              ? " Its limit was cut to " + limitMs + " ms by the stops before it."
+              : "",
           reason);
     }
   }
@@ -149,6 +174,7 @@ public final class Watchdog {
   private void pursue(RunStopped reason) {
     ticksSinceStop = reason == stop ? ticksSinceStop + 1 : 1;
     stop = reason;
+    judged = null;
     if (ticksSinceStop >= TICKS_TO_CLEAN_UP) {
       watched.insist();
     }
