@@ -25,7 +25,9 @@ The answer is `FORBIDDEN` and not a refusal, because callers retry refusals, and
 
 ## What the seeds found
 
-At first every stop in a copy's rebase counted as an offence. In seeds that stop runs by chance, a tentative view then lacked honest updates. Now only an update that is stopped in two rebases counts.
+At first every stop in a copy's rebase counted as an offence. In seeds that stop runs by chance, a tentative view then lacked honest updates. Then only an update that was stopped in two rebases counted,
+but the ban that three of those earned still kept innocent updates of the method out of the view, against promise 3. Now no stop in a rebase is an offence, and no ban reaches a view.
+A copy [keeps its old view](stopped-runs.md) instead, which also bounds the stops.
 That also showed that a ban which stops at copies had earned could make a sequencer reject accepted updates. So a ban on players does not reach a backlog.
 
 ## What is left

@@ -51,3 +51,4 @@ We did not teach the check an excuse. The dealer now spares that one run, so the
 - An innocent update that is stopped in its first run at a copy, or twice as its journal is read back, is missing from that copy's tentative view until it is confirmed.
   In the first case its caller was given an objection. In the second it may have been given a result. To refuse instead would let one poisoned update close the actor for as long as its region is cut off.
 - The journal does not record stops. A copy that is loaded meets each poisoned update in it twice more, and refuses tentative calls until then.
+  From the third such update on, the rests between those stops grow to 1.6 s, to spare the loop. So a journal with hundreds of them closes the tentative view for minutes, or until the sequencer has decided them.

@@ -3,8 +3,6 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.port.Loop;
-import dev.tern.core.quarantine.Callers;
-import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.sequencer.Batch;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
@@ -69,6 +67,9 @@ final class TentativeView {
 
   /** How many rebases in a row were stopped. After one, only the background makes another. */
   private int stoppedRebases;
+
+  /** How many updates were given up with no old view. Many make the rests between stops longer. */
+  private int leftOut;
 
   /** The position of an update that the view holds and no rebase could finish, or 0. */
   private long unfinishable;
@@ -135,6 +136,7 @@ final class TentativeView {
       view = null;
       shadow = null;
       stops.clear();
+      leftOut = 0;
       stoppedRebases = 0;
     } else if (!stops.isEmpty()) {
       stops.keySet().removeIf(position -> position <= journal.resolved());
@@ -219,25 +221,19 @@ final class TentativeView {
     }
     shard.site().stats().add(Stats.Event.REBASE_STOPPED);
     stoppedRebases = stop.during() == Stop.During.METHOD ? 1 : stoppedRebases + 1;
-    restUntilMs =
-        shard.site().loop().millis() + ((long) LEAST_REST_MS << Math.min(stoppedRebases, 10));
+    int doublings = Math.min(stoppedRebases + Math.clamp(leftOut - 2, 0, 4), 10);
+    restUntilMs = shard.site().loop().millis() + ((long) LEAST_REST_MS << doublings);
     abandon();
     return false;
   }
 
   private void applyTo(LiveState state, Update update, Batch batch, int index) {
     long position = batch.first() + index;
-    Quarantine quarantine = shard.site().quarantine();
-    if (quarantine.objection(
-            Callers.TENTATIVE_VIEW, activation.id(), update.method(), update.wallMs())
-        != null) {
-      return;
-    }
     if (state.stop() == null && (stops.isEmpty() || stops.getOrDefault(position, 0) < MOST_STOPS)) {
       state.apply(update, batch, index);
       if (state.stop() instanceof Stop stop && stop.during() == Stop.During.METHOD) {
         if (stops.merge(position, 1, Integer::sum) == MOST_STOPS) {
-          quarantine.stopped(Callers.TENTATIVE_VIEW, activation.id(), update.method());
+          leftOut += view == null ? 1 : 0;
           unfinishable = view == null ? 0 : position;
         }
       }
@@ -291,6 +287,7 @@ final class TentativeView {
         return false;
       }
       stoppedRebases = 0;
+      leftOut = 0;
       unfinishable = 0;
       view = state;
       baseVersion = version;

@@ -18,9 +18,6 @@ public final class Callers {
   /** An accepted update at its sequencer, which does not know who sent it. */
   public static final String JOURNAL = "the journal";
 
-  /** An accepted update that a copy runs again for its tentative view. */
-  public static final String TENTATIVE_VIEW = "the tentative view";
-
   private static final String PLAYERS = "any player";
   private static final String LETTERS = "any letter";
   private static final String PLAYER = "player ";
@@ -55,9 +52,5 @@ public final class Callers {
       return PLAYERS;
     }
     return caller.startsWith(ACTOR) ? LETTERS : caller;
-  }
-
-  static boolean isBacklog(String caller) {
-    return caller.equals(JOURNAL) || caller.equals(TENTATIVE_VIEW);
   }
 }

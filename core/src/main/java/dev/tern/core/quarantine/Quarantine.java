@@ -102,7 +102,7 @@ public final class Quarantine {
     if (bans == null) {
       return null;
     }
-    boolean backlog = Callers.isBacklog(caller);
+    boolean backlog = caller.equals(Callers.JOURNAL);
     for (String who : List.of(caller, Callers.groupOf(caller), Callers.ANYONE)) {
       for (String key : new String[] {actor.key(), null}) {
         Ban ban = bans.get(new Ban(build, who, actor.type(), method, key, 0));

@@ -39,7 +39,7 @@ final class Recorder {
   record Issued(Subject subject, long tag, String region, String token) {}
 
   private final World world;
-  private final boolean stopsDealt;
+  private final EarnedBans bans;
   private final Map<Subject, List<Operation>> operations = new LinkedHashMap<>();
   private final IdentityHashMap<Request, Operation> byRequest = new IdentityHashMap<>();
 
@@ -50,9 +50,8 @@ final class Recorder {
   private final ClientStreams streams = new ClientStreams();
   private final List<Issued> receipts = new ArrayList<>();
 
-  /** {@code stopsDealt} says whether runs are stopped, so that a call may be quarantined. */
-  Recorder(World world, boolean stopsDealt) {
-    this.stopsDealt = stopsDealt;
+  Recorder(World world, EarnedBans bans) {
+    this.bans = bans;
     this.world = world;
   }
 
@@ -165,7 +164,16 @@ final class Recorder {
       operation.markNamed();
     }
     byRequest.put(request, operation);
-    streams.call(client, operation, request, answer -> hear(operation, answer, sight(answer)));
+    bans.called(client, subject, request);
+    streams.call(
+        client,
+        operation,
+        request,
+        answer ->
+            hear(
+                operation,
+                asRefusalIfQuarantined(client, subject, request, answer),
+                sight(answer)));
     return operation;
   }
 
@@ -179,18 +187,17 @@ final class Recorder {
   /**
    * A quarantined call is held to what a refusal promises: it was not applied, and never will be.
    */
-  private Answer asRefusalIfQuarantined(Answer answer) {
-    if (stopsDealt
-        && answer instanceof Answer.Invalid it
-        && it.reason().contains("is quarantined")) {
+  private Answer asRefusalIfQuarantined(
+      SimClient client, Subject subject, Request request, Answer answer) {
+    if (answer instanceof Answer.Invalid it && it.reason().contains("is quarantined")) {
+      bans.check(client, subject, request);
       world.count("call quarantined");
       return new Answer.Refused(Answer.Cause.OVERLOADED, it.reason());
     }
     return answer;
   }
 
-  private void hear(Operation operation, Answer given, @Nullable Sight sight) {
-    Answer answer = asRefusalIfQuarantined(given);
+  private void hear(Operation operation, Answer answer, @Nullable Sight sight) {
     operation.heard().add(new Heard(world.nanos(), answer, sight));
     world.count("answer: " + answer.getClass().getSimpleName());
     world.trace(() -> "HEARD " + operation);

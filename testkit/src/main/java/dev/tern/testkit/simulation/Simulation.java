@@ -93,7 +93,7 @@ public final class Simulation {
       // One subject for all, because the clients repeat each other's keys and ask after receipts.
       cluster.secure(List.of(), Pass.until(Long.MAX_VALUE, Identity.of("game", "service")));
     }
-    this.recorder = new Recorder(world, hasStops(seed));
+    this.recorder = new Recorder(world, new EarnedBans(stops.stoppedRuns()));
     cluster.internet().onCall(recorder::sent);
     this.workload = new Workload(world, recorder, shape.magnitude());
     this.audience = new Audience(world, recorder, workload::clients);

@@ -5,7 +5,9 @@ import dev.tern.api.spi.Input;
 import dev.tern.core.Catalog;
 import dev.tern.testkit.world.World;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 
@@ -15,6 +17,8 @@ import java.util.SplittableRandom;
  * decoding or a save. So the invariants need no excuse: no innocent update may be rejected.
  */
 final class StopDealer implements StoppableType.Judge {
+  record StoppedRun(String method, ByteBuffer arguments) {}
+
   private static final double CHANCE = 0.03;
 
   /** Codecs that are stopped again and again are not taken for chance, and rightly so. */
@@ -29,6 +33,7 @@ final class StopDealer implements StoppableType.Judge {
   /** The arguments of the appends that were stopped. */
   private final Set<ByteBuffer> stopped = new HashSet<>();
 
+  private final List<StoppedRun> stoppedRuns = new ArrayList<>();
   private long untilMs;
   private long nextCodecMs;
 
@@ -49,6 +54,18 @@ final class StopDealer implements StoppableType.Judge {
   @Override
   public boolean stopsMethod(String name, Input arguments) {
     ByteBuffer key = ByteBuffer.wrap(arguments.readRaw(arguments.remaining()));
+    boolean stops = stops(name, key);
+    if (stops) {
+      stoppedRuns.add(new StoppedRun(name, key));
+    }
+    return stops;
+  }
+
+  List<StoppedRun> stoppedRuns() {
+    return stoppedRuns;
+  }
+
+  private boolean stops(String name, ByteBuffer key) {
     if (name.equals("appendAndThrow") && key.hashCode() % 3 == 0) {
       return dealt("stop of a poisoned update");
     }

@@ -19,8 +19,10 @@ import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -41,6 +43,9 @@ final class StoppedRunTest implements StoppableType.Judge {
   private int runsToChance;
 
   private boolean stopsAtCopies;
+
+  /** The arguments of runs that are always stopped, and which the quarantine may count. */
+  private final Set<ByteBuffer> offending = new HashSet<>();
 
   @BeforeEach
   void deploy() {
@@ -137,6 +142,24 @@ final class StoppedRunTest implements StoppableType.Judge {
   }
 
   @Test
+  void aViewKeepsTheInnocentUpdatesOfAMethodThatIsOftenStopped() {
+    inWest(MultiProbeRef.Requests.append("m", 0, 0));
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.look("m"));
+    scenario.world.runForMs(10_000);
+    scenario.partition();
+    for (long tag = 1; tag <= 7; tag++) {
+      scenario.call(scenario.inEast, MultiProbeRef.Requests.append("m", tag, 0));
+      scenario.world.runForMs(1000);
+    }
+    for (long tag = 2; tag <= 6; tag++) {
+      offending.add(ByteBuffer.wrap(MultiProbeRef.Requests.append("m", tag, 0).arguments()));
+    }
+    restartAll();
+
+    assertThat(tentativeLog()).containsExactly(0L, 1L, 7L);
+  }
+
+  @Test
   void anUndoThatIsStoppedDropsNoUpdateFromAView() {
     inWest(MultiProbeRef.Requests.append("m", 0, 0));
     scenario.settled(scenario.inEast, MultiProbeRef.Requests.look("m"));
@@ -220,6 +243,9 @@ final class StoppedRunTest implements StoppableType.Judge {
 
   @Override
   public boolean stopsMethod(String name, Input arguments) {
+    if (offending.contains(ByteBuffer.wrap(arguments.readRaw(arguments.remaining())))) {
+      return true;
+    }
     boolean atCopy = stopsAtCopies && name.equals("append") && StopDealer.atACopy();
     return noted(--runsToChance == 0 || poisoned.contains(name) || atCopy);
   }
