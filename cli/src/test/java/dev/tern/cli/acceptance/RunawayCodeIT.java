@@ -104,6 +104,10 @@ class RunawayCodeIT {
         "one verdict of each kind",
         () -> regions.stream().map(http -> http.receipt(receipts.get(http)).status()).toList(),
         verdicts -> verdicts.containsAll(List.of(Status.CONFIRMED, Status.REJECTED)));
+    assertThat(regions.stream().map(http -> http.receipt(receipts.get(http))))
+        .filteredOn(it -> it.is(Status.REJECTED))
+        .singleElement()
+        .satisfies(it -> assertThat(it.detail()).contains("blocked its thread"));
     for (HttpEntrance http : regions) {
       Patience.until(
           "the update that was confirmed",
