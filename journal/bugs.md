@@ -211,6 +211,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `Affairs` | A player who named receivers in no region filled a hub with dead letters, and **all its sending updates were refused** until an operator came. | Dead letters take the room of their own method first. That method is still closed. | `DeadLetterTest` |
 | case C1 | A letter, reminder or journaled update that spun or blocked **hung every node** that its shard moved to, and again after a restart. | [A watchdog stops the run](runaway-code.md), and names the actor. | `RunawayCodeIT`, `WatchdogTest` |
 | case C3 | A `join()` in any step of a task **held its loop for ever**. | The same. | `RunawayCodeIT` |
+| C1, by audit | A burst of runaway runs took 400 ms each, **stalled a loop for over 4 s**, and left calls unanswered. | After a stop, [its like is stopped far sooner](runaway-code.md#bursts). | `StopBurstIT`, `RunLimitsTest` |
 | reading `Callee` | A newer disk was put back after a loss that nobody had noticed. It **skipped the leader's entries**, or never caught up, and said nothing. | A replica whose leader contradicts what it has applied is [kept whole and copied afresh](replica-guard.md#a-newer-disk-after-a-loss-that-nobody-noticed). | `KeptDataTest` |
 | reading `UnidentifiedReplicas` | A disk that lost its identity took nothing back if only its directory was marked and another replica lay beside that, so an old disk and a laggard could go on without it. | It takes the directory's replica back alone. | `LostIdentityTest` |
 | reading `Recovery` | A log whose last batch and sync mark were both damaged was cut off as torn. | What follows the sound entries counts as damage if the mark is damaged, and is set aside. | `SegmentLogTest` |
