@@ -204,6 +204,8 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `LiveState`, for stopped runs | A stop would have been taken for an exception: a sequencer would reject innocent updates after a stopped decoding, and a copy would run a poisoned update in every rebase. | A stop [spoils the running state](stopped-runs.md), and only the owner or the sequencer rejects. | `StoppedRunTest` |
 | C5, in review | **A stranger with no token starved a secured region** from 200 pipelining connections a node. So did a flood of `/readyz`, and one real player. | [Limits by connection, address and subject](fair-shares.md) come before handshakes and signatures. | `RateLimitsIT`, `RateTableTest` |
 | an actor that exhausts the heap (C2) | One call that asked for a huge array, or one reminder that filled the heap, **ended node after node**, since each new owner ran it again. | [The run is stopped](heap.md), undone and rejected. The JVM no longer exits on every `OutOfMemoryError`; the node does if no run is to blame. | `HeapIT` |
+| the review of C2 | An honest run that made garbage of large arrays **was stopped for memory**, and so rejected. | [The heap's growth must outlast a collection](heap.md#what-was-tried-and-failed). | `FullHeapTest` |
+| the review of C2 | In an embedded node, a run that met a full heap ended in a bare error, which was **taken for a bug that every host would meet**. | It is stopped, like any run whose fate depends on its host. | `FullHeapTest` |
 | C1, C2 | Code that was stopped could be called again without end, and **stalled its loop each time**, on every node that took the shard. | The caller, or failing that the method, is [quarantined](quarantine.md) in the region's store. | `QuarantineTest`, `QuarantineIT` |
 | reading `RunningTasks` | A repeat of a task that had been confirmed, or was half done, was told that it **was not run** once its caller was quarantined. | The ban is tested after the task's log is read. | `QuarantineTest` |
 | reading `Callers` | A watch was known by the hash code of its arguments, so poison made to match it got **an honest question banned** for all its watchers. | It is known by a digest. | `CallersTest` |

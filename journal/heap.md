@@ -29,6 +29,8 @@ error is logged or kills a thread, and when the reserve cannot be renewed for th
   read, the watchdog had said nothing. A judgement that must come in time has to be made on the thread that allocates.
 - **Believing the size of the old generation.** After a stopped run it is full of garbage, and 1 honest run of 5 that only made
   garbage was rejected. Now a collection comes before the heap is called full.
+- **Believing its growth.** A large array is born in the old generation. A run that made 20 copies of 16 MiB and kept one was stopped 23 times of 30
+  on a heap of 512 MiB, and 10 times on 1 GiB. Now the growth must also have outlasted the latest collection.
 - **Letting a stopped run clean up.** Checks used to pass for some ticks after the first throw. A loop that caught the stop
   used that time to fill the heap, and ended nodes. A run that is stopped for memory gets no such time.
 

@@ -1,8 +1,11 @@
 package dev.tern.server.guard;
 
+import com.sun.management.GarbageCollectorMXBean;
+import com.sun.management.GcInfo;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.lang.ref.SoftReference;
 import java.util.List;
 
@@ -28,6 +31,12 @@ final class HeapRoom {
           .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
           .toList();
 
+  /** G1 also reports the pauses of its marking, which free no array that was born during it. */
+  private static final List<GarbageCollectorMXBean> COLLECTORS =
+      ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+          .filter(collector -> !collector.getName().contains("Concurrent"))
+          .toList();
+
   /** Until there is a reserve, it refers to something that is never collected. */
   private static volatile SoftReference<Object> reserve = new SoftReference<>(HeapRoom.class);
 
@@ -38,6 +47,28 @@ final class HeapRoom {
     long roomBytes = HEAP_BYTES;
     for (MemoryPoolMXBean pool : OLD_POOLS) {
       roomBytes -= pool.getUsage().getUsed();
+    }
+    return roomBytes;
+  }
+
+  /**
+   * As {@link #bytes}, when the last collection ended. A large array is born in the old generation,
+   * but any collection frees it.
+   */
+  static long bytesAfterCollection() {
+    GcInfo last = null;
+    for (GarbageCollectorMXBean collector : COLLECTORS) {
+      if (collector.getLastGcInfo() instanceof GcInfo it
+          && (last == null || it.getEndTime() > last.getEndTime())) {
+        last = it;
+      }
+    }
+    long roomBytes = HEAP_BYTES;
+    for (MemoryPoolMXBean pool : OLD_POOLS) {
+      if (last != null
+          && last.getMemoryUsageAfterGc().get(pool.getName()) instanceof MemoryUsage it) {
+        roomBytes -= it.getUsed();
+      }
     }
     return roomBytes;
   }

@@ -46,6 +46,7 @@ public final class OutOfMemoryExit {
     // Links this while there is memory to do it with.
     isFatal(new OutOfMemoryError("a rehearsal"));
     HeapRoom.renewReserve();
+    HeapRoom.bytesAfterCollection();
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, thrown) -> {
           exitIfFatal(thrown);

@@ -35,7 +35,8 @@ final class RunMemory {
     long roomBytes = HeapRoom.bytes();
     mostRoomBytes = Math.max(mostRoomBytes, roomBytes);
     long budgetBytes = Math.max(HeapRoom.FULL_BYTES, mostRoomBytes / 2);
-    return Math.min(takenBytes, mostRoomBytes - roomBytes) > budgetBytes
+    return (Math.min(takenBytes, mostRoomBytes - roomBytes) > budgetBytes
+            && mostRoomBytes - HeapRoom.bytesAfterCollection() > budgetBytes)
         || (HeapRoom.reserveSpent() && HeapRoom.isFull());
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.RunStopped;
+import dev.tern.server.config.JvmOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,16 +15,42 @@ class FullHeapTest {
   /** A bare error would be taken for the actor's own bug, which every host would meet alike. */
   @Test
   void anInnocentRunIsStoppedIfTheProcessIsNotTernsToEnd() throws IOException {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    String classPath = System.getProperty("java.class.path");
-    Process program =
-        new ProcessBuilder(
-                java, "-Xmx128m", "-XX:+UseG1GC", "-cp", classPath, Embedding.class.getName())
-            .redirectErrorStream(true)
-            .start();
+    assertThat(outputOf(Embedding.class, "-Xmx128m")).contains("stopped for MEMORY");
+  }
 
-    assertThat(new String(program.getInputStream().readAllBytes(), UTF_8))
-        .contains("stopped for MEMORY");
+  @Test
+  void largeArraysThatAreGarbageConvictNobody() throws IOException {
+    assertThat(outputOf(LargeGarbage.class, "-Xms512m", "-Xmx512m")).contains("all ran");
+  }
+
+  private static String outputOf(Class<?> main, String... heap) throws IOException {
+    List<String> command = new ArrayList<>(JvmOptions.recommended());
+    command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of(heap));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+    Process program = new ProcessBuilder(command).redirectErrorStream(true).start();
+    return new String(program.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  /** Runs that copy a state of 16 MiB again and again, and keep one copy. */
+  static final class LargeGarbage {
+    private static final List<byte[]> KEPT = new ArrayList<>();
+
+    static void main() {
+      OutOfMemoryExit.install();
+      while (KEPT.size() < 200 * 256) {
+        KEPT.add(new byte[4096]);
+      }
+      for (int run = 0; run < 20; run++) {
+        ActorThread thread = ActorThread.enter(new ActorCode("a test", null, 60_000), 0, null);
+        for (int copy = 0; copy < 40; copy++) {
+          KEPT.set(0, new byte[16 << 20]);
+          RunChecks.pollInLoop();
+        }
+        thread.exit();
+      }
+      System.out.println("all ran");
+    }
   }
 
   /** A program that fills its own heap, and has not installed {@link OutOfMemoryExit}. */
