@@ -211,6 +211,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `Callers` | A watch was known by the hash code of its arguments, so poison made to match it got **an honest question banned** for all its watchers. | It is known by a digest. | `CallersTest` |
 | reading `Market.audit` | Its order to retry dead letters woke every trader, so a sender that Tern had forgotten passed: `letter-mark-left-at-handover` failed 0 seeds of 400. | Only listed senders get the order. It now fails 14. | that planted bug |
 | reading `Affairs` | A player who named receivers in no region filled a hub with dead letters, and **all its sending updates were refused** until an operator came. | Dead letters take the room of their own method first. That method is still closed. | `DeadLetterTest` |
+| reading `Turns` | A hub that relayed one player's poison **was banned itself**, his reminders on 16 actors banned a method for the type, and his dead letters closed a hub's method to everybody. | A letter [remembers its player](quarantine.md#letters-and-reminders), who is banned or refused first. | `QuarantineTest` |
 | case C1 | A letter, reminder or journaled update that spun or blocked **hung every node** that its shard moved to, and again after a restart. | [A watchdog stops the run](runaway-code.md), and names the actor. | `RunawayCodeIT`, `WatchdogTest` |
 | case C3 | A `join()` in any step of a task **held its loop for ever**. | The same. | `RunawayCodeIT` |
 | C1, by audit | A burst of runaway runs took 400 ms each, **stalled a loop for over 4 s**, and left calls unanswered. | After a stop, [its like is stopped far sooner](runaway-code.md#bursts). | `StopBurstIT`, `RunLimitsTest` |
@@ -244,6 +245,9 @@ These were found by reading.
   A node that comes back empty is also given shards some seconds before it is ready.
 - A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks. Its status says
   so, and it goes on once both have the type (`UpgradeTest`).
+- **One player can still close a method through letters that [name no player](../docs/operating/quarantine.md#what-earns-a-ban),** above all those of a multi-instance actor, whose journal names no caller.
+  He can have such a hub banned, or fill its room for dead letters. He can also fill the room of a hub that he reaches through another actor's letters, and two players who each send a burst of 1 MiB can fill any hub's.
+  The first firing of a reminder that a player set is stopped by a ban on him, even if others depend on it.
 - A letter whose receiver stays out of reach is retried for
   ever, and keeps its sender awake. It cannot be rejected, for an earlier attempt may have got through.
 - Letters that keep multiplying around a ring of actors stall once each holds 8 MiB.

@@ -299,7 +299,8 @@ public final class Affairs {
   private Answer run(Send own) {
     long roomBytes = UTMOST_ROOM_BYTES - weightBytes();
     Turns.Turn turn =
-        new Turns.Turn(id, seat.live().version(), own.method(), own.arguments(), roomBytes);
+        new Turns.Turn(
+            id, seat.live().version(), own.method(), own.arguments(), own.player(), roomBytes);
     Answer answer = turns.run(List.of(turn)).getFirst();
     if (answer instanceof Answer.Confirmed) {
       save();

@@ -77,7 +77,8 @@ final class Channel {
       if (bytes >= DELIVERY_BYTES) {
         break;
       }
-      items.add(new Delivery.Item(next.number, next.letter.method(), next.letter.arguments()));
+      Send it = next.letter;
+      items.add(new Delivery.Item(next.number, it.method(), it.arguments(), it.player()));
       bytes += next.letter.weightBytes();
     }
     long floor = items.isEmpty() ? lastNumber + 1 : items.getFirst().number();

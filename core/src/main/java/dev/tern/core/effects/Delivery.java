@@ -24,7 +24,18 @@ public record Delivery(
   public static final int METHOD = 0;
 
   /** One letter. Numbers rise through all of a sender's letters, to whomever. */
-  record Item(long number, int method, byte[] arguments) {}
+  record Item(long number, int method, byte[] arguments, String player) {
+    Item(long number, int method, byte[] arguments) {
+      this(number, method, arguments, "");
+    }
+
+    /** The lowest bit beside the number says whether a player follows. */
+    static Item read(Input in) {
+      long head = in.readVarLong();
+      return new Item(
+          head >>> 1, in.readInt(), in.readBytes(), (head & 1) == 0 ? "" : in.readString());
+    }
+  }
 
   /** A letter that was rejected by no decision of its receiver's. */
   record Failure(long number, DeadLetter.Cause cause) {
@@ -109,7 +120,7 @@ public record Delivery(
             in.readVarLong(),
             in.readVarLong(),
             in.readVarLong(),
-            in.readList(item -> new Item(item.readVarLong(), item.readInt(), item.readBytes())));
+            in.readList(Item::read));
     in.expectEnd();
     return delivery;
   }
@@ -123,6 +134,11 @@ public record Delivery(
   }
 
   private static void write(Item item, Output out) {
-    out.writeVarLong(item.number()).writeInt(item.method()).writeBytes(item.arguments());
+    boolean named = !item.player().isEmpty();
+    out.writeVarLong((item.number() << 1) | (named ? 1 : 0));
+    out.writeInt(item.method()).writeBytes(item.arguments());
+    if (named) {
+      out.writeString(item.player());
+    }
   }
 }

@@ -106,7 +106,12 @@ final class Letterbox {
           }
           letters.add(
               new Turns.Turn(
-                  delivery.from(), item.number(), item.method(), item.arguments(), room));
+                  delivery.from(),
+                  item.number(),
+                  item.method(),
+                  item.arguments(),
+                  item.player(),
+                  room));
         }
       }
     }

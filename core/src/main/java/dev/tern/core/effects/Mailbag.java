@@ -94,7 +94,7 @@ final class Mailbag {
     Send otherwise = letter.otherwise();
     if (otherwise != null) {
       shard.site().stats().add(Stats.Event.LETTER_REPLACED);
-      add(otherwise);
+      add(otherwise.causedBy(letter.player()));
     } else if (cause != null) {
       dead.add(new DeadLetter(nextNumber(), shard.site().loop().wallMs(), cause, letter));
     } else {

@@ -8,6 +8,7 @@ import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.shard.Passes;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Origin;
 import dev.tern.core.state.Update;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,9 +22,18 @@ final class Turns {
    * One letter's turn.
    *
    * @param number with the sender, seeds the update's random numbers
+   * @param player whose call led to the letter, or empty
    * @param roomBytes how much more the actor may come to have waiting, by this turn's end
    */
-  record Turn(ActorId from, long number, int method, byte[] arguments, long roomBytes) {}
+  record Turn(
+      ActorId from, long number, int method, byte[] arguments, String player, long roomBytes) {}
+
+  private record LetterOrigin(String player) implements Origin {
+    @Override
+    public boolean isLetter() {
+      return true;
+    }
+  }
 
   /** Stands for every rejection that was the actor's own decision. */
   private static final Answer DECLINED = new Answer.Rejected("the receiver declined it", false);
@@ -50,7 +60,7 @@ final class Turns {
       answers = run(turns, passes);
     }
     if (passes.culprit() >= 0) {
-      passes.convict(quarantine().callerOf(turns.get(passes.culprit()).from(), id));
+      passes.convict(callerOf(turns.get(passes.culprit())));
     }
     return answers;
   }
@@ -70,12 +80,11 @@ final class Turns {
       Answer answer = stalled.get(turn.from());
       answer = answer != null ? answer : passes.withheld(answers.size(), live);
       if (answer == null && quarantine().active()) {
-        answer =
-            quarantine().objection(quarantine().callerOf(turn.from(), id), id, turn.method(), 0);
+        answer = quarantine().objection(callerOf(turn), id, turn.method(), 0);
       }
       if (answer == null) {
         live.keepEffects(turn.roomBytes());
-        answer = passes.apply(live, update(turn));
+        answer = passes.apply(live, update(turn), originOf(turn));
         answer = live.isDeliberate(answer) ? DECLINED : answer;
       }
       if (answer instanceof Answer.Refused) {
@@ -84,6 +93,15 @@ final class Turns {
       answers.add(answer);
     }
     return answers;
+  }
+
+  private String callerOf(Turn turn) {
+    return turn.player().isEmpty() ? quarantine().callerOf(turn.from(), id) : turn.player();
+  }
+
+  /** A reminder that repeats must not be for ever the player's who happened to start it. */
+  private Origin originOf(Turn turn) {
+    return new LetterOrigin(turn.from().equals(id) ? "" : turn.player());
   }
 
   private Quarantine quarantine() {

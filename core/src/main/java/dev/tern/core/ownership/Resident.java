@@ -427,7 +427,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         if (running.unwritable() instanceof Answer.Refused refusal) {
           return refusal;
         }
-        return passes.apply(running, update);
+        return passes.apply(running, update, attempts.get(index));
       }
       shard.site().stats().add(Stats.Event.CALL_REPEATED);
       return earlier != null

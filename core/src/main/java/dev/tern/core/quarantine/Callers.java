@@ -42,6 +42,10 @@ public final class Callers {
     return CLIENT + Long.toHexString(client);
   }
 
+  public static boolean isPlayer(String caller) {
+    return caller.startsWith(PLAYER);
+  }
+
   static String ofActor(String type, String key) {
     return ACTOR + type + "/" + key;
   }

@@ -118,7 +118,7 @@ public final class Quarantine {
     return null;
   }
 
-  /** Whom a letter, a reminder or a timer is held against. */
+  /** Whom a letter, a reminder or a timer is held against, if no player caused it. */
   public String callerOf(ActorId sender, ActorId receiver) {
     return sender.equals(receiver)
         ? Callers.SCHEDULE

@@ -12,6 +12,7 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
 import dev.tern.core.quarantine.Callers;
 import dev.tern.core.sight.Meters;
+import dev.tern.core.state.Origin;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * One attempt at a call, from its arrival to its one answer. It may run out of time at any stage,
  * so whatever holds it checks {@link #answered} before acting on it.
  */
-public final class Attempt implements Runnable {
+public final class Attempt implements Runnable, Origin {
   private static final int OVERHEAD_BYTES = 300;
   private static final int LARGE_RESULT_BYTES = 1024;
 
@@ -91,6 +92,12 @@ public final class Attempt implements Runnable {
       return client.callerOf(call);
     }
     return call.caller().isEmpty() ? Callers.UNNAMED : call.caller();
+  }
+
+  @Override
+  public String player() {
+    String caller = caller();
+    return Callers.isPlayer(caller) ? caller : "";
   }
 
   public boolean isQuery() {

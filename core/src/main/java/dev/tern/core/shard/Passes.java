@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Origin;
 import dev.tern.core.state.Stop;
 import dev.tern.core.state.Update;
 import java.util.Objects;
@@ -46,8 +47,11 @@ public final class Passes {
     return null;
   }
 
-  public Answer apply(LiveState live, Update update) {
-    return careful ? live.applyAndEncode(update) : live.apply(update);
+  public Answer apply(LiveState live, Update update, Origin origin) {
+    live.setOrigin(origin);
+    Answer answer = careful ? live.applyAndEncode(update) : live.apply(update);
+    live.setOrigin(Origin.UNKNOWN);
+    return answer;
   }
 
   /** Ends a pass. If this is true, the running state must be dropped and another pass made. */

@@ -3,6 +3,7 @@ package dev.tern.core.state;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Something that an update asked for beyond its change of state. */
@@ -12,19 +13,47 @@ public sealed interface Effect {
     return 0;
   }
 
-  /** A letter with its address filled in, and the letter that takes its place if it is rejected. */
-  record Send(ActorId to, int method, byte[] arguments, @Nullable Send otherwise)
+  /** The same, with any letter in it marked as a player's doing. */
+  default Effect causedBy(String player) {
+    return this;
+  }
+
+  /**
+   * A letter with its address filled in, and the letter that takes its place if it is rejected.
+   *
+   * @param player whose call led to it, as the quarantine names him; empty if none is known
+   */
+  record Send(ActorId to, int method, byte[] arguments, @Nullable Send otherwise, String player)
       implements Effect {
     private static final int OVERHEAD_BYTES = 32;
+    private static final int HAS_FALLBACK = 1;
+    private static final int HAS_PLAYER = 2;
+
+    public Send(ActorId to, int method, byte[] arguments, @Nullable Send otherwise) {
+      this(to, method, arguments, otherwise, "");
+    }
 
     public static Send read(Input in) {
-      return new Send(
-          ActorId.read(in), in.readInt(), in.readBytes(), in.readBoolean() ? read(in) : null);
+      ActorId to = ActorId.read(in);
+      int method = in.readInt();
+      byte[] arguments = in.readBytes();
+      int flags = in.readByte();
+      String player = (flags & HAS_PLAYER) != 0 ? in.readString() : "";
+      return new Send(to, method, arguments, (flags & HAS_FALLBACK) != 0 ? read(in) : null, player);
+    }
+
+    @Override
+    public Send causedBy(String player) {
+      return new Send(to, method, arguments, otherwise, player);
     }
 
     public void write(Output out) {
       to.write(out);
-      out.writeInt(method).writeBytes(arguments).writeBoolean(otherwise != null);
+      out.writeInt(method).writeBytes(arguments);
+      out.writeByte((otherwise == null ? 0 : HAS_FALLBACK) | (player.isEmpty() ? 0 : HAS_PLAYER));
+      if (!player.isEmpty()) {
+        out.writeString(player);
+      }
       if (otherwise != null) {
         otherwise.write(out);
       }
@@ -35,6 +64,7 @@ public sealed interface Effect {
       return OVERHEAD_BYTES
           + to.bytes().length
           + arguments.length
+          + (player.isEmpty() ? 0 : player.getBytes(StandardCharsets.UTF_8).length)
           + (otherwise == null ? 0 : otherwise.weightBytes());
     }
   }
@@ -53,6 +83,11 @@ public sealed interface Effect {
     }
 
     @Override
+    public Reminder causedBy(String player) {
+      return new Reminder(name, dueMs, letter.causedBy(player));
+    }
+
+    @Override
     public int weightBytes() {
       return name.length() + letter.weightBytes();
     }
@@ -60,6 +95,11 @@ public sealed interface Effect {
 
   /** A letter that waits in memory. */
   record Timer(String name, long delayMs, Send letter) implements Effect {
+    @Override
+    public Timer causedBy(String player) {
+      return new Timer(name, delayMs, letter.causedBy(player));
+    }
+
     @Override
     public int weightBytes() {
       return name.length() + letter.weightBytes();

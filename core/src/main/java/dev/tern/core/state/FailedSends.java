@@ -1,9 +1,10 @@
 package dev.tern.core.state;
 
 import dev.tern.core.state.Effect.Send;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * update that sends more of the same, so one method that keeps failing leaves room for the others.
  */
 public final class FailedSends {
-  public static final FailedSends NONE = new FailedSends(Map.of());
+  public static final FailedSends NONE = new FailedSends();
+
+  /** A player with so much dead of one method may cause no more letters of it. */
+  private static final int SHARE_BYTES = 64 << 10;
 
   private record Target(int type, int method) {
     static Target of(Send letter) {
@@ -20,23 +24,58 @@ public final class FailedSends {
     }
   }
 
-  private final Map<Target, Long> weights;
+  private record Share(String player, Target target) {}
 
-  private FailedSends(Map<Target, Long> weights) {
-    this.weights = weights;
-  }
+  /** All that is dead of each method. */
+  private final Map<Target, Long> weights = new HashMap<>();
+
+  /** The same, with no more than {@link #SHARE_BYTES} of any one player's. */
+  private final Map<Target, Long> common = new HashMap<>();
+
+  private final Map<Share, Long> shares = new HashMap<>();
+  private final Map<String, Long> byPlayer = new HashMap<>();
+
+  private FailedSends() {}
 
   public static FailedSends of(Stream<Send> dead) {
-    return new FailedSends(
-        dead.collect(Collectors.groupingBy(Target::of, Collectors.summingLong(Send::weightBytes))));
+    FailedSends failed = new FailedSends();
+    dead.forEach(failed::add);
+    return failed;
+  }
+
+  private void add(Send letter) {
+    Target target = Target.of(letter);
+    long bytes = letter.weightBytes();
+    weights.merge(target, bytes, Long::sum);
+    if (!letter.player().isEmpty()) {
+      byPlayer.merge(letter.player(), bytes, Long::sum);
+      long before = shares.merge(new Share(letter.player(), target), bytes, Long::sum) - bytes;
+      bytes = Math.clamp(SHARE_BYTES - before, 0, bytes);
+    }
+    common.merge(target, bytes, Long::sum);
+  }
+
+  /** For a letter's turn. It is no one player's, since refusing it holds up those behind it. */
+  long bytesAgainstLetter(List<Effect> asked) {
+    return heaviest(asked, target -> weights.getOrDefault(target, 0L));
+  }
+
+  /** For a call. A player bears all of his own dead letters, and only a share of another's. */
+  long bytesAgainstCall(List<Effect> asked, String player) {
+    return heaviest(
+        asked,
+        target ->
+            shares.getOrDefault(new Share(player, target), 0L) >= SHARE_BYTES
+                ? Integer.MAX_VALUE
+                : Math.max(common.getOrDefault(target, 0L), byPlayer.getOrDefault(player, 0L)));
   }
 
   /** The weight for the heaviest method that some effects name, as a letter or as a fallback. */
-  long bytesLike(List<Effect> asked) {
+  private long heaviest(List<Effect> asked, ToLongFunction<Target> weight) {
     long most = 0;
     for (int i = 0; i < asked.size() && !weights.isEmpty(); i++) {
       for (Send link = letterOf(asked.get(i)); link != null; link = link.otherwise()) {
-        most = Math.max(most, weights.getOrDefault(Target.of(link), 0L));
+        most = Math.max(most, weight.applyAsLong(Target.of(link)));
       }
     }
     return most;

@@ -100,6 +100,7 @@ public final class LiveState {
   private long effectBytes;
   private long effectRoomBytes = DISCARDED;
   private FailedSends failedSends = FailedSends.NONE;
+  private Origin origin = Origin.UNKNOWN;
 
   /** Whether an undo ran an update again to another effect than it had been answered with. */
   private boolean diverged;
@@ -157,6 +158,11 @@ public final class LiveState {
    */
   public void keepEffects(long roomBytes) {
     effectRoomBytes = roomBytes;
+  }
+
+  /** Says where the next updates come from. */
+  public void setOrigin(Origin next) {
+    origin = next;
   }
 
   public void setFailedSends(FailedSends failed) {
@@ -359,8 +365,13 @@ public final class LiveState {
     if (effectRoomBytes == DISCARDED) {
       return true;
     }
-    long roomBytes = effectRoomBytes - effectBytes - failedSends.bytesLike(asked);
-    if (context.effectBytes() > Math.max(0, roomBytes)) {
+    String player = origin.player();
+    context.attributeEffects(player);
+    long failedBytes =
+        origin.isLetter()
+            ? failedSends.bytesAgainstLetter(asked)
+            : failedSends.bytesAgainstCall(asked, player);
+    if (context.effectBytes() > Math.max(0, effectRoomBytes - effectBytes - failedBytes)) {
       return false;
     }
     effectBytes += context.effectBytes();

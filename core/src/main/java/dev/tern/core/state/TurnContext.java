@@ -57,6 +57,21 @@ final class TurnContext implements UpdateContext {
     return effectBytes;
   }
 
+  /** Marks the turn's letters as a player's, unless that would take them past their limit. */
+  void attributeEffects(String player) {
+    if (effects == null || player.isEmpty()) {
+      return;
+    }
+    long bytes = 0;
+    for (Effect effect : effects) {
+      bytes += effect.causedBy(player).weightBytes();
+    }
+    if (bytes <= Limits.EFFECT_BYTES) {
+      effects.replaceAll(it -> it.causedBy(player));
+      effectBytes = (int) bytes;
+    }
+  }
+
   boolean deletes() {
     return deletes;
   }

@@ -157,12 +157,86 @@ final class QuarantineTest {
   }
 
   @Test
-  void lettersAreHeldAgainstTheActorThatSentThem() {
+  void lettersAreHeldAgainstThePlayerWhoCausedThem() {
     IntStream.range(0, 10).forEach(_ -> call(rogue, TableRef.Requests.relay("bad", "t", true)));
     call(honest, TableRef.Requests.relay("good", "t", false));
 
     assertThat(stops()).isEqualTo(3);
     assertThat(moves("t")).isEqualTo(1);
+  }
+
+  @Test
+  void lettersThatNoPlayerCausedAreHeldAgainstTheirSender() {
+    SimClient backend = connect(home, "backend", Role.SERVICE.claim());
+    IntStream.range(0, 10).forEach(_ -> call(backend, TableRef.Requests.relay("bad", "t", true)));
+    call(backend, TableRef.Requests.relay("good", "t", false));
+
+    assertThat(stops()).isEqualTo(3);
+    assertThat(moves("t")).isEqualTo(1);
+  }
+
+  @Test
+  void hubsThatPassOnAPlayersPoisonStillServeTheOthers() {
+    for (int i = 0; i < 10; i++) {
+      call(rogue, TableRef.Requests.relayVia("first", "second", "t", true));
+    }
+    call(honest, TableRef.Requests.relayVia("first", "second", "t", false));
+
+    assertThat(stops()).isEqualTo(3);
+    assertThat(moves("t")).isEqualTo(1);
+  }
+
+  @Test
+  void aFallbackIsHeldAgainstThePlayerOfItsLetter() {
+    for (int i = 0; i < 10; i++) {
+      call(rogue, TableRef.Requests.relayOrKeep("hub", "~57~x", true));
+    }
+    call(honest, TableRef.Requests.relayOrKeep("hub", "~57~x", false));
+    world.runForMs(5000);
+
+    assertThat(stops()).isEqualTo(3);
+    assertThat(moves("hub")).isEqualTo(1);
+  }
+
+  @Test
+  void remindersRememberTheirPlayerThroughARestart() {
+    IntStream.range(0, 20)
+        .forEach(i -> call(rogue, TableRef.Requests.moveLater("t" + i, 100_000, true)));
+    restartAll();
+    world.runForMs(100_000);
+    call(honest, TableRef.Requests.moveLater("t0", 100, false));
+
+    assertThat(moves("t0")).isEqualTo(1);
+    assertThat(stops()).isEqualTo(3);
+  }
+
+  @Test
+  void aPlayerWhoFillsAHubWithDeadLettersIsRefusedAlone() {
+    // A burst gets in before the first of its letters has failed.
+    for (int bytes = 1 << 17; bytes > 0; bytes /= 2) {
+      for (int i = 0; i < 8; i++) {
+        rogue.caller().call(TableRef.Requests.chat("hub", "~57~x", bytes), _ -> {});
+      }
+      world.runForMs(5000);
+    }
+    restartAll();
+
+    assertThat(call(honest, TableRef.Requests.chat("hub", "t", 200_000)))
+        .isInstanceOf(Answer.Confirmed.class);
+    assertThat(call(rogue, TableRef.Requests.chat("hub", "t", 0)))
+        .isInstanceOf(Answer.Refused.class);
+    assertThat(moves("t")).isEqualTo(1);
+  }
+
+  @Test
+  void aPlayerHasOnlyAShareOfTheRoomForDeadLetters() {
+    Request nowhere = TableRef.Requests.chat("hub", "~57~x", 40_000);
+    assertThat(call(rogue, nowhere)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(call(rogue, nowhere)).isInstanceOf(Answer.Confirmed.class);
+
+    assertThat(call(rogue, nowhere)).isInstanceOf(Answer.Refused.class);
+    assertThat(call(rogue, TableRef.Requests.relay("hub", "t", false)))
+        .isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test

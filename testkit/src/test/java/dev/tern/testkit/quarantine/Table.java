@@ -7,6 +7,7 @@ import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Counts the moves that are not foul. */
@@ -23,6 +24,31 @@ public class Table {
   @Update
   public void relay(UpdateContext context, String key, boolean foul) {
     context.send(TableRef.to(key).move(foul));
+  }
+
+  @Update
+  public void relayVia(UpdateContext context, String hub, String key, boolean foul) {
+    context.send(TableRef.to(hub).relay(key, foul));
+  }
+
+  @Update
+  public void relayOrKeep(UpdateContext context, String key, boolean foul) {
+    context.send(TableRef.to(key).move(false).orElse(TableRef.self().move(foul)));
+  }
+
+  @Update
+  public void moveLater(UpdateContext context, long delayMs, boolean foul) {
+    context.remind("move", Duration.ofMillis(delayMs), TableRef.self().move(foul));
+  }
+
+  @Update
+  public void chat(UpdateContext context, String key, int bytes) {
+    context.send(TableRef.to(key).hear(new byte[bytes]));
+  }
+
+  @Update
+  public void hear(byte[] words) {
+    moves++;
   }
 
   @Task
