@@ -66,6 +66,8 @@ Each thread now has `RunLimits`. For two seconds after a stop, the same method h
 Other methods keep their limit until two have been stopped. It is then halved for each further one, down to an eighth. We did not try giving the loop a turn after each stop:
 that needs a change at every place that runs code, and the loop would still spend nearly all its time on poison.
 
+With this, on 3e689c14, the audit passed in its one run. The neighbour waited 891 ms for the reminders and 708 ms for the spins. Its slowest usual call took 1,981 ms, at a load of up to 80.
+
 A short limit could reject honest runs, so it is hedged:
 
 - Spinning shortens only the limit of runs that mostly compute, and blocking that of runs that mostly wait.
@@ -88,6 +90,7 @@ shares its class path with its program, so those classes are not loaded again, a
 ## What is left
 
 - A burst can still cost a loop its shards for a moment. Code that only force ends takes 60 ms more for each stop, and two methods take a full limit each.
+  So do a spin and a wait in one method: in that audit, two of three such letters were run again by a second owner.
 - In a burst, an honest run that takes over 10 ms, and is much slower than its method's recent runs, is stopped and counts towards a ban.
   A player who can make a method slow without being stopped can keep its limit long.
 - A run that takes 300 ms each time is never stopped.
