@@ -4,6 +4,7 @@ import dev.tern.api.Identity;
 import dev.tern.core.access.Role;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -30,8 +31,12 @@ public final class RateLimiter {
   private static final int BURST_S = 1;
 
   /** Short, because handshakes are dear. A crowd of players gets in on refunds, not on this. */
-  private static final int CONNECTION_BURST_S = 2;
+  private static final int CONNECTION_BURST_S = 1;
 
+  /** A subject pays this many times what its address is given back, since it is only one client. */
+  private static final int SUBJECT_CONNECTION_UNITS = 4;
+
+  private static final int SUBJECT_BURST_CALLS = 50;
   private static final long TRY_EVERY_MS = 50;
 
   /** They end before a dialler gives up. */
@@ -54,10 +59,16 @@ public final class RateLimiter {
   RateLimiter(Rates rates, Traffic traffic) {
     this.rates = rates;
     this.traffic = traffic;
-    this.subjects = new RateTable(rates.subjectCalls(), BURST_S, System::nanoTime);
+    this.subjects =
+        new RateTable(rates.subjectCalls(), subjectBurst(rates.subjectCalls()), System::nanoTime);
     this.strangers = new RateTable(rates.strangerRequests(), BURST_S, System::nanoTime);
     this.connections =
         new RateTable(rates.strangerConnections(), CONNECTION_BURST_S, System::nanoTime);
+  }
+
+  /** A burst runs ahead of others' calls, so at a high rate it is less than a second's worth. */
+  private static Duration subjectBurst(int callsASecond) {
+    return Duration.ofMillis(Math.clamp(1000L * SUBJECT_BURST_CALLS / callsASecond, 250, 1000));
   }
 
   /**
@@ -101,7 +112,8 @@ public final class RateLimiter {
   /** Moves the cost of a connection from its address to its subject, if that can bear it. */
   void refund(Channel channel, Identity caller) {
     if (Role.SERVICE.isHeldBy(caller)
-        || connections.take(connections.bucketOf("subject " + caller.subject()), 1)) {
+        || connections.take(
+            connections.bucketOf("subject " + caller.subject()), SUBJECT_CONNECTION_UNITS)) {
       connections.charge(connections.bucketOf(doorOf(channel)), -1);
     }
   }

@@ -1,6 +1,7 @@
 package dev.tern.transport;
 
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
@@ -24,8 +25,12 @@ final class RateTable {
 
   /** A name that has been quiet may spend the units of {@code burstS} seconds at once. */
   RateTable(int unitsASecond, int burstS, LongSupplier clock) {
+    this(unitsASecond, Duration.ofSeconds(burstS), clock);
+  }
+
+  RateTable(int unitsASecond, Duration burst, LongSupplier clock) {
     this.unitNanos = TimeUnit.SECONDS.toNanos(1) / unitsASecond;
-    this.burstNanos = TimeUnit.SECONDS.toNanos(burstS);
+    this.burstNanos = burst.toNanos();
     this.clock = clock;
     this.startNanos = clock.getAsLong();
   }

@@ -150,6 +150,14 @@ class RateLimitsIT {
   }
 
   @Test
+  void aPipelineEndsWithItsEighthRefusal() {
+    String got = http("127.0.0.9", READYZ, 40);
+
+    assertThat(count(got, LIMITED)).isEqualTo(8);
+    assertThat(got).containsIgnoringCase("connection: close");
+  }
+
+  @Test
   void aWebSocketThatFloodsIsDropped() throws Exception {
     String hello = "{\"id\":1,\"op\":\"hello\",\"token\":\"%s\"}";
     long startNanos = System.nanoTime();

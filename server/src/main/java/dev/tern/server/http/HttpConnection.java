@@ -6,6 +6,7 @@ import dev.tern.transport.Crowd;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Hoard;
 import dev.tern.transport.Tls;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -19,6 +20,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -58,6 +60,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final long HOLD_MS = 1000;
 
   private static final long HOLD_MORE_MS_EACH = 500;
+
+  /** A connection ends with this many refusals held, since even a refusal must be parsed. */
+  private static final int MOST_HELD = 8;
 
   private static final Response TOO_FAST =
       Response.overloaded("this subject or address is past its limit of requests; slow down");
@@ -205,13 +210,31 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void hold(Exchange refused) {
     refused.respond(TOO_FAST);
     held++;
-    finishing |= held == MOST_PIPELINED;
+    if (held == MOST_HELD) {
+      finishing = true;
+      parseNoMore();
+    }
     if (firstHeld == null) {
       firstHeld = refused;
       pace();
       loop.scheduleMs(
           HOLD_MS, () -> loop.scheduleMs(Math.max(0, held - 1) * HOLD_MORE_MS_EACH, this::endHold));
     }
+  }
+
+  /** Drops what has been read already, which pausing the socket does not stop. */
+  private void parseNoMore() {
+    ChannelHandlerContext decoder = channel.pipeline().context(HttpRequestDecoder.class);
+    ((HttpRequestDecoder) decoder.handler()).setSingleDecode(true);
+    channel
+        .pipeline()
+        .addBefore(
+            decoder.name(),
+            "drop",
+            new SimpleChannelInboundHandler<ByteBuf>() {
+              @Override
+              protected void channelRead0(ChannelHandlerContext context, ByteBuf dropped) {}
+            });
   }
 
   private void endHold() {
