@@ -31,7 +31,7 @@ reconnect whenever they are closed. Bystanders make 50 calls a second for 15 s, 
 time if it is confirmed within 500 ms. Each figure is one run, on a machine of 32 cores that other work kept at a load of 30 to
 70, and that work could use the nodes' cores too.
 
-| flood | no limits | first limits | shorter bursts | the defaults |
+| flood | no limits | first limits | shorter bursts | first defaults |
 | --- | --- | --- | --- | --- |
 | calls a second / burst | | 500 / 2,000 | 200 / 400 | 200 / 200 |
 | strangers' requests | | 50 / 200 | 20 / 40 | 20 / 20 |
@@ -42,12 +42,45 @@ time if it is confirmed within 500 ms. Each figure is one run, on a machine of 3
 | no token | 4.5% | | | 99.1% |
 | handshakes only | 96.4% | | | 100% |
 
-With no flood, all calls were on time. With the defaults, every late call was made in the flood's first two seconds. **So over
+With no flood, all calls were on time. With the first defaults, every late call was made in the flood's first two seconds. **So over
 these 15 s, forged tokens and the player still miss the target of 99%**, although no call was late in the other 13 s.
 
 Our wrong guess was that the rates would matter and the bursts would not. We first allowed 500 connections at once, for a NAT
 whose players all reconnect, and generous bursts of calls. A barely warm node with less than a core needed seconds for that. Refunds
 serve the NAT without a large burst.
+
+### The first second
+
+On three quiet virtual machines of 8 cores, one run each, the first defaults (593e5934) did worse than above. Every late call
+came in the flood's first 0.4 to 3 s, or 7 s in the worst run. The first four floods got about 920, 4,700, 1,435 and 13,800 to
+16,900 answers.
+
+Three things were then cut:
+
+- A connection ends at its eighth held refusal, and not its 64th. What it had sent beyond that is dropped unparsed.
+- A subject's burst is 50 calls, and not 200. Its connections are given back at a quarter of the rate.
+- An address's burst is 10 connections, and not 20.
+
+The last two columns are from the busy machine again, at a load of 12 to 70, and each figure is one run.
+
+| flood | quiet machines, before | busy machine, before | busy machine, after |
+| --- | --- | --- | --- |
+| no token | 97.7%, 96.7%, 94.7% | 100% | 100.0% |
+| forged tokens | 96.9%, 97.2%, 92.0% | 96.4% | 100.0% |
+| `/readyz` | 99.9%, 96.9%, 96.7% | 99.7% | 99.7% |
+| one player | 91.1%, 88.5%, 68.7% | 98.4%, 84.5% | 98.8%, 100% |
+| handshakes only | 100%, 99.9%, 99.7% | not run | 100% |
+
+**These runs do not show that the target of 99% is met.** The runs differ among themselves by as much as the change gains, the
+load was lower during most of the later ones, and the quiet machines have not run the new code.
+
+With only the first two cuts, the player gave 96.7%, no token 99.9% and forged tokens 97.5%. In the first second of that flood
+with no token, the three nodes' threads used 562 ms for handshakes, 519 ms for the loops and 612 ms for the JIT compilers, of
+the 2,000 ms that two cores have. In the next second the compilers used 1,187 ms. That led to the third cut, whose price is that
+a crowd behind one NAT has half as many handshakes under way at once.
+
+Handshakes run on two threads of their own, but in one queue, so a bystander's new connection waits behind the flood's.
+Signatures are still checked on the loops. Neither was changed.
 
 ## What is left
 
