@@ -15,6 +15,7 @@ import dev.tern.store.raft.StoreAdapters;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.transport.Endpoint;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** One thread that hosts shards, and all that lives on it. */
 record HostLoop(
@@ -30,8 +31,10 @@ record HostLoop(
       Catalog catalog,
       Backing backing,
       IdentityAgent identity,
-      NodeBuild build) {
-    return endpoint.submit(() -> wire(endpoint, config, catalog, backing, identity, build));
+      NodeBuild build,
+      BooleanSupplier caughtUp) {
+    return endpoint.submit(
+        () -> wire(endpoint, config, catalog, backing, identity, build, caughtUp));
   }
 
   private static HostLoop wire(
@@ -40,7 +43,8 @@ record HostLoop(
       Catalog catalog,
       Backing backing,
       IdentityAgent identity,
-      NodeBuild build) {
+      NodeBuild build,
+      BooleanSupplier caughtUp) {
     StoreAdapters stores =
         StoreAdapters.connect(
             loop,
@@ -61,6 +65,7 @@ record HostLoop(
             .withLeaseMs(config.host().leaseMs())
             .withLeaveS(config.host().leaveS());
     Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);
+    host.awaitReplicas(caughtUp);
     host.quarantine().setBuildDigest(build.digest());
     // A host that cannot reach the store must not be given shards.
     var _ = identity.known().thenRunAsync(() -> membership.start(host, build), loop::execute);

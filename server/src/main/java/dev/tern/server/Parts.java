@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,8 @@ record Parts(
     Endpoint storeLoop) {
   /** Not 0, or the region's hosts would take this node's gateway for one of them. */
   private static final int GATEWAY_ENDPOINT = 1001;
+
+  private static final long CATCH_UP_POLL_MS = 200;
 
   static Parts start(
       NodeConfig config,
@@ -72,6 +75,8 @@ record Parts(
             ? store.identity()
             : await(loop.submit(() -> startIdentity(storeFolder, loop, settings, backing)));
     backing.follow(identity);
+    AtomicBoolean caughtUp = new AtomicBoolean();
+    loop.execute(() -> noteCatchUp(loop, store, caughtUp));
     List<CompletableFuture<HostLoop>> starting =
         IntStream.range(0, config.is(Role.HOST) ? config.host().loops() : 0)
             .mapToObj(
@@ -82,7 +87,8 @@ record Parts(
                         catalog,
                         backing,
                         identity,
-                        build))
+                        build,
+                        caughtUp::get))
             .toList();
     List<HostLoop> hosts = starting.stream().map(CompletableFuture::join).toList();
     List<Gateway> gateways =
@@ -90,6 +96,14 @@ record Parts(
             ? List.of(startGateway(config, transport).join())
             : hosts.stream().map(HostLoop::gateway).toList();
     return new Parts(hosts, identity, store, gateways, loop);
+  }
+
+  private static void noteCatchUp(Endpoint loop, @Nullable StoreNode store, AtomicBoolean done) {
+    if (store == null || store.ready()) {
+      done.set(true);
+    } else {
+      loop.scheduleMs(CATCH_UP_POLL_MS, () -> noteCatchUp(loop, store, done));
+    }
   }
 
   private static IdentityAgent startIdentity(

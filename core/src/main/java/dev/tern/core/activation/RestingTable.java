@@ -89,12 +89,15 @@ final class RestingTable {
     return before - size;
   }
 
+  /** Forgets every actor. Their memory comes back as the shelf is swept. */
   void clear() {
-    for (int slot = 0; slot <= mask; slot++) {
+    int[] items = new int[size];
+    for (int slot = 0, found = 0; slot <= mask; slot++) {
       if (item(slot) != Shelf.NONE) {
-        shelf.remove(item(slot));
+        items[found++] = item(slot);
       }
     }
+    shelf.abandon(items);
     table = new int[2 * STRIDE];
     mask = 1;
     size = 0;

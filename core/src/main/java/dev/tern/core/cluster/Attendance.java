@@ -262,6 +262,7 @@ final class Attendance {
         !gate.problem().isEmpty(),
         tenant.stalled(),
         deaf,
+        tenant.headroom(),
         loads,
         parts.abroad().wanted());
   }

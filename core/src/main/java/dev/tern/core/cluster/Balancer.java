@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,10 @@ final class Balancer {
   /** How many hosts share the shards of one that is lost: enough to keep each within the band. */
   private static final int HEIRS_PER_HOST = 6;
 
-  /** A host gains or sheds a whole share in this many rounds. */
+  /**
+   * A host gains or sheds a whole share in this many rounds, or more if its {@link Headroom} says
+   * so.
+   */
   private static final int ROUNDS_PER_SHARE = 12;
 
   /** A host is levelled once it has been this far from the mean for {@link #PATIENCE_ROUNDS}... */
@@ -94,8 +98,9 @@ final class Balancer {
    * Makes one round's few moves, if any is worth making. Every shard must have an owner in the
    * list.
    */
-  void improve(Layout layout, List<Address> hosts) {
+  void improve(Layout layout, List<Address> hosts, Function<Address, Headroom> headroom) {
     Scales scales = new Scales(layout, hosts, workPerS, setAside);
+    scales.limitGains(headroom);
     setAside = scales.setAside();
     int step = Math.ceilDiv(Limits.SHARDS, hosts.size() * ROUNDS_PER_SHARE);
     if (!sendHome(scales, step) && !clearAroundHotShards(scales, 2 * step)) {
@@ -103,9 +108,10 @@ final class Balancer {
     }
   }
 
+  /** Returns whether any shard was due to go home, even if it must wait for a later round. */
   private static boolean sendHome(Scales scales, int step) {
     int[] received = new int[scales.hosts()];
-    boolean moved = false;
+    boolean due = false;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       int home = scales.home(shard);
       if (home == ShardMap.NONE || home == scales.owner(shard) || scales.pinned(shard)) {
@@ -113,12 +119,14 @@ final class Balancer {
       }
       if (!roomAtHome(scales, shard)) {
         scales.give(shard, scales.owner(shard));
-      } else if (received[home]++ < step) {
+        continue;
+      }
+      due = true;
+      if (scales.takesMore(home) && received[home]++ < step) {
         scales.lend(shard, home);
-        moved = true;
       }
     }
-    return moved;
+    return due;
   }
 
   /** A host that was home to many while the region was small has no claim to them all now. */
@@ -132,7 +140,7 @@ final class Balancer {
     for (int host = 0; host < scales.hosts(); host++) {
       for (int i = 0; i < step && !scales.inPool(host); i++) {
         Move move = cheapestFrom(scales, host);
-        if (move == null) {
+        if (move == null || !scales.takesMore(move.to())) {
           break;
         }
         scales.give(move.shard(), move.to());
@@ -167,6 +175,9 @@ final class Balancer {
               : excess < -LEVEL ? cheapestTo(scales, host) : null;
       if (move == null) {
         return false;
+      }
+      if (!scales.takesMore(move.to())) {
+        break;
       }
       scales.give(move.shard(), move.to());
     }

@@ -30,6 +30,7 @@ sealed interface ClusterMessage extends Message {
       boolean unadmitted,
       boolean stalled,
       boolean deaf,
+      Headroom headroom,
       List<Load> loads,
       List<Known> wanted)
       implements ClusterMessage {
@@ -42,6 +43,7 @@ sealed interface ClusterMessage extends Message {
           in.readBoolean(),
           in.readBoolean(),
           in.readBoolean(),
+          in.readEnum(Headroom.ALL),
           in.readList(Load::read),
           in.readList(Known::read));
     }
@@ -56,6 +58,7 @@ sealed interface ClusterMessage extends Message {
       known.write(out);
       news.write(out);
       out.writeBoolean(draining).writeBoolean(unadmitted).writeBoolean(stalled).writeBoolean(deaf);
+      out.writeByte(headroom.ordinal());
       out.writeList(loads, Load::write).writeList(wanted, Known::write);
     }
   }

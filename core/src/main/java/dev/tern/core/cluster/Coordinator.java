@@ -254,7 +254,7 @@ final class Coordinator {
         && roll.steadyMs() >= BALANCE_AFTER_MS
         && roll.calm()) {
       nextRoundAtMs = clock.nowMs() + ROUND_MS;
-      balancer.improve(layout, takers);
+      balancer.improve(layout, takers, roll::headroom);
       if (layout.changed()) {
         save(last, draft(layout, region), true);
       }

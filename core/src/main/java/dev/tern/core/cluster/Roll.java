@@ -42,6 +42,7 @@ final class Roll {
     boolean disconnected;
     boolean draining;
     boolean unadmitted;
+    Headroom headroom = Headroom.NONE;
     boolean stalled;
     long stalledAtMs;
     long benchedUntilMs = Pace.NEVER;
@@ -130,6 +131,7 @@ final class Roll {
     entry.disconnected = false;
     entry.draining |= heartbeat.draining();
     entry.unadmitted = heartbeat.unadmitted();
+    entry.headroom = heartbeat.headroom();
     entry.stalled = heartbeat.stalled();
   }
 
@@ -220,6 +222,10 @@ final class Roll {
             .toList();
     List<Entry> fit = willing.stream().filter(entry -> !benched(entry)).toList();
     return (fit.isEmpty() ? willing : fit).stream().map(Entry::address).toList();
+  }
+
+  Headroom headroom(Address host) {
+    return entries.get(host) instanceof Entry entry ? entry.headroom : Headroom.NONE;
   }
 
   boolean benched(Entry entry) {

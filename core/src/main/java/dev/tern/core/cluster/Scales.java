@@ -5,6 +5,7 @@ import dev.tern.core.port.Address;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +38,8 @@ final class Scales {
   private final boolean[] pinned = new boolean[Limits.SHARDS];
   private final double[] loads;
   private final double[] residentLoads;
+  private final double[] carriedPerS;
+  private final double[] ceilingsPerS;
   private final boolean[] setAside;
   private double poolLoad;
   private int poolSize;
@@ -50,6 +53,8 @@ final class Scales {
 
     this.loads = new double[hosts.size()];
     this.residentLoads = new double[hosts.size()];
+    this.carriedPerS = new double[hosts.size()];
+    this.ceilingsPerS = new double[hosts.size()];
     this.setAside = new boolean[hosts.size()];
     this.poolSize = hosts.size();
     Arrays.setAll(homes, Layout.positions(hosts, layout::home)::get);
@@ -81,6 +86,18 @@ final class Scales {
       poolSize--;
       poolLoad -= weight(shard);
     }
+  }
+
+  /** Bounds what each host gains from here on, by what it says that it can take. */
+  void limitGains(Function<Address, Headroom> headroom) {
+    Arrays.setAll(
+        ceilingsPerS,
+        host -> carriedPerS[host] + headroom.apply(hosts.get(host)).nextPerS(carriedPerS[host]));
+  }
+
+  /** Whether the host is still within that bound. The last shard that it gains may exceed it. */
+  boolean takesMore(int host) {
+    return carriedPerS[host] < ceilingsPerS[host];
   }
 
   int hosts() {
@@ -175,6 +192,7 @@ final class Scales {
     int owner = owners[shard];
     if (owner != ShardMap.NONE) {
       loads[owner] += sign * weight(shard);
+      carriedPerS[owner] += sign * workPerS[shard];
       residentLoads[owner] += homes[shard] == owner ? sign * weight(shard) : 0;
     }
   }

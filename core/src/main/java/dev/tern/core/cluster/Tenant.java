@@ -51,6 +51,11 @@ public interface Tenant {
   /** Gives it the {@link #servedMs} of another host of its region. */
   default void neighbourServed(int servedMs) {}
 
+  /** How quickly it can take on more shards. */
+  default Headroom headroom() {
+    return Headroom.AMPLE;
+  }
+
   /** Whether this host's commits have stopped going through. */
   boolean stalled();
 }

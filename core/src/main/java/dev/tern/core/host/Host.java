@@ -8,6 +8,7 @@ import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.caller.Slumber;
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.cluster.Headroom;
 import dev.tern.core.cluster.Tenant;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.RegionCheck;
@@ -37,6 +38,7 @@ import dev.tern.core.state.ActorFailures;
 import dev.tern.core.store.Store;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One loop's part of a node: its {@link Slots}, the {@link Door} to them, and what they share. */
@@ -56,6 +58,7 @@ public final class Host implements Tenant {
   private final Slots slots;
   private final Door door;
   private final Exodus exodus;
+  private final StrainGauge strain;
 
   public Host(
       Loop loop,
@@ -97,6 +100,7 @@ public final class Host implements Tenant {
             settings.leaseMs(),
             settings.thresholds());
     meters = new Meters(loop);
+    strain = new StrainGauge(loop, stats);
     Slumber slumber = new Slumber(loop);
     caller = new Caller(loop, network, cluster, CallerSettings.withinHost(), slumber);
     slots = new Slots(site, settings, new Landlord());
@@ -114,6 +118,11 @@ public final class Host implements Tenant {
         Protocol.RECOVERY, (from, message) -> desk.receive(from, RecoveryMessage.read(message)));
     cluster.onChange(this::clusterChanged);
     slots.startTidying();
+  }
+
+  /** Asks for no shard that has another owner until the node's replicas have caught up. */
+  public void awaitReplicas(BooleanSupplier caughtUp) {
+    strain.await(caughtUp);
   }
 
   /** Makes calls from this loop, to any actor. */
@@ -228,6 +237,11 @@ public final class Host implements Tenant {
   }
 
   @Override
+  public Headroom headroom() {
+    return strain.headroom();
+  }
+
+  @Override
   public int servedMs() {
     return site.servingTime().elapsedMs();
   }
@@ -264,6 +278,7 @@ public final class Host implements Tenant {
     @Override
     public void closed() {
       door.cutOrphansSoon();
+      slots.sweepSoon();
     }
   }
 }

@@ -18,6 +18,9 @@ final class Slots {
   /** Each shard is searched for idle actors about once a minute. */
   private static final int SHARDS_A_TIDY = Limits.SHARDS / 64;
 
+  /** A fraction of a millisecond's work, done each millisecond. */
+  private static final int ITEMS_A_SWEEP = 256;
+
   private final Site site;
   private final HostSettings settings;
   private final Slot.Landlord landlord;
@@ -25,6 +28,7 @@ final class Slots {
   private final @Nullable Slot[] slots = new Slot[Limits.SHARDS];
   private int evictionHand;
   private int tidyHand;
+  private boolean sweeping;
 
   Slots(Site site, HostSettings settings, Slot.Landlord landlord) {
     this.site = site;
@@ -72,9 +76,27 @@ final class Slots {
             });
   }
 
+  /** Frees, a little at a time, the memory of the shards that have been closed. */
+  void sweepSoon() {
+    if (!sweeping) {
+      sweeping = true;
+      site.loop().scheduleMs(1, this::sweep);
+    }
+  }
+
+  private void sweep() {
+    sweeping = false;
+    if (site.resting().sweep(ITEMS_A_SWEEP)) {
+      sweepSoon();
+    }
+  }
+
   /** Evicts from each shard in turn until the resting actors fit their budget. */
   void makeRoom() {
     for (int misses = 0; crowded() && misses < Limits.SHARDS; ) {
+      if (site.resting().sweep(1)) {
+        continue;
+      }
       evictionHand = (evictionHand + 1) % Limits.SHARDS;
       misses =
           serving(evictionHand) instanceof Tenancy tenancy && tenancy.evictOne() ? 0 : misses + 1;

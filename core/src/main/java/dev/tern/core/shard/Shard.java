@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class Shard {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
   private static final int READ_RETRY_MS = 50;
+  private static final long SLOW_READ_NANOS = 10_000_000;
   private static final int KEPT_BUFFER_BYTES = 16 << 10;
 
   /** A batch must fit one message. This leaves room for the largest save that may yet join it. */
@@ -250,12 +251,16 @@ public final class Shard {
 
   /** Reads what is confirmed, trying for as long as the shard is held. */
   public void read(byte[] key, Consumer<Optional<byte[]>> then) {
+    long slowFromNanos = site.loop().nanos() + SLOW_READ_NANOS;
     site.reads().began();
     site.store()
         .read(
             mark(),
             key,
-            result -> site.reads().ended(() -> resume(result, then, () -> read(key, then))));
+            result -> {
+              site.stats().add(Stats.Event.READ_SLOW, site.loop().nanos() > slowFromNanos ? 1 : 0);
+              site.reads().ended(() -> resume(result, then, () -> read(key, then)));
+            });
   }
 
   /** Scans what is confirmed in {@code [from, to)}, trying for as long as the shard is held. */

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +48,11 @@ public final class Shelf {
   private int unused = NONE;
   private long usedBytes;
 
+  /** Items that nobody will read again. The first array has been removed up to {@code swept}. */
+  private final ArrayDeque<int[]> abandoned = new ArrayDeque<>();
+
+  private int swept;
+
   public Shelf(long limitBytes) {
     this.limitBytes = limitBytes;
   }
@@ -88,6 +94,29 @@ public final class Shelf {
     places[item] = unused;
     unused = item;
     usedBytes -= INDEX_BYTES;
+  }
+
+  /**
+   * Leaves items for {@link #sweep} to remove. Each removal copies a cell, so removing a shard's
+   * actors in one turn would keep the calls of all the other shards waiting.
+   */
+  public void abandon(int[] items) {
+    if (items.length > 0) {
+      abandoned.add(items);
+    }
+  }
+
+  /** Removes at most so many abandoned items, and returns whether there was any. */
+  public boolean sweep(int most) {
+    boolean any = !abandoned.isEmpty();
+    for (int i = 0; i < most && !abandoned.isEmpty(); i++) {
+      remove(abandoned.element()[swept++]);
+      if (swept == abandoned.element().length) {
+        abandoned.remove();
+        swept = 0;
+      }
+    }
+    return any;
   }
 
   private int takeNumber() {

@@ -53,6 +53,8 @@ public final class Stats {
     SHARD_CRASHED,
     OUTBOX_RESUMED,
     ACTOR_LOADED,
+    READ_SLOW,
+    HOST_STRAINED,
     ACTOR_EVICTED,
     SNAPSHOT_WRITTEN,
     DELTA_WRITTEN,

@@ -33,7 +33,26 @@ class RestingTableTest {
     assertThat(latest).hasSize(table.size());
     latest.forEach((actor, state) -> assertThat(table.get(actor, 0).state()).isEqualTo(state));
     table.clear();
+    shelf.sweep(Integer.MAX_VALUE);
     assertThat(shelf.usedBytes()).isZero();
+  }
+
+  @Test
+  void aClearedTableIsEmptyAtOnceAndItsMemoryComesBackInSlices() {
+    for (int i = 0; i < 100; i++) {
+      put(ActorId.of(1, "k" + i), new byte[100], 0);
+    }
+    long bytesEach = shelf.usedBytes() / 100;
+    table.clear();
+    assertThat(table.contains(ActorId.of(1, "k7"))).isFalse();
+    put(ActorId.of(1, "k8"), new byte[101], 0);
+
+    assertThat(shelf.sweep(60)).isTrue();
+    assertThat(shelf.usedBytes()).isEqualTo(41 * bytesEach);
+    assertThat(shelf.sweep(60)).isTrue();
+    assertThat(shelf.sweep(60)).isFalse();
+    assertThat(shelf.usedBytes()).isEqualTo(bytesEach);
+    assertThat(table.get(ActorId.of(1, "k8"), 0).state()).hasSize(101);
   }
 
   @Test

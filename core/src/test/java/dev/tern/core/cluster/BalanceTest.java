@@ -87,6 +87,53 @@ final class BalanceTest {
   }
 
   @Test
+  void aReturningNodeGetsNothingWhileItCatchesUpAndNothingElseMovesMeanwhile() {
+    Node back = restartOneOfThree(Headroom.NONE);
+    long fences = store.fences();
+    world.run(30_000);
+    assertThat(store.fences()).isEqualTo(fences);
+
+    back.hosts.forEach(host -> host.headroom = Headroom.AMPLE);
+    world.within(25_000, () -> back.shards().size() >= 341);
+  }
+
+  @Test
+  void aReturningNodeStartsWithAFewShardsAndSlowsDownWhenStrained() {
+    Node back = restartOneOfThree(Headroom.AMPLE);
+    world.within(5000, () -> !back.shards().isEmpty());
+    world.throughout(2000, () -> back.shards().size() <= 12);
+    world.within(15_000, () -> back.shards().size() >= 64);
+
+    back.hosts.forEach(host -> host.headroom = Headroom.LITTLE);
+    world.throughout(5000, () -> back.shards().size() < 128);
+    world.within(60_000, () -> back.shards().size() >= 341);
+  }
+
+  @Test
+  void aNodeThatIsCatchingUpStillTakesShardsThatHaveNoOwner() {
+    List<Node> nodes = world.serving("a", 3, 1);
+    hosts(nodes).forEach(host -> host.headroom = Headroom.NONE);
+    nodes.get(1).kill();
+    world.within(
+        1500, () -> nodes.get(0).shards().size() + nodes.get(2).shards().size() == Limits.SHARDS);
+  }
+
+  private Node restartOneOfThree(Headroom headroom) {
+    List<Node> nodes = world.serving("a", 3, 1);
+    hosts(nodes).forEach(host -> host.workPerS = _ -> 30);
+    world.run(5000);
+    Node node = nodes.get(1);
+    node.kill();
+    world.run(5000);
+    node.start();
+    for (FakeHost host : node.hosts) {
+      host.workPerS = _ -> 30;
+      host.headroom = headroom;
+    }
+    return node;
+  }
+
+  @Test
   void nothingMovesByChoiceWhileTheStoreIsSlow() {
     world.serving("a", 3, 1);
     store.syncMs = () -> 300 + world.random.nextInt(2700);

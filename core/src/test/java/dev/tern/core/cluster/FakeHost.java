@@ -18,6 +18,7 @@ final class FakeHost implements Tenant {
   IntToLongFunction workPerS = _ -> 0;
   IntPredicate emptied = _ -> false;
   boolean stalled;
+  Headroom headroom = Headroom.AMPLE;
   long releaseMs = 5;
 
   /** Shards whose epoch was taken before this host had finished releasing them. */
@@ -113,6 +114,11 @@ final class FakeHost implements Tenant {
   @Override
   public boolean emptied(int shard) {
     return emptied.test(shard);
+  }
+
+  @Override
+  public Headroom headroom() {
+    return headroom;
   }
 
   @Override

@@ -83,7 +83,7 @@ public final class GroupClient {
       return;
     }
     requests.add(action, body, result -> done.accept(decode(result, reader)));
-    questions.accompany();
+    questions.flushSoon();
     used();
   }
 

@@ -32,10 +32,11 @@ final class ReplicaQuestions {
 
   /**
    * A message of questions wakes four threads, which costs as much as answering a dozen. So a few
-   * questions wait this long after the last message, a little over a busy host's time between
-   * commits.
+   * questions wait this long after the last message. It is well under a host's time between
+   * commits, so that most calls to a cold actor still make the commit that they would have made
+   * warm.
    */
-  private static final long LINGER_NANOS = 7_000_000;
+  private static final long LINGER_NANOS = 1_000_000;
 
   private static final int WORTH_A_MESSAGE = 32;
 
@@ -96,14 +97,6 @@ final class ReplicaQuestions {
       flushDue = true;
       loop.execute(this::flush);
     }
-  }
-
-  /**
-   * A request has left for the leader. Questions go with it, and the next few wait for the next.
-   */
-  void accompany() {
-    flushSoon();
-    lingerUntilNanos = loop.nanos() + LINGER_NANOS;
   }
 
   private void flush() {
