@@ -6,8 +6,8 @@ import dev.tern.core.shard.Thresholds;
  * How one host spends memory and time.
  *
  * @param memoryBytes for actors and queues; the heap needs about as much again for garbage
- * @param commitIntervalNanos the least time between two commits to a store group. A longer one
- *     saves CPU under load, and adds half its length to the average call.
+ * @param commitIntervalNanos under load, the time between two commits to a store group. A longer
+ *     one saves CPU under load, and adds half its length to the average call.
  * @param idleS how long an unused actor stays in memory
  * @param leaseMs 0 to check the fence for every read. Otherwise reads trust the last check for this
  *     long, and a new owner waits as long. All of a region's hosts must agree on it.
@@ -21,7 +21,7 @@ public record HostSettings(
     long leaveS,
     Thresholds thresholds) {
   public static HostSettings defaults(long memoryBytes) {
-    return new HostSettings(memoryBytes, 6_000_000, 30 * 60, 0, 30, Thresholds.DEFAULTS);
+    return new HostSettings(memoryBytes, 4_000_000, 30 * 60, 0, 30, Thresholds.DEFAULTS);
   }
 
   public HostSettings withCommitIntervalNanos(long nanos) {

@@ -124,7 +124,7 @@ final class Slot {
   private void retire(Shard last, Runnable released) {
     last.tenure().end();
     releases.add(released);
-    last.afterCommit(() -> close(last));
+    last.afterOutputs(() -> close(last));
     last.schedule(RELEASE_WITHIN_MS, () -> close(last));
   }
 

@@ -306,11 +306,13 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
             .convicted(
                 new Conviction(
                     id, call.method(), stop.error().kind(), call.id(), attempt.caller()));
-      }
-      if (home.settled() && shard.tenure().leased()) {
+        attempt.answerAfterCommit(answer);
+      } else if (!home.settled()) {
+        attempt.answerAfterCommit(answer);
+      } else if (shard.tenure().leased()) {
         attempt.answer(answer);
       } else {
-        attempt.answerAfterCommit(answer);
+        attempt.answerAfterCheck(answer);
       }
       return;
     }

@@ -169,21 +169,35 @@ public final class Attempt implements Runnable, Origin {
 
   /** Answers through the shard's output gate. */
   public void answerAfterCommit(Answer answer) {
+    if (stage(answer)) {
+      Objects.requireNonNull(shard).afterCommit(this);
+    }
+  }
+
+  /** Answers after a fence check alone. All that the answer shows must be durable already. */
+  public void answerAfterCheck(Answer answer) {
+    if (stage(answer)) {
+      Objects.requireNonNull(shard).afterCheck(this);
+    }
+  }
+
+  /** Keeps an answer for when a gate opens, or else answers now and returns false. */
+  private boolean stage(Answer answer) {
     if (behindGate) {
       answer(answer);
-      return;
+      return false;
     }
     if (list != null) {
       int bytes = Answers.payloadBytes(answer);
       // Calls are let in before their results are known. A query can still be taken back.
       if (bytes >= LARGE_RESULT_BYTES && isQuery() && list.full()) {
         refuse(Answer.Cause.OVERLOADED, "this host holds too many large results; slow down");
-        return;
+        return false;
       }
       list.hold(bytes);
     }
     staged = answer;
-    Objects.requireNonNull(shard).afterCommit(this);
+    return true;
   }
 
   /** Tells the region that forwarded the call to try elsewhere. */

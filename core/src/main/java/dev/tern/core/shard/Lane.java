@@ -17,21 +17,21 @@ import org.jspecify.annotations.Nullable;
  * checks of an interval leave as one request, and requests are confirmed in the order that they
  * left.
  *
- * <p>The interval stretches as the store slows, and a failed request stops new ones until it is
+ * <p>The {@link Cadence} slows as the store does, and a failed request stops new ones until it is
  * through. A struggling store therefore sees fewer requests, never more.
  */
 public final class Lane {
   private static final int MAX_IN_FLIGHT = 8;
 
   private static final long STALLED_AFTER_NANOS = 2_500_000_000L;
-  private static final long LONGEST_INTERVAL_NANOS = 50_000_000;
   private static final long SLOW_NANOS = 100_000_000;
   private static final int FIRST_RESEND_MS = 10;
   private static final int LONGEST_RESEND_MS = 100;
 
   private final Site site;
   private final int group;
-  private final long intervalNanos;
+  private final Cadence cadence;
+  private final ReadGate reads;
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
   private final Output packed = new Output();
 
@@ -57,14 +57,16 @@ public final class Lane {
   public Lane(Site site, int group, long intervalNanos) {
     this.site = site;
     this.group = group;
-    this.intervalNanos = intervalNanos;
-    this.lastSealNanos = site.loop().nanos() - 2 * intervalNanos;
+    this.cadence = new Cadence(site, intervalNanos);
+    this.reads = new ReadGate(site, group, cadence, this::idle);
+    this.lastSealNanos = cadence.longAgoNanos();
   }
 
   /** Whether the store has left a request unconfirmed for longer than any caller waits. */
   public boolean stalled() {
     Flight oldest = flights.peek();
-    return oldest != null && site.loop().nanos() - oldest.sealedNanos > STALLED_AFTER_NANOS;
+    return (oldest != null && site.loop().nanos() - oldest.sealedNanos > STALLED_AFTER_NANOS)
+        || reads.unansweredNanos() > STALLED_AFTER_NANOS;
   }
 
   /** Whether a commit that starts now is likely to keep a player waiting. */
@@ -94,6 +96,19 @@ public final class Lane {
     gate.hold(shard, output);
   }
 
+  /** While the store is failing, only the oldest commit tries it. */
+  void holdRead(Shard shard, Runnable output) {
+    if (draining) {
+      shard.afterCommit(output);
+    } else {
+      reads.hold(shard, output);
+    }
+  }
+
+  boolean awaitsCheck(long check) {
+    return reads.awaits(check);
+  }
+
   private void scheduleSeal() {
     boolean blocked = flights.size() >= MAX_IN_FLIGHT || draining;
     if (sealScheduled
@@ -102,23 +117,12 @@ public final class Lane {
       return;
     }
     sealScheduled = true;
-    site.loop().schedule(untilNextBeatNanos(), this::seal);
+    site.loop()
+        .schedule(cadence.waitNanos(lastSealNanos, !flights.isEmpty(), typicalNanos), this::seal);
   }
 
-  /**
-   * An idle lane commits at once. A busy one commits on a beat of the wall clock, as do the
-   * region's other hosts, so that one round of replication and one fsync serve them all.
-   */
-  private long untilNextBeatNanos() {
-    long sinceNanos = site.loop().nanos() - lastSealNanos;
-    long stretchedNanos = Math.min(typicalNanos / 4, LONGEST_INTERVAL_NANOS);
-    if (stretchedNanos > intervalNanos || sinceNanos >= 2 * intervalNanos) {
-      return Math.max(0, stretchedNanos - sinceNanos);
-    }
-    // Regions take turns, in case they share a machine or a link.
-    long phaseNanos = site.loop().wallMicros() * 1000 + site.cluster().region() * intervalNanos / 5;
-    long untilNanos = intervalNanos - Math.floorMod(phaseNanos, intervalNanos);
-    return sinceNanos + untilNanos < intervalNanos / 4 ? untilNanos + intervalNanos : untilNanos;
+  private boolean idle() {
+    return flights.isEmpty() && touched.isEmpty() && reads.idle();
   }
 
   private void seal() {
@@ -228,6 +232,7 @@ public final class Lane {
       // Quick to fall and slow to rise, so that one hiccup does not slow the commits after it.
       typicalNanos = Math.min(tookNanos, typicalNanos + typicalNanos / 4 + 100_000);
     }
+    cadence.answered(flight.shards.size(), flight.gate.size(), idle());
     BitSet stale = new BitSet();
     for (int number : Objects.requireNonNull(flight.stale)) {
       stale.set(number);

@@ -3,7 +3,7 @@ package dev.tern.core.shard;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The replies, messages and next steps that wait for one commit. */
+/** The replies, messages and next steps that wait for one commit or fence check. */
 final class OutputGate {
   private final List<Shard> shards = new ArrayList<>();
   private final List<Runnable> outputs = new ArrayList<>();
@@ -11,6 +11,19 @@ final class OutputGate {
   void hold(Shard shard, Runnable output) {
     shards.add(shard);
     outputs.add(output);
+  }
+
+  int size() {
+    return outputs.size();
+  }
+
+  /** Has all but what belongs to a lost shard wait for that shard's open commit instead. */
+  void moveToOpenCommit() {
+    for (int i = 0; i < outputs.size(); i++) {
+      if (!shards.get(i).closed()) {
+        shards.get(i).afterCommit(outputs.get(i));
+      }
+    }
   }
 
   /** Lets out, in order, all but what belongs to a shard that has since been lost. */

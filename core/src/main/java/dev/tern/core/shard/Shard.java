@@ -42,6 +42,7 @@ public final class Shard {
   private final List<Runnable> beforeCommit = new ArrayList<>();
   private Output writes = new Output();
   private boolean touched;
+  private long joinedCheck = -1;
   private long sealedSequence;
   private long confirmedSequence;
   private final StoppedRuns stoppedRuns = new StoppedRuns(this);
@@ -238,6 +239,23 @@ public final class Shard {
   public void afterCommit(Runnable output) {
     lane.hold(this, output);
     touch();
+  }
+
+  /** As {@link #afterCommit}, for an output that rests on no write which is still unconfirmed. */
+  void afterCheck(Runnable output) {
+    lane.holdRead(this, output);
+  }
+
+  /** Runs a turn once the outputs that are now held, at either gate, have had their chance. */
+  public void afterOutputs(Runnable turn) {
+    afterCommit(lane.awaitsCheck(joinedCheck) ? () -> afterCheck(turn) : turn);
+  }
+
+  /** Returns false if the shard is in that check already. */
+  boolean joinCheck(long check) {
+    boolean joins = joinedCheck != check;
+    joinedCheck = check;
+    return joins;
   }
 
   /** Sends a message to this shard's owner in a region, at once. */

@@ -47,6 +47,8 @@ public final class Stats {
     COMMIT_MICROS,
     COMMIT_RESENT,
     FENCE_CHECK,
+    READ_CHECK,
+    READ_CHECK_FAILED,
     SHARD_OPENED,
     SHARD_REOPENED,
     SHARD_FENCED_OUT,

@@ -17,7 +17,8 @@ import java.util.function.Supplier;
  * knows no later term. JRaft's own takes two more threads, and during a change of members counts
  * only the new ones, who may not know that the old ones have elected another leader.
  *
- * <p>The reply to an append says as much, so a round that has entries needs no question of its own.
+ * <p>The reply to an append says as much, and counts. But it waits for a sync, so every round also
+ * asks a question of its own, which a member answers without touching its disk.
  */
 final class Barriers {
   private static final int MAX_WAITING = 1 << 16;
@@ -60,21 +61,17 @@ final class Barriers {
     roundDue = true;
   }
 
-  /** Asks again: the question may have been lost, or have ridden with entries to a slow disk. */
+  /** Asks again: the question may have been lost. */
   void tick() {
     if (!waiting.isEmpty() && wire.nowMs() - sentMs >= wire.tickMs()) {
-      beginRound(true);
+      beginRound();
     }
   }
 
-  /**
-   * Begins one round for all the barriers that have been added.
-   *
-   * @param appending whether entries are about to be sent
-   */
-  void flush(boolean appending) {
+  /** Begins one round for all the barriers that have been added. */
+  void flush() {
     if (roundDue) {
-      beginRound(!appending);
+      beginRound();
     }
   }
 
@@ -83,13 +80,13 @@ final class Barriers {
     return sentRound;
   }
 
-  private void beginRound(boolean ask) {
+  private void beginRound() {
     roundDue = false;
     sentRound++;
     sentMs = wire.nowMs();
     if (!waiting.isEmpty()) {
       for (Address member : roster.get().everyone()) {
-        if (ask && !member.equals(wire.self())) {
+        if (!member.equals(wire.self())) {
           wire.send(member, Kind.CONFIRM, sentRound, out -> {});
         }
       }

@@ -1,11 +1,13 @@
 package dev.tern.store.raft.group;
 
 import dev.tern.core.port.Loop;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers requests into rounds. A round of replication costs the same wake-ups and fsyncs whatever
- * it carries, so a busy leader leaves a gap between two; an idle leader does not wait.
+ * it carries, so a busy leader leaves a gap between two; an idle leader does not wait. Nor does one
+ * whose requests come one at a time, each after the last was answered.
  *
  * <p>Busy hosts commit on the same beat. So after the first request a leader waits a little for as
  * many as the last rounds had, and goes as soon as it has them.
@@ -16,6 +18,7 @@ final class Beat {
 
   private final Loop loop;
   private final long gapNanos;
+  private final BooleanSupplier underWay;
   private final Runnable round;
   private long nextNanos;
   private int requests;
@@ -23,9 +26,11 @@ final class Beat {
   private int expected;
   private Loop.@Nullable Timer gathering;
 
-  Beat(Loop loop, long gapNanos, Runnable round) {
+  /** {@code underWay} tells whether an earlier round still awaits its syncs. */
+  Beat(Loop loop, long gapNanos, BooleanSupplier underWay, Runnable round) {
     this.loop = loop;
     this.gapNanos = gapNanos;
+    this.underWay = underWay;
     this.round = round;
     nextNanos = loop.nanos();
   }
@@ -40,7 +45,7 @@ final class Beat {
         gathering.cancel();
         gathering = null;
       }
-      if (gapLeftNanos > 0) {
+      if (gapLeftNanos > 0 && (expected > 1 || underWay.getAsBoolean())) {
         loop.schedule(gapLeftNanos, this::run);
       } else {
         loop.execute(this::run);

@@ -80,7 +80,9 @@ final class Member {
         new Barriers(
             wire, engine::servingTerm, this::hasApplied, leadership::roster, this::announcedCommit);
     calls = new Calls(wire, disk, patience, barriers, onFailure::accept);
-    beat = new Beat(wire.loop(), wire.settings().batchGapUs() * 1000L, this::flush);
+    beat =
+        new Beat(
+            wire.loop(), wire.settings().batchGapUs() * 1000L, proposals::underWay, this::flush);
     schedule =
         new SnapshotSchedule(
             wire.settings().snapshotLogBytes(), wire.loop().random(), wire.nowMs());
@@ -135,7 +137,7 @@ final class Member {
 
   /** The barriers' round begins first, so that the appends belong to it. */
   private void flush() {
-    barriers.flush(proposals.hasUnsent());
+    barriers.flush();
     proposals.flush();
   }
 

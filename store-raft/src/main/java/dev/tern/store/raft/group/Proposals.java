@@ -47,8 +47,9 @@ final class Proposals {
     unsent.add(new Task(ByteBuffer.wrap(entry), proposal, term));
   }
 
-  boolean hasUnsent() {
-    return !unsent.isEmpty();
+  /** Whether an entry has been appended, and not yet answered. */
+  boolean underWay() {
+    return pending.size() > unsent.size();
   }
 
   /** Appends what has been added, as one batch. */

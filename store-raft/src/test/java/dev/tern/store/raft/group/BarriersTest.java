@@ -64,7 +64,7 @@ class BarriersTest {
 
   private long begin() {
     barriers.add(4, outcomes::add);
-    barriers.flush(true);
+    barriers.flush();
     return barriers.round();
   }
 

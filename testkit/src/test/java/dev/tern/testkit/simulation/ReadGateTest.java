@@ -1,0 +1,159 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Limits;
+import dev.tern.core.host.HostSettings;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.SingleProbeRef.Requests;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a call waits for, on a host whose beat is long enough to show in simulated time. */
+final class ReadGateTest {
+  private static final long BEAT_MS = 100;
+
+  private final List<Consumer<Result<int[]>>> withheldChecks = new ArrayList<>();
+  private boolean withholding;
+  private int commits;
+  private final Scenario scenario = new Scenario(new Observed());
+
+  @BeforeEach
+  void createActors() {
+    for (String key : List.of("a", "b")) {
+      assertThat(scenario.settled(scenario.inWest, Requests.append(key, 1, 0)))
+          .isInstanceOf(Answer.Confirmed.class);
+    }
+  }
+
+  @Test
+  void aQueryWaitsForItsOwnActorsSyncAndForNoOther() {
+    scenario.west.store().slowDown(1000);
+    List<Answer> update = begin(Requests.append("a", 2, 0));
+    List<Answer> ofUpdated = begin(Requests.look("a"));
+    List<Answer> ofOther = begin(Requests.look("b"));
+
+    assertThat(ofOther).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    assertThat(ofUpdated).isEmpty();
+    assertThat(update).isEmpty();
+
+    scenario.world.runForMs(2000);
+    assertThat(ofUpdated).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aCheckThatBeganBeforeAQueryRanDoesNotVouchForIt() {
+    withholding = true;
+    List<Answer> first = begin(Requests.look("a"));
+    List<Answer> second = begin(Requests.look("a"));
+    assertThat(first).isEmpty();
+
+    answerChecks(new Result.Ok<>(new int[0]));
+    assertThat(first).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    assertThat(second).isEmpty();
+
+    answerChecks(new Result.Ok<>(new int[0]));
+    assertThat(second).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aQueryWhoseCheckFailsWaitsForOneThatSucceeds() {
+    withholding = true;
+    List<Answer> answers = begin(Requests.look("a"));
+
+    answerChecks(new Result.Failed<>("no leader"));
+    assertThat(answers).isEmpty();
+
+    answerChecks(new Result.Ok<>(new int[0]));
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aQueryOfAStaleEpochIsNotAnswered() {
+    withholding = true;
+    List<Answer> answers = begin(Requests.look("a"));
+    Result<int[]> allStale = new Result.Ok<>(IntStream.range(0, Limits.SHARDS).toArray());
+
+    answerChecks(allStale);
+    answerChecks(allStale);
+
+    assertThat(answers).noneMatch(Answer.Confirmed.class::isInstance);
+  }
+
+  @Test
+  void overlappingCallsShareCommitsAndCallsInTurnWaitForNoBeat() {
+    commits = 0;
+    for (int i = 0; i < 20 * BEAT_MS; i++) {
+      scenario.inWest.caller().call(Requests.append("k" + i % 40, 10 + i, 0), _ -> {});
+      scenario.world.runForMs(1);
+    }
+    assertThat(commits).isLessThan(100);
+    scenario.world.runForMs(2000);
+
+    callInTurn(10_000);
+    long beganMs = scenario.world.millis();
+    callInTurn(20_000);
+    assertThat(scenario.world.millis() - beganMs).isLessThan(3 * BEAT_MS);
+  }
+
+  private void callInTurn(int firstEntry) {
+    for (int i = 0; i < 10; i++) {
+      assertThat(scenario.call(scenario.inWest, Requests.append("a", firstEntry + i, 0)))
+          .hasExactlyElementsOfTypes(Answer.Confirmed.class);
+      assertThat(scenario.call(scenario.inWest, Requests.look("a")))
+          .hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    }
+  }
+
+  /** Makes a call, and lets more than a beat pass. */
+  private List<Answer> begin(Request request) {
+    List<Answer> answers = new ArrayList<>();
+    scenario.inWest.caller().call(request, answers::add);
+    scenario.world.runForMs(BEAT_MS * 3 / 2);
+    return answers;
+  }
+
+  private void answerChecks(Result<int[]> result) {
+    List<Consumer<Result<int[]>>> checks = List.copyOf(withheldChecks);
+    withheldChecks.clear();
+    checks.forEach(check -> check.accept(result));
+    scenario.world.runForMs(BEAT_MS * 3 / 2);
+  }
+
+  private final class Observed implements Wiring {
+    @Override
+    public HostSettings settings(HostSettings defaults) {
+      return defaults.withCommitIntervalNanos(BEAT_MS * 1_000_000);
+    }
+
+    @Override
+    public Store store(Store store, Loop loop) {
+      return new ForwardingStore(store) {
+        @Override
+        public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
+          commits++;
+          super.commit(group, commit, done);
+        }
+
+        @Override
+        public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
+          if (withholding) {
+            withheldChecks.add(result -> loop.execute(() -> done.accept(result)));
+          } else {
+            super.check(group, commit, done);
+          }
+        }
+      };
+    }
+  }
+}
