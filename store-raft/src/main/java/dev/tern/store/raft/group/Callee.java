@@ -19,7 +19,9 @@ import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.guard.Guard;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.jraft.RaftNode;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,11 @@ final class Callee {
   private final Elections elections;
   private final Runnable onOutdated;
   private final Consumer<Diverged> onDiverged;
+
+  /** The replies to one leader's appends, from the oldest that waits for the disk. */
+  private final Queue<Reply> owed = new ArrayDeque<>();
+
+  private long owedTerm;
   private @Nullable Reply install;
   private volatile long nextChunkNanos;
   private long nextCommitMs = Long.MIN_VALUE;
@@ -100,7 +107,28 @@ final class Callee {
     if (response != null) {
       reply.send(response);
     }
+    noteOwed(reply, request);
     elections.heardLeader(envelope.sender(), request.getTerm());
+  }
+
+  /** Lets the leader tell an append that waits for this disk from one that was lost. */
+  private void noteOwed(Reply reply, AppendEntriesRequest request) {
+    if (request.getTerm() < owedTerm) {
+      return;
+    }
+    if (request.getTerm() > owedTerm) {
+      owedTerm = request.getTerm();
+      owed.clear();
+    }
+    while (!owed.isEmpty() && owed.element().sent) {
+      owed.remove();
+    }
+    if (!reply.sent) {
+      owed.add(reply);
+    } else if (request.getEntriesCount() == 0) {
+      wire.send(
+          reply.to, Kind.ANSWERED_BELOW, owed.isEmpty() ? reply.id : owed.element().id, _ -> {});
+    }
   }
 
   /** Of the leader's entries that a request names, the one whose index is nearest to this one's. */

@@ -250,8 +250,7 @@ final class Calls implements Courier {
         barriers.confirm(call.to(), call.round(), append.getTerm());
       }
       if (response instanceof AppendEntriesResponse append && !append.getSuccess()) {
-        // JRaft handles responses in order, and would wait out an earlier request that was lost.
-        failAll(it -> isAppendTo(call.to(), it) && it.id() < call.id(), "missed a request");
+        answeredBelow(call.to(), call.id());
       }
       if (farBehind.contains(call.to())) {
         catchingUp = catchingUp.whenCompleteAsync((_, _) -> complete.run(), wire.background());
@@ -264,6 +263,14 @@ final class Calls implements Courier {
       // Asking went ahead of the fsync of our own vote; winning may not.
       var _ = disk.ballot.saved().thenRunAsync(complete, wire.background());
     }
+  }
+
+  /**
+   * Messages arrive in order, so an append that a follower neither has answered nor is syncing was
+   * lost, or its answer was. JRaft handles answers in order, and would wait out that one.
+   */
+  void answeredBelow(Address follower, long id) {
+    failAll(it -> isAppendTo(follower, it) && it.id() < id, "missed a request");
   }
 
   void tick() {

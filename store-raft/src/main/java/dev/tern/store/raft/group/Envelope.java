@@ -32,7 +32,9 @@ record Envelope(String group, Address sender, Kind kind, long id, Input body, Pe
     /** A heartbeat that needs no answer, between JRaft's own. */
     STILL_LEADING,
     /** Tells a member that the group has no leader, in case it has lost its replica. */
-    NEEDED
+    NEEDED,
+    /** Follows the answer to a heartbeat: no append with a lower id is still to be answered. */
+    ANSWERED_BELOW
   }
 
   private static final Kind[] KINDS = Kind.values();

@@ -170,6 +170,7 @@ final class Member {
       case INSTALL_SNAPSHOT -> callee.installSnapshot(envelope);
       case GET_FILE -> callee.getFile(envelope);
       case RESPONSE, ERROR -> calls.take(envelope);
+      case ANSWERED_BELOW -> calls.answeredBelow(envelope.sender(), envelope.id());
       case CONFIRM ->
           wire.send(
               envelope.replyTo(),

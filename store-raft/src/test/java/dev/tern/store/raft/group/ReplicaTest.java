@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -86,6 +88,38 @@ class ReplicaTest {
       follower.start();
       group.assertNothingLost(group.nodes);
       assertThat(follower.replica.health().term()).isEqualTo(term);
+    }
+  }
+
+  /** The third member is away, so nothing is confirmed without the follower. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostAppendOrALostAnswerDoesNotHoldUpAFollowerThatAnswersHeartbeats(boolean answer) {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node leader = group.start();
+      group.assertNothingLost(group.nodes);
+      Node follower = group.others(leader).getFirst();
+      group.others(leader).getLast().vanish();
+      AtomicLong lostId = new AtomicLong();
+      AtomicInteger heartbeatsSince = new AtomicInteger();
+      group.arrives =
+          (to, message) -> {
+            if (to != follower || message.kind() != Envelope.Kind.APPEND) {
+              return message.kind() != Envelope.Kind.RESPONSE || message.id() != lostId.get();
+            }
+            if (Protobufs.parse(AppendEntriesRequest.parser(), message.body()).getEntriesCount()
+                > 0) {
+              return !lostId.compareAndSet(0, message.id()) || answer;
+            }
+            if (lostId.get() != 0) {
+              heartbeatsSince.incrementAndGet();
+            }
+            return true;
+          };
+      CompletableFuture<Outcome> outcome = leader.propose(group.freshNumber(), 8);
+      group.await(() -> outcome.isDone() || heartbeatsSince.get() >= 30);
+      assertThat(lostId).doesNotHaveValue(0);
+      assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Done.class);
     }
   }
 
