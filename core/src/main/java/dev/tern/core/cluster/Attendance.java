@@ -20,7 +20,7 @@ final class Attendance {
   private static final long SUMMON_MS = 400;
   private static final long EXTRA_HEARTBEAT_GAP_MS = 100;
 
-  /** A host ticks with its heartbeat, and faster only as coordinator or while it has none. */
+  /** A host ticks with its heartbeat; faster as coordinator, next in line, or while it has none. */
   private static final long COORDINATOR_TICK_MS = 100;
 
   private static final long SEARCH_TICK_MS = 50;
@@ -55,6 +55,7 @@ final class Attendance {
   private Loop.@Nullable Timer timer;
   private boolean draining;
   private long coordinatorsTopology;
+  private long dropDueInMs;
   private long beatAtMs = Pace.NEVER;
   private long extraBeatAtMs = Pace.NEVER;
   private long sampledAtMs = Pace.NEVER;
@@ -121,12 +122,19 @@ final class Attendance {
       attend();
     } finally {
       // A turn that fails must not end the heartbeats of a host that is still serving.
-      boolean searching = coordinator == null && election.liveOffice() == null;
-      tickAfter(
-          searching
-              ? SEARCH_TICK_MS
-              : coordinator != null ? COORDINATOR_TICK_MS : Pace.HEARTBEAT_MS);
+      tickAfter(untilNextTickMs());
     }
+  }
+
+  /** A deadline is met when it falls due, and not at the regular tick after it. */
+  private long untilNextTickMs() {
+    if (coordinator != null) {
+      return dropDueInMs <= 0 ? REDIAL_MS : Math.min(dropDueInMs, COORDINATOR_TICK_MS);
+    }
+    if (election.liveOffice() == null) {
+      return Math.min(election.dueInMs(), SEARCH_TICK_MS);
+    }
+    return election.nextInLine() ? COORDINATOR_TICK_MS : Pace.HEARTBEAT_MS;
   }
 
   private void attend() {
@@ -134,6 +142,11 @@ final class Attendance {
       beatAtMs = loop.millis();
       beat(sampleIfDue());
       parts.abroad().pingAll();
+    } else if (coordinator == null
+        && election.nextInLine()
+        && election.liveOffice() instanceof Office office) {
+      // The better it knows when the coordinator fell silent, the less it must allow for.
+      parts.network().peer(office.holder()).send(heartbeat(List.of()));
     }
     if (coordinator != null) {
       coordinate(coordinator);
@@ -165,6 +178,7 @@ final class Attendance {
             gate,
             election.highestEpoch());
     coordinator = reign;
+    dropDueInMs = Coordinator.LAST_CHANCE_MS;
     reign.start(election.missing());
     beat(List.of());
     summon(reign);
@@ -176,7 +190,7 @@ final class Attendance {
       tell(reign.audience(), report(chart.known()));
       return;
     }
-    reign.tick();
+    dropDueInMs = reign.tick();
     touch.wasInTouchAt(reign.inTouchAtMs());
     parts.abroad().scout();
     if (clock.since(summonedAtMs) >= SUMMON_MS) {

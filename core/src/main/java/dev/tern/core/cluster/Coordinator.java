@@ -38,8 +38,10 @@ final class Coordinator {
 
   /**
    * For the coordinator whose silence began this reign, and which has had its full time already.
+   * With the canvass it makes up for the age of the last word that the candidate had from it, so
+   * that its copies fall silent first.
    */
-  private static final long LAST_CHANCE_MS = 80;
+  static final long LAST_CHANCE_MS = 20;
 
   /** Moves by choice wait until every host has reported its load. */
   private static final long BALANCE_AFTER_MS = 1500;
@@ -211,16 +213,19 @@ final class Coordinator {
     return !Member.sameProcess(address, settings.self()) && roll.disconnected(address);
   }
 
-  void tick() {
+  /** Returns how soon a silent host is due to be dropped. */
+  long tick() {
     List<Address> processes = chart.assignment().processes();
     inTouchAtMs = Math.max(inTouchAtMs, roll.mostVouchedAtMs(processes));
-    roll.expire(clock.since(roll.halfHeardAtMs(processes.size())) >= Pace.SUSPECT_MS);
+    long dueInMs =
+        roll.expire(clock.since(roll.halfHeardAtMs(processes.size())) >= Pace.SUSPECT_MS);
     systemShard.tick();
     if (charter != null && charter.token() != 0) {
       registrar.tick(charter.token());
       stallJudge.tick();
     }
     advance();
+    return dueInMs;
   }
 
   /** Saves the next change, if there is one and no other is on its way. */

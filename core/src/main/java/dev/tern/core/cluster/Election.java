@@ -7,6 +7,7 @@ import dev.tern.core.port.Network;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ final class Election {
   private static final long SHORT_REIGN_MS = 10_000;
   private static final int MOST_SHORT_REIGNS = 5;
 
+  /** How long this host waits before it stands, under one assignment and after one coordinator. */
+  private record Turn(long assignment, @Nullable Address after, long waitMs) {}
+
   private final WakingClock clock;
   private final Network network;
   private final MembershipSettings settings;
@@ -34,6 +38,7 @@ final class Election {
   private final Set<Address> answered = new LinkedHashSet<>();
 
   private @Nullable Office office;
+  private @Nullable Turn turn;
   private boolean officeGivenUp;
   private long highestEpoch;
   private long heardAtMs;
@@ -173,6 +178,18 @@ final class Election {
     return false;
   }
 
+  /** How soon {@link #tick} has its next step to take, if nobody is heard meanwhile. */
+  long dueInMs() {
+    long untilVacantMs = Pace.DEAD_MS - clock.since(heardAtMs);
+    long untilCountMs = CANVASS_MS - clock.since(canvassedAtMs);
+    return untilVacantMs > 0 ? untilVacantMs : untilCountMs > 0 ? untilCountMs : Long.MAX_VALUE;
+  }
+
+  /** Whether this host would be the first to stand. */
+  boolean nextInLine() {
+    return turnMs() == 0;
+  }
+
   private void writeOff() {
     heardAtMs = Math.min(heardAtMs, clock.nowMs() - Pace.DEAD_MS);
   }
@@ -204,10 +221,19 @@ final class Election {
         .toList();
   }
 
-  /** Those least likely to have shared the last coordinator's fate stand first. */
   private long turnMs() {
-    List<Member> members = chart.assignment().members();
     Address last = office == null ? null : office.holder();
+    if (turn == null
+        || turn.assignment() != chart.assignment().number()
+        || !Objects.equals(turn.after(), last)) {
+      turn = new Turn(chart.assignment().number(), last, turnMsAfter(last));
+    }
+    return turn.waitMs();
+  }
+
+  /** Those least likely to have shared the last coordinator's fate stand first. */
+  private long turnMsAfter(@Nullable Address last) {
+    List<Member> members = chart.assignment().members();
     String lastZone =
         members.stream()
             .filter(member -> member.address().equals(last))

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The hosts that a coordinator believes to be alive, in order of address. */
 final class Roll {
+  /** After a pause of 600 ms that began just as a heartbeat was due, that one has time to come. */
+  private static final long ALLOWED_MS = Pace.DEAD_MS + 40;
+
   /** A silent loop whose process still speaks is most likely just busy. */
   static final long BUSY_LOOP_MS = 2500;
 
@@ -102,8 +105,7 @@ final class Roll {
 
   /** Lists a host that has not been heard yet, and gives it so long to answer. */
   void presume(Member member, long graceMs) {
-    entries.putIfAbsent(
-        member.address(), new Entry(member, clock.nowMs() - Pace.DEAD_MS + graceMs));
+    entries.putIfAbsent(member.address(), new Entry(member, clock.nowMs() - ALLOWED_MS + graceMs));
   }
 
   void heard(Heartbeat heartbeat, boolean relayed, boolean vouches) {
@@ -151,7 +153,7 @@ final class Roll {
     if (!first) {
       processIndulgedAtMs.remove(broken.process());
     }
-    long writtenOffAtMs = clock.nowMs() - Pace.DEAD_MS + (first ? DISCONNECTED_MS : 0);
+    long writtenOffAtMs = clock.nowMs() - ALLOWED_MS + (first ? DISCONNECTED_MS : 0);
     for (Entry entry : entries.values()) {
       if (Member.sameProcess(entry.address(), address)) {
         entry.heardAtMs = Math.min(entry.heardAtMs, writtenOffAtMs);
@@ -192,8 +194,11 @@ final class Roll {
         .orElse(Pace.NEVER);
   }
 
-  /** Strikes off the hosts that have been silent for too long. */
-  void expire(boolean inMinority) {
+  /**
+   * Strikes off the hosts that have been silent for too long. Returns how soon the next process
+   * would be, outside a minority, if it stayed silent.
+   */
+  long expire(boolean inMinority) {
     Map<Address, Long> processHeardAtMs = new HashMap<>();
     entries
         .values()
@@ -201,8 +206,9 @@ final class Roll {
     long extraMs = inMinority ? Pace.MINORITY_WAIT_MS : 0;
     struckHeardAtMs.values().removeIf(atMs -> clock.since(atMs) > STALL_MS);
     processIndulgedAtMs.values().removeIf(atMs -> clock.since(atMs) > INDULGED_FOR_MS);
+    long nextInMs = Long.MAX_VALUE;
     for (Entry entry : List.copyOf(entries.values())) {
-      long allowedMs = processIndulgedAtMs.containsKey(entry.process()) ? STALL_MS : Pace.DEAD_MS;
+      long allowedMs = processIndulgedAtMs.containsKey(entry.process()) ? STALL_MS : ALLOWED_MS;
       long processSilenceMs =
           clock.since(processHeardAtMs.getOrDefault(entry.process(), Pace.NEVER));
       if (clock.since(entry.heardAtMs) >= BUSY_LOOP_MS + extraMs
@@ -210,8 +216,11 @@ final class Roll {
         entries.remove(entry.address());
         struckHeardAtMs.put(entry.member, entry.heardAtMs);
         changedAtMs = clock.nowMs();
+      } else {
+        nextInMs = Math.min(nextInMs, allowedMs - processSilenceMs);
       }
     }
+    return nextInMs;
   }
 
   /** The hosts that may be given shards. Benched ones count only if there is no other. */

@@ -98,6 +98,37 @@ final class FailoverTest {
   }
 
   @RepeatedTest(SEEDS)
+  void aSilentNodeIsReplacedWithoutWaitingForATickWhateverThePhase() {
+    for (int i = 0; i < 12; i++) {
+      Node silent = i % 2 == 0 ? coordinator(nodes) : without(nodes, coordinator(nodes)).getFirst();
+      silent.pause(5000);
+      world.within(890, () -> serveAll(without(nodes, silent)));
+      world.run(15_000 + world.random.nextInt(200));
+    }
+  }
+
+  @RepeatedTest(SEEDS)
+  void aPauseOf600MsMovesNothingWhateverThePhase() {
+    long elections = store.elections();
+    for (int i = 0; i < 300; i++) {
+      nodes.get(i % 3).pause(600);
+      world.run(1500 + world.random.nextInt(200));
+    }
+    assertThat(store.fences()).isEqualTo(Limits.SHARDS);
+    assertThat(store.elections()).isEqualTo(elections);
+  }
+
+  @RepeatedTest(SEEDS)
+  void anIsolatedCoordinatorDoubtsItselfFirstWhateverThePhase() {
+    for (int i = 0; i < 12; i++) {
+      assertDoubtComesFirst(coordinator(nodes));
+      world.heal();
+      store.unreachableFrom = _ -> false;
+      world.run(15_000 + world.random.nextInt(200));
+    }
+  }
+
+  @RepeatedTest(SEEDS)
   void aMachineThatKeepsStallingIsDroppedOnlyOnce() {
     follower.pause(1300);
     world.run(15_000);
