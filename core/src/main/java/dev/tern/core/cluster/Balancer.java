@@ -53,6 +53,10 @@ final class Balancer {
     measured.set(shard);
   }
 
+  double workPerS(int shard) {
+    return workPerS[shard];
+  }
+
   /** Finds an owner for every shard that has none. */
   void place(Layout layout, List<Address> hosts) {
     if (layout.home(0) == null) {

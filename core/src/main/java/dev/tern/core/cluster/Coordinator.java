@@ -62,6 +62,7 @@ final class Coordinator {
   private final StallJudge stallJudge;
   private final Registrar registrar;
   private final Balancer balancer = new Balancer();
+  private final DrainPacer drainPacer = new DrainPacer();
   private final long startedAtMs;
   private final long epochHeardOf;
 
@@ -337,13 +338,20 @@ final class Coordinator {
     }
     boolean orphans = false;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      Address heir = drainPacer.takeHeir(shard, takers);
       if (!keepers.contains(layout.owner(shard))) {
-        layout.setOwner(shard, null);
+        layout.setOwner(shard, heir);
         orphans = true;
       }
     }
     if (orphans && !takers.isEmpty()) {
       balancer.place(layout, takers);
+      for (Roll.Entry entry : roll.entries()) {
+        if (entry.draining && !entry.stalled && !roll.benched(entry)) {
+          drainPacer.holdBack(
+              layout, entry.member, clock.since(entry.drainingSinceMs), balancer::workPerS);
+        }
+      }
     }
     return orphans && !takers.isEmpty();
   }

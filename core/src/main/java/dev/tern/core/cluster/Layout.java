@@ -37,6 +37,10 @@ final class Layout {
     return owners[shard];
   }
 
+  @Nullable Member lastOwner(int shard) {
+    return last.assignment().owner(shard);
+  }
+
   @Nullable Address home(int shard) {
     return homes[shard];
   }

@@ -44,6 +44,7 @@ final class Roll {
     boolean relayed;
     boolean disconnected;
     boolean draining;
+    long drainingSinceMs;
     boolean unadmitted;
     Headroom headroom = Headroom.NONE;
     boolean stalled;
@@ -131,6 +132,7 @@ final class Roll {
     entry.answered = true;
     entry.relayed = relayed;
     entry.disconnected = false;
+    entry.drainingSinceMs = entry.draining ? entry.drainingSinceMs : clock.nowMs();
     entry.draining |= heartbeat.draining();
     entry.unadmitted = heartbeat.unadmitted();
     entry.headroom = heartbeat.headroom();

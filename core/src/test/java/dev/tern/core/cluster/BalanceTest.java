@@ -118,6 +118,26 @@ final class BalanceTest {
         1500, () -> nodes.get(0).shards().size() + nodes.get(2).shards().size() == Limits.SHARDS);
   }
 
+  @Test
+  void aBusyNodeThatStopsGivesUpItsShardsInStepsAndInFewRuns() {
+    List<Node> nodes = world.serving("a", 3, 2);
+    hosts(nodes).forEach(host -> host.workPerS = _ -> 30);
+    world.run(5000);
+    for (Node node : nodes) {
+      int had = node.shards().size();
+      long fences = store.fences();
+      node.terminate();
+      world.throughout(600, () -> node.shards().size() > had / 2);
+      world.within(1500, node::dead);
+      assertThat(store.fences() - fences).isEqualTo(had);
+      assertThat(node.hosts).allMatch(host -> host.cutShort == 0);
+      assertThat(hosts(nodes)).allMatch(host -> host.runs() <= 3);
+      node.start();
+      node.hosts.forEach(host -> host.workPerS = _ -> 30);
+      world.run(40_000);
+    }
+  }
+
   private Node restartOneOfThree(Headroom headroom) {
     List<Node> nodes = world.serving("a", 3, 1);
     hosts(nodes).forEach(host -> host.workPerS = _ -> 30);
