@@ -270,6 +270,7 @@ public final class Host implements Tenant {
     @Override
     public Tenancy open(Shard shard, List<Outbox.Sender> senders) {
       Tenancy tenancy = new Tenancy(shard, catalog, caller, senders);
+      site.reads().shardOpened();
       site.quarantine().shardOpened(shard);
       tenancy.departIfLeaving(exodus);
       return tenancy;

@@ -13,6 +13,11 @@ public final class Reads {
   private static final long OWED_WHILE_SHEDDING_NANOS = 40_000_000;
   private static final long CALM_AFTER_NANOS = 1_000_000_000;
 
+  /** The calls that waited for a shard all come at once, and all are cold. That is only a burst. */
+  private static final long SHED_AFTER_TAKEOVER_FROM_NANOS = 750_000_000;
+
+  private static final long TAKEOVER_NANOS = 3_000_000_000L;
+
   /** A longer turn is taken for a pause of the process. */
   private static final long LONGEST_TURN_NANOS = 20_000_000;
 
@@ -23,6 +28,7 @@ public final class Reads {
   private long resumed;
   private boolean shedding;
   private long swampedNanos;
+  private long takeoverEndsNanos;
 
   /** What followed a read in the last window, or 0 if the loop had time to spare for that. */
   private long nanosARead;
@@ -30,16 +36,26 @@ public final class Reads {
   public Reads(Loop loop) {
     this.loop = loop;
     this.windowBeganNanos = loop.nanos();
+    this.takeoverEndsNanos = windowBeganNanos;
   }
 
   /** Whether the loop, and not the store, is too far behind to take on another cold actor. */
   boolean swamped() {
-    if (outstanding * nanosARead <= (shedding ? OWED_WHILE_SHEDDING_NANOS : SHED_FROM_NANOS)) {
+    long owedNanos = outstanding * nanosARead;
+    if (owedNanos <= (shedding ? OWED_WHILE_SHEDDING_NANOS : SHED_FROM_NANOS)
+        || (!shedding
+            && owedNanos <= SHED_AFTER_TAKEOVER_FROM_NANOS
+            && loop.nanos() < takeoverEndsNanos)) {
       return false;
     }
     shedding = true;
     swampedNanos = loop.nanos();
     return true;
+  }
+
+  /** Notes that the host has opened a shard. */
+  public void shardOpened() {
+    takeoverEndsNanos = loop.nanos() + TAKEOVER_NANOS;
   }
 
   void began() {

@@ -23,6 +23,27 @@ final class ReadsTest {
   }
 
   @Test
+  void theBacklogOfAShardJustTakenIsBorneForAWhile() {
+    reads.shardOpened();
+    begin(2000);
+    end(1000, 500, 0);
+    assertThat(reads.swamped()).isFalse();
+
+    begin(6000);
+    end(6000, 500, 0);
+    assertThat(reads.swamped()).isTrue();
+  }
+
+  @Test
+  void butNotOneThatWouldOutlastItsCallers() {
+    reads.shardOpened();
+    begin(3000);
+    end(1000, 500, 0);
+
+    assertThat(reads.swamped()).isTrue();
+  }
+
+  @Test
   void aLoopThatMostlyWaitsForTheStoreIsNot() {
     begin(100_000);
     end(10_000, 20, 100);
