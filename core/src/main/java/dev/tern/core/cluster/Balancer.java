@@ -39,6 +39,10 @@ final class Balancer {
   private static final double RUN_COST = 0.15;
 
   private static final double UPROOT_COST = 0.2;
+
+  /** So high that a busy shard moves only if no other would help. */
+  private static final double BUSY_COST = 10;
+
   private static final double SMOOTHING = 0.25;
 
   private record Move(int shard, int to, double cost) {}
@@ -118,7 +122,10 @@ final class Balancer {
     boolean due = false;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       int home = scales.home(shard);
-      if (home == ShardMap.NONE || home == scales.owner(shard) || scales.pinned(shard)) {
+      if (home == ShardMap.NONE
+          || home == scales.owner(shard)
+          || scales.pinned(shard)
+          || scales.busy(shard)) {
         continue;
       }
       if (!roomAtHome(scales, shard)) {
@@ -233,6 +240,7 @@ final class Balancer {
       @Nullable Move best, Scales scales, int shard, int taker, double strain) {
     double cost =
         strain
+            + (scales.busy(shard) ? BUSY_COST : 0)
             + RUN_COST * scales.runsAdded(shard, taker)
             + (scales.home(shard) == ShardMap.NONE ? 0 : UPROOT_COST);
     return best == null || cost < best.cost() ? new Move(shard, taker, cost) : best;

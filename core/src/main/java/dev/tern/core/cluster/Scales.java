@@ -130,6 +130,11 @@ final class Scales {
     return pinned[shard];
   }
 
+  /** Whether so many calls would meet the shard's move that others should move in its place. */
+  boolean busy(int shard) {
+    return workPerS[shard] >= HOT_PER_S;
+  }
+
   boolean inPool(int host) {
     return host != ShardMap.NONE && !setAside[host];
   }

@@ -72,6 +72,21 @@ final class BalanceTest {
   }
 
   @Test
+  void norDoesOneThatIsBusyButNeedsNoLoopOfItsOwn() {
+    List<Node> nodes = world.start("a", 3, 1);
+    hosts(nodes).forEach(host -> host.workPerS = shard -> shard == 400 ? 6000 : 30);
+    world.run(20_000);
+    nodes.get(1).kill();
+    world.run(10_000);
+    long epoch = store.epochs[400];
+    nodes.get(1).start();
+    hosts(nodes).forEach(host -> host.workPerS = shard -> shard == 400 ? 6000 : 30);
+    world.run(60_000);
+    assertThat(store.epochs[400]).isEqualTo(epoch);
+    assertThat(nodes.get(1).shards()).hasSizeGreaterThan(300);
+  }
+
+  @Test
   void aNodeThatStartedAloneDoesNotTakeEverythingBackAfterARestart() {
     Node first = world.node("a", 0, 1, 1);
     first.start();
