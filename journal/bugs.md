@@ -220,6 +220,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `Recovery` | A log whose last batch and sync mark were both damaged was cut off as torn. | What follows the sound entries counts as damage if the mark is damaged, and is set aside. | `SegmentLogTest` |
 | a review of stopped runs | After two stops in rebases, a tentative view **dropped an update that it had shown**, and which the sequencer then confirmed. | The old view serves on until the prefix covers that update. | `StoppedRunTest` |
 | a review of promise 3 | After three updates of a method were stopped in rebases, a ban kept **its innocent updates out of the tentative view** too. | That kind of ban is gone. | `StoppedRunTest` |
+| a review of the heap | An `OutOfMemoryError` just outside the guard, or wrapped by a future, was taken for the actor's bug, so **a sound update or task could be rejected for good**. A node also ended without naming a run that it had stopped for memory. | [The error is never an ordinary verdict](heap.md), and such a run is condemned first. | `WrappedMemoryErrorTest`, `TaskReplayTest`, `FullHeapTest` |
 
 ## Known, and not fixed
 
@@ -256,4 +257,7 @@ These were found by reading.
   unless an operator follows it. A node's hint that two members came back empty also names the command when no copy is left.
 - **An accepted loss can give up more than it must** (store seed 8071913, on 7a708b64). If the emptied members hear from a node that the group has just left,
   while the survivor is silent, they go on from that node's shorter log. The survivor's replica is then set aside and kept, but the group does not use it.
+- One unanswered append can stall a follower's feed for 15 s while its heartbeats succeed.
+- **An honest player's run can be stopped under a cut limit.** For 2 s after a stop, [runs like it get less time](runaway-code.md), down to 10 ms or twice the slowest that ended lately.
+  A run that would have kept the full limit is then rejected as if it had run away. Nothing of it is applied.
 - A slow leak into a static field of an actor's code [ends a node](heap.md#what-is-left) each time that it has filled a heap, and no log names the actor.

@@ -21,6 +21,12 @@ If a run meets the error while the heap is full, and has itself taken little, it
 so the node ends instead, with code 3, and the call is retried elsewhere. `OutOfMemoryExit` also ends the node when such an
 error is logged or kills a thread, and when the reserve cannot be renewed for three seconds.
 
+The error must never become an ordinary verdict, since another node would not have met it. At first it could, which we found by reading:
+`LiveState` caught everything, and a future keeps what its callbacks throw. Now `LiveState` lets a bare error through, which ends the
+node or at least the shard's epoch. The guard looks among the causes of what a run throws, and of what a task's future fails with.
+A task that fails with the error outside any run is left in doubt. And a node that ends first has the region quarantine each run that
+it had stopped for memory and that had not ended. It waits 300 ms for that message to leave.
+
 ## What was tried, and failed
 
 - **Only catching the error.** The JVM collects the whole heap before it refuses an array. With half of the heap alive, that
@@ -41,7 +47,8 @@ After these changes, 35 calls on three clusters (25 greedy, and 10 that made 320
 - **A slow leak is not attributed.** The JVM tells who allocates, but not who keeps. A leak into a static field ends a node, whose
   last words advise a heap dump. The next owner starts with an empty field, and lasts as long again if the calls go on.
 - A huge array that the JDK asks for, as `String.repeat` does, still costs those collections.
-- A loop that stays inside the JDK is stopped by force, which races with the loop. If it loses, the node ends, as a rule before it has had
-  the method quarantined, so the next owner runs the same race.
+- A loop that stays inside the JDK is stopped by force, which races with the loop. If it loses, the node ends. Its last message, which has
+  the method quarantined, needs a little memory and a running thread; without them the next owner runs the same race.
+- A task that recovers from a failed future with `exceptionally` or `handle` can swallow the error, since those are not `catch` blocks.
 - An honest run that makes garbage of half the free heap, just while another thread fills the heap, is stopped with it.
 - Work under `TaskContext.blocking` has no budget.

@@ -20,6 +20,7 @@ import dev.tern.api.spi.RunStopped;
 import dev.tern.core.Catalog;
 import dev.tern.core.Check;
 import dev.tern.core.Limits;
+import dev.tern.core.MemoryErrors;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.host.TaskCall.Kind;
@@ -340,6 +341,12 @@ final class Task {
       stopped(stop);
     }
     if (result != null) {
+      return;
+    }
+    if (failure != null && MemoryErrors.within(failure) != null) {
+      // Another run may have the memory, so this one decides nothing.
+      report(failure, false);
+      end(Attempt::answer, CUT_SHORT);
       return;
     }
     if (failure != null) {

@@ -29,6 +29,10 @@ import org.slf4j.LoggerFactory;
  * <p>A checkpoint is known to be readable before it is taken, and nothing that the actor's code
  * throws gets out of this class. Once any of that code is stopped, this object runs and saves
  * nothing more; see {@link #stop}.
+ *
+ * <p>An {@link OutOfMemoryError} does get out, and then this object must be dropped. One that a run
+ * meets arrives as a {@link RunStopped}, so a bare one is the node's trouble, and no verdict on an
+ * update.
  */
 public final class LiveState {
   public static final Answer RESULT_TOO_LARGE =
@@ -216,6 +220,8 @@ public final class LiveState {
     } catch (RunStopped e) {
       spoil(e, Stop.During.DECODING, null);
       return Stop.REFUSAL;
+    } catch (OutOfMemoryError e) {
+      throw e;
     } catch (Throwable e) {
       String where = failures.report(type.name(), ActorFailures.LOADING, id.key(), e, !loadFailed);
       loadFailed = true;
@@ -400,6 +406,8 @@ public final class LiveState {
     } catch (RunStopped e) {
       spoil(e, Stop.During.SAVING, null);
       return false;
+    } catch (OutOfMemoryError e) {
+      throw e;
     } catch (Throwable e) {
       writeFailure = e;
       return false;
@@ -421,6 +429,8 @@ public final class LiveState {
     } catch (RunStopped e) {
       spoil(e, Stop.During.SAVING, null);
       return false;
+    } catch (OutOfMemoryError e) {
+      throw e;
     } catch (Throwable e) {
       readBackFailure = e;
       return false;
@@ -461,6 +471,8 @@ public final class LiveState {
       context.tainted = hooked || method == null || !method.rejectsCleanly();
       declined = rejection(e);
       return declined;
+    } catch (OutOfMemoryError e) {
+      throw e;
     } catch (Throwable e) {
       return new Answer.Rejected(report(turn, e, counts(updating)), false);
     }

@@ -5,6 +5,7 @@ import dev.tern.api.TaskContext;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
+import dev.tern.core.MemoryErrors;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -110,6 +111,15 @@ final class ActorThread {
     RunChecks.countStopping(1);
     thread.interrupt();
     return name;
+  }
+
+  /** Looks at what the code threw, since a lack of memory may come wrapped. */
+  void threw(Throwable thrown) {
+    if (thrown instanceof VirtualMachineError error) {
+      ranOut(error);
+    } else if (MemoryErrors.within(thrown) instanceof OutOfMemoryError error) {
+      ranOut(error);
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.tern.api.spi.RunStopped;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -36,8 +37,12 @@ final class GuardedTask implements TaskContext {
     ActorThread thread = ActorThread.enter(code, methodId, context);
     try {
       running = type.start(methodId, arguments, this);
-    } catch (OutOfMemoryError | StackOverflowError e) {
-      thread.ranOut(e);
+      // A future keeps what its callbacks throw, so the run that fails it has to be told.
+      if (running.state() == Future.State.FAILED) {
+        RunChecks.caught(running.exceptionNow());
+      }
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      thread.threw(e);
       throw e;
     } finally {
       stopped = true;
@@ -47,6 +52,7 @@ final class GuardedTask implements TaskContext {
     var _ =
         running.whenComplete(
             (value, failure) -> {
+              RunChecks.caught(failure);
               if (currentStop() == null) {
                 settle(outcome, value, failure);
               }
@@ -62,8 +68,8 @@ final class GuardedTask implements TaskContext {
       ActorThread thread = ActorThread.enter(code, methodId, context);
       try {
         listener.accept(heard);
-      } catch (OutOfMemoryError | StackOverflowError e) {
-        thread.ranOut(e);
+      } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+        thread.threw(e);
         throw e;
       } finally {
         thread.exit();

@@ -53,8 +53,8 @@ public final class GuardedType<A> implements ActorType<A> {
       ActorThread thread = ActorThread.enter(code, 0, null);
       try {
         bare.intercept(call);
-      } catch (OutOfMemoryError | StackOverflowError e) {
-        thread.ranOut(e);
+      } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+        thread.threw(e);
         throw e;
       } finally {
         thread.exit();
@@ -67,8 +67,8 @@ public final class GuardedType<A> implements ActorType<A> {
     ActorThread thread = ActorThread.enter(methods, methodId, context);
     try {
       type.invoke(actor, methodId, arguments, context, result);
-    } catch (OutOfMemoryError | StackOverflowError e) {
-      thread.ranOut(e);
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      thread.threw(e);
       throw e;
     } finally {
       thread.exit();
@@ -85,8 +85,8 @@ public final class GuardedType<A> implements ActorType<A> {
     ActorThread thread = ActorThread.enter(creation, 0, context);
     try {
       type.onCreate(actor, context);
-    } catch (OutOfMemoryError | StackOverflowError e) {
-      thread.ranOut(e);
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      thread.threw(e);
       throw e;
     } finally {
       thread.exit();
@@ -98,8 +98,8 @@ public final class GuardedType<A> implements ActorType<A> {
     ActorThread thread = ActorThread.enter(deletion, 0, context);
     try {
       type.onDelete(actor, context);
-    } catch (OutOfMemoryError | StackOverflowError e) {
-      thread.ranOut(e);
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      thread.threw(e);
       throw e;
     } finally {
       thread.exit();
@@ -111,8 +111,8 @@ public final class GuardedType<A> implements ActorType<A> {
     ActorThread thread = ActorThread.enter(construction, 0, null);
     try {
       return type.create();
-    } catch (OutOfMemoryError | StackOverflowError e) {
-      thread.ranOut(e);
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      thread.threw(e);
       throw e;
     } finally {
       thread.exit();
@@ -124,8 +124,8 @@ public final class GuardedType<A> implements ActorType<A> {
     ActorThread thread = ActorThread.enter(coding, 0, null);
     try {
       type.writeState(actor, out);
-    } catch (OutOfMemoryError e) {
-      thread.ranOut(e);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      thread.threw(e);
       throw e;
     } finally {
       thread.exit();
@@ -137,8 +137,8 @@ public final class GuardedType<A> implements ActorType<A> {
     ActorThread thread = ActorThread.enter(coding, 0, null);
     try {
       return type.readState(in);
-    } catch (OutOfMemoryError e) {
-      thread.ranOut(e);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      thread.threw(e);
       throw e;
     } finally {
       thread.exit();

@@ -7,6 +7,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
+import dev.tern.core.MemoryErrors;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,8 @@ public final class OutOfMemoryExit {
   /** One is too few, since it may come while a run that will be stopped holds the heap. */
   private static final int MAX_CHECKS_FULL = 3;
 
-  private static final int MAX_CAUSES = 8;
+  /** Time for another thread to tell the region which run had been filling the heap. */
+  private static final long CONDEMN_NANOS = 300_000_000;
 
   /** Encoded beforehand, since there may be no memory for it later. */
   private static final byte[] LAST_WORDS =
@@ -38,13 +40,17 @@ public final class OutOfMemoryExit {
 
   private static volatile boolean installed;
 
+  /** Whether the node is ending, and has condemned a run. */
+  private static boolean condemned;
+
   private OutOfMemoryExit() {}
 
   /** Call it once, in a process that is the node's own. */
   public static void install() {
     installed = true;
     // Links this while there is memory to do it with.
-    isFatal(new OutOfMemoryError("a rehearsal"));
+    var _ = MemoryErrors.within(new OutOfMemoryError("a rehearsal"));
+    Watchdog.condemnGreedyRuns();
     HeapRoom.renewReserve();
     HeapRoom.bytesAfterCollection();
     Thread.setDefaultUncaughtExceptionHandler(
@@ -62,11 +68,32 @@ public final class OutOfMemoryExit {
   static void exit(Throwable cause) {
     if (installed) {
       try {
+        if (condemnOnce()) {
+          linger();
+        }
+      } catch (RuntimeException | Error _) {
+        // The next owner meets the run again, and may do better.
+      }
+      try {
         System.err.write(LAST_WORDS, 0, LAST_WORDS.length);
         cause.printStackTrace();
       } finally {
         Runtime.getRuntime().halt(EXIT_CODE);
       }
+    }
+  }
+
+  private static synchronized boolean condemnOnce() {
+    condemned = condemned || Watchdog.condemnGreedyRuns();
+    return condemned;
+  }
+
+  /** The thread may be that of a stopped run, which is interrupted again and again. */
+  private static void linger() {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < CONDEMN_NANOS) {
+      var _ = Thread.interrupted();
+      LockSupport.parkNanos(CONDEMN_NANOS / 10);
     }
   }
 
@@ -83,21 +110,9 @@ public final class OutOfMemoryExit {
   }
 
   private static void exitIfFatal(@Nullable Object thrown) {
-    if (thrown instanceof Throwable it && isFatal(it)) {
+    if (thrown instanceof Throwable it && MemoryErrors.within(it) != null) {
       exit(it);
     }
-  }
-
-  /** A lack of direct buffers or of threads fails one connection or call, and passes. */
-  private static boolean isFatal(Throwable thrown) {
-    Throwable cause = thrown;
-    for (int i = 0; i < MAX_CAUSES && cause != null; i++, cause = cause.getCause()) {
-      if (cause instanceof OutOfMemoryError) {
-        String message = String.valueOf(cause.getMessage());
-        return !message.contains("direct") && !message.contains("thread");
-      }
-    }
-    return false;
   }
 
   /** Tern and its libraries log what they catch, so this is the one place that all of it passes. */

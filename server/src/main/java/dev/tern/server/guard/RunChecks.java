@@ -1,9 +1,11 @@
 package dev.tern.server.guard;
 
 import dev.tern.api.spi.RunStopped;
+import dev.tern.core.MemoryErrors;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /** What woven code calls. It is public for that reason alone. */
 public final class RunChecks {
@@ -55,9 +57,10 @@ public final class RunChecks {
   }
 
   /** Begins each catch block, so that no run can swallow a lack of memory and try again. */
-  public static void caught(Throwable thrown) {
-    if (thrown instanceof OutOfMemoryError error
-        && ActorThread.current() instanceof ActorThread thread) {
+  public static void caught(@Nullable Throwable thrown) {
+    OutOfMemoryError error =
+        thrown instanceof OutOfMemoryError bare ? bare : MemoryErrors.within(thrown);
+    if (error != null && ActorThread.current() instanceof ActorThread thread) {
       thread.ranOut(error);
     }
   }

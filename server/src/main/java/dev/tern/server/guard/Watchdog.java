@@ -73,6 +73,18 @@ public final class Watchdog {
     whenUnstoppable = action;
   }
 
+  /** Tells of the runs that were stopped for memory and have not ended. Returns whether any was. */
+  static boolean condemnGreedyRuns() {
+    boolean any = false;
+    for (Watchdog each : ALL) {
+      if (each.watched.stop() instanceof RunStopped it && it.kind() == RunStopped.Kind.MEMORY) {
+        each.watched.tellOf(whenUnstoppable);
+        any = true;
+      }
+    }
+    return any;
+  }
+
   static void watch(ActorThread thread) {
     ALL.add(new Watchdog(thread));
   }

@@ -3,6 +3,7 @@ package dev.tern.server.guard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.Context;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.server.config.JvmOptions;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
 
 class FullHeapTest {
   /** A bare error would be taken for the actor's own bug, which every host would meet alike. */
@@ -21,6 +23,13 @@ class FullHeapTest {
   @Test
   void largeArraysThatAreGarbageConvictNobody() throws IOException {
     assertThat(outputOf(LargeGarbage.class, "-Xms512m", "-Xmx512m")).contains("all ran");
+  }
+
+  @Test
+  void aNodeThatEndsFirstCondemnsTheRunThatWasFillingItsHeap() throws IOException {
+    assertThat(outputOf(GreedyNeighbour.class, "-Xmx128m"))
+        .containsSubsequence("condemned method 7 of glutton", "The node ends")
+        .doesNotContain("went on");
   }
 
   private static String outputOf(Class<?> main, String... heap) throws IOException {
@@ -50,6 +59,27 @@ class FullHeapTest {
         thread.exit();
       }
       System.out.println("all ran");
+    }
+  }
+
+  /** The error is logged while a run, stopped for memory, has not ended. */
+  static final class GreedyNeighbour {
+    static void main() {
+      OutOfMemoryExit.install();
+      // The watchdog would tell of the run too, but only later, and on its own thread.
+      Thread main = Thread.currentThread();
+      Watchdog.whenUnstoppable(
+          (actor, method) -> {
+            if (Thread.currentThread().equals(main)) {
+              System.out.println("condemned method " + method + " of " + actor.key());
+            }
+          });
+      ActorCode code = new ActorCode("a test", WrappedMemoryErrorTest.typeThat(_ -> null), 60_000);
+      Context context = WrappedMemoryErrorTest.fake(Context.class, _ -> "glutton");
+      ActorThread thread = ActorThread.enter(code, 7, context);
+      thread.stop(thread.run(), new RunStopped(RunStopped.Kind.MEMORY));
+      LoggerFactory.getLogger("a loop").error("failed", new OutOfMemoryError("Java heap space"));
+      System.out.println("went on");
     }
   }
 

@@ -40,9 +40,17 @@ final class TaskReplayTest {
   /** What the tasks' service answers, one for each time that it is asked. */
   private final Deque<Long> outside = new ArrayDeque<>();
 
+  private boolean heapIsFull;
+
   @BeforeEach
   void settleTheTreasuries() {
-    Supplier<Long> service = outside::remove;
+    Supplier<Long> service =
+        () -> {
+          if (heapIsFull) {
+            throw new OutOfMemoryError("Java heap space");
+          }
+          return outside.remove();
+        };
     scenario.deploy(
         new Catalog(
             List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE),
@@ -51,6 +59,19 @@ final class TaskReplayTest {
     confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 0));
     confirmed(scenario.inEast, TreasuryRef.Requests.change("far", 0));
     assertThat(balance("far")).isZero();
+  }
+
+  @Test
+  void aTaskThatRanOutOfMemoryIsNotRejectedForGood() {
+    Request pay = TreasuryRef.Requests.payWhim("crown", "far").withIdempotencyKey("once");
+    heapIsFull = true;
+    assertThat(scenario.call(scenario.inWest, pay).getFirst()).isInstanceOf(Answer.InDoubt.class);
+
+    heapIsFull = false;
+    outside.add(7L);
+    confirmed(scenario.inWest, pay);
+
+    assertThat(balance("far")).isEqualTo(7);
   }
 
   @Test
