@@ -24,7 +24,7 @@ With `chain = chain * B + scramble(id)` modulo 2^64:
 - A region's tentative updates are hashed into a chain of their own, so any suffix is cut off a view with one power of
   `B`. What is left pins the confirmed chain at the view's prefix. Checking a view never waits for a verdict.
 - Across generators, each write adds a hash of where it ends less a hash of where it starts. The sum telescopes to what
-  is read back only if all writes form one order. 16,384 such sums make a result of about 150 KB.
+  is read back only if all writes form one order. [Three tables of such sums](#writes-in-doubt-across-generators) make the result.
 
 ## Measured
 
@@ -61,6 +61,25 @@ so the reads go to an idle host, and the writes wait for the failover.
 | no bug | `audit --quick` | passed, with 12,537 writes after the load and 96 reads through a deposed node |
 
 Each was run once. The patches are in [`tests/mutation/planted`](../tests/mutation/planted).
+
+## Writes in doubt, across generators
+
+A write in doubt that was applied is a step which no generator can add, so it leaves a remainder. There were 16,384 sums at first, each shared by
+2,800 actors at the peak's full size. [One run](scale.md#peak) had 328,146 writes in doubt, which reached every sum, and so no order was verified.
+
+| option | why not, or why |
+| --- | --- |
+| More sums | By calculation, 99% would need 33 million of them for that many applied writes. |
+| Tell every generator which actors are in doubt, and have it leave those out | Not built. Each would keep a sum for every actor on its disk, and a run would need one more exchange between machines. |
+| Each actor in three sums, and a list of the actors in doubt | Chosen. It is decoded as an invertible Bloom lookup table is. |
+
+Only the listed actors may leave anything. So a sum that holds just one of them gives that actor's remainder, which is then taken from its other two sums,
+and this frees further actors in turn. What is left at the end must be zero everywhere. It works while there are 1.23 sums for each listed actor, and there is
+one sum for every 61 actors. Past that, the sums that cannot be solved bound the number of writes as they did before, and the reported share falls.
+
+In `DigestTest`, 46 million actors, of which 330,000 each had a write in doubt applied, have the order verified for 99.28%, which is all the others.
+The test also plants reorders in digests that can and cannot be solved, and compares the share that is caught with the share that is claimed.
+The count is stricter too: a write in doubt now explains a surplus version only of its own actor.
 
 ## What escapes
 

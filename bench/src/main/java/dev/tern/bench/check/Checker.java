@@ -97,12 +97,10 @@ public final class Checker implements AutoCloseable {
       throw new IllegalStateException(
           "the checker failed, so the run proves nothing", failure.get());
     }
-    Conclusion all = new Conclusion(new Findings(), new Digest());
-    for (Examiner examiner : examiners) {
-      all.findings().add(examiner.findings());
-      all.digest().add(examiner.digest());
-    }
-    return all;
+    Findings findings = new Findings();
+    examiners.forEach(it -> findings.add(it.findings()));
+    return new Conclusion(
+        findings, Digest.sumOf(examiners.stream().map(Examiner::digest).toList()));
   }
 
   @Override

@@ -26,7 +26,7 @@ final class Examiner {
   private final Order[] orders;
   private final Copies[] copies;
   private final BitSet written = new BitSet();
-  private final Digest digest = new Digest();
+  private final Digest digest;
   private final ArrayDeque<Waiting> views = new ArrayDeque<>();
 
   private record Waiting(View view, Submissions submissions, long dueMs) {}
@@ -34,6 +34,7 @@ final class Examiner {
   Examiner(Subjects subjects, int stride, long horizonMs, boolean seesAll) {
     this.court = new Court(subjects, horizonMs, seesAll, new Findings());
     this.stride = stride;
+    this.digest = new Digest(subjects.count());
     this.orders = new Order[subjects.count() / stride + 1];
     this.copies = new Copies[orders.length];
   }

@@ -127,7 +127,7 @@ public final class LocalRun {
       searchLogs();
       Checker.Conclusion conclusion = checker.conclude();
       if (notReadBack.isEmpty() && conclusion.findings().violations() == 0) {
-        conclusion.findings().add(conclusion.digest().judge());
+        conclusion.findings().add(conclusion.digest().judge().findings());
       }
       conclusion.findings().add(finalFaults.findings());
       if (notReadBack.isPresent() && lostAPort(notReadBack.get())) {

@@ -31,20 +31,18 @@ public final class Merge {
       Workload workload, Scale scale, List<PartResult> results, List<Usage> usages) {
     requireWhole(workload, scale, results);
     Findings findings = new Findings();
-    Digest digest = new Digest();
-    for (PartResult result : results) {
-      findings.add(result.findings());
-      digest.add(result.digest());
-    }
+    results.forEach(it -> findings.add(it.findings()));
     List<String> notes = new ArrayList<>();
     boolean readBack = results.stream().allMatch(PartResult::readBack);
     if (readBack) {
-      findings.add(digest.judge());
+      Digest.Judgement order =
+          Digest.sumOf(results.stream().map(PartResult::digest).toList()).judge();
+      findings.add(order.findings());
       notes.add(
           String.format(
               Locale.ROOT,
-              "across generators, the order of writes was verified for %.1f%% of actors, and their number for the rest",
-              100 * digest.exactShare()));
+              "across generators, the order of writes was verified for %.2f%% of actors, and their number for the rest",
+              100 * order.exactShare()));
     }
     notes.add(
         "not seen: a read that is stale only by what another generator knew; whether the faults and the power cut took place; servers' exits; bytes between regions");

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What one of several generators saw. Its size does not grow with the number of calls.
+ * What one of several generators saw. Its size grows with the actors, and not with the calls.
  *
  * @param run tells apart workloads, scales and seeds
  * @param lanes how many threads made each region's calls, or 0 for as many as needed
