@@ -103,3 +103,8 @@ The report counts the first three.
 - *The lag was the collector's.* Generational Shenandoah on huge pages, and ZGC on pre-touched memory, lagged just as far.
   But left alone, ZGC did spread over 12 GB and cost each lane 450,000 page faults, so its soft limit now follows the
   live heap, and the same run stays at 3.5 GB.
+- *A soft limit of twice the live heap keeps the generator in memory that it has touched.* `peak.toml` at 0.2 on one machine was late in every region at about
+  197 to 213 s, run after run, and we suspected the reshuffle at 180 s. The collector's log and each thread's page faults, in one run with small states on a busy machine,
+  showed another cause. A major collection ran from 193 to 198 s and left 3.4 GB, of which 2.1 were live and the rest was allocated meanwhile. The limit was doubled from that, the heap
+  grew to 5.8 GB for the first time, and the lanes took 290,000 page faults from 204 to 209 s, with three times their usual time in the kernel. The calls are the same in every run, so that
+  collection comes at about the same time. Only 1.5 GB had been claimed, since the estimate left out the actors. It now counts them, which makes 7 GB, and the limit follows the least of four readings.

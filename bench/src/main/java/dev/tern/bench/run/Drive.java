@@ -26,6 +26,12 @@ final class Drive implements AutoCloseable {
   private static final int REPORT_EVERY_S = 5;
   private static final int DRAIN_POLL_MS = 50;
   private static final int HEAP_BYTES_A_CALL_A_S = 10_000;
+  private static final int GARBAGE_BYTES_A_CALL = 2500;
+
+  /** Three times what is live: in every generator's tables, and in the checker that hears of it. */
+  private static final int TABLE_HEAP_BYTES_AN_ACTOR = 200;
+
+  private static final int CHECKER_HEAP_BYTES_AN_ACTOR = 400;
 
   private final World world;
   private final Checker checker;
@@ -89,14 +95,20 @@ final class Drive implements AutoCloseable {
     generator.close();
   }
 
-  /** Room for some seconds of garbage, and for this part's share of the longest backlog. */
+  /**
+   * Room for the actors, for some seconds of garbage, and for this part's share of the longest
+   * backlog.
+   */
   private static long heapBytes(World world, Part part) {
     int regions = world.workload().regions().size();
     double callsPerS = part.regions().stream().mapToDouble(world::peakRate).sum() / part.of();
     double share = (double) part.regions().size() / regions / part.of();
-    return (long)
-        (callsPerS * HEAP_BYTES_A_CALL_A_S
-            + share * Layout.backlogBytes(world.workload(), world.scale()));
+    double needed =
+        callsPerS * HEAP_BYTES_A_CALL_A_S
+            + world.actors() * (TABLE_HEAP_BYTES_AN_ACTOR + share * CHECKER_HEAP_BYTES_AN_ACTOR)
+            + share * Layout.backlogBytes(world.workload(), world.scale());
+    double allGarbage = callsPerS * world.timeline().seconds() * GARBAGE_BYTES_A_CALL;
+    return (long) Math.max(needed, Math.min(allGarbage, SoftHeapLimit.LEAST_CLAIM_BYTES));
   }
 
   private void report(int from, int until) {

@@ -13,17 +13,14 @@ import java.util.Objects;
  * spreads over all the heap that it may have, and the lanes pay a page fault for every few calls.
  */
 final class GeneratorHeap {
-  private static final long LEAST_BYTES = 3L << 30;
   private static final int PIECE_BYTES = 128 << 10;
 
-  /** A collection takes a while to start, so the heap passes its soft limit by some. */
-  private static final double LIMIT_SHARE = 0.75;
-
-  private final long claimedBytes;
+  private final SoftHeapLimit limit;
 
   /** Touches as much memory as the run will need. */
   GeneratorHeap(long neededBytes) {
-    claimedBytes = Math.min(neededBytes, Runtime.getRuntime().maxMemory() * 3 / 4);
+    long claimedBytes = Math.min(neededBytes, Runtime.getRuntime().maxMemory() * 3 / 4);
+    limit = new SoftHeapLimit(claimedBytes);
     limitTo(Runtime.getRuntime().maxMemory());
     byte[][] pieces = new byte[(int) (claimedBytes / PIECE_BYTES)][];
     Arrays.parallelSetAll(pieces, _ -> new byte[PIECE_BYTES]);
@@ -34,16 +31,14 @@ final class GeneratorHeap {
 
   /** Call this every few seconds, in case more is live than was foreseen. */
   void follow() {
-    long live =
+    long left =
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(it -> it.getType() == MemoryType.HEAP)
             .map(MemoryPoolMXBean::getCollectionUsage)
             .filter(Objects::nonNull)
             .mapToLong(MemoryUsage::getUsed)
             .sum();
-    limitTo(
-        Math.max(
-            LEAST_BYTES, live < claimedBytes / 2 ? (long) (LIMIT_SHARE * claimedBytes) : 2 * live));
+    limitTo(limit.after(left));
   }
 
   private static void limitTo(long bytes) {

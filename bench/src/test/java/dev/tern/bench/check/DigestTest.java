@@ -59,7 +59,9 @@ class DigestTest {
     assertThat(judgement.exactShare()).isCloseTo(1 - 330_000.0 / ACTORS_AT_FULL_SIZE, within(1e-9));
   }
 
-  /** With over 26,000 in doubt the sums cannot be solved, and the share must say how little is seen. */
+  /**
+   * With over 26,000 in doubt the sums cannot be solved, and the share must say how little is seen.
+   */
   @ParameterizedTest
   @CsvSource({"18000, 0.99, 1", "28000, 0.2, 0.9", "60000, 0.01, 0.2"})
   void catchesAReorderInAsManyActorsAsItClaims(int inDoubt, double least, double most) {
