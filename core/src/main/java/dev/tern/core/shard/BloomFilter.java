@@ -13,7 +13,7 @@ final class BloomFilter {
   /** This bounds the allocation of one turn, and the room that is taken but not yet used. */
   private static final int LARGEST_STAGE_KEYS = 1 << 22;
 
-  private final int firstStageKeys;
+  private int firstStageKeys;
   private final int bitsAKey;
   private final int probes;
   private final List<long[]> stages = new ArrayList<>();
@@ -32,6 +32,12 @@ final class BloomFilter {
       hash = (hash ^ hash >>> 32 ^ b) * 0x9E3779B97F4A7C15L;
     }
     return hash;
+  }
+
+  /** Call it while empty. The first stage is then no larger than all of the other's. */
+  void sizeLike(BloomFilter other) {
+    long wanted = Math.min(other.keys + other.keys / 8, other.capacity);
+    firstStageKeys = Math.clamp(wanted, firstStageKeys, LARGEST_STAGE_KEYS);
   }
 
   boolean isEmpty() {

@@ -38,6 +38,14 @@ final class KeyFilter {
     replacedBytes = bytes;
   }
 
+  /**
+   * Makes the first stage fit the keys of an earlier filter. At a steady rate one stage then holds
+   * them all, and each stage that is spared is a share of mistakes spared.
+   */
+  void sizeLike(KeyFilter earlier) {
+    ofOwners.sizeLike(earlier.ofOwners);
+  }
+
   void add(byte[] key) {
     long hash = BloomFilter.hash(key);
     boolean ofCopy = Keys.regional(key);

@@ -22,6 +22,14 @@ public final class Memories {
   private static final int SWEEP_EVERY_MS = 10 * 60_000;
   private static final int SWEEP_PAGE_BYTES = 64 << 10;
 
+  /** Shards that were opened together sweep this far apart, within five seconds. */
+  private static final int STAGGER_MS = 20;
+
+  /** A sweep that no call waits for takes about this long, however many keys there are. */
+  private static final long SWEEP_SPREAD_MS = 60_000;
+
+  private static final long LONGEST_PAUSE_MS = 500;
+
   private final Shard shard;
   private final Map<Name, Memory> unconfirmed = new HashMap<>();
   private final Map<Name, Lookup> lookups = new HashMap<>();
@@ -31,6 +39,9 @@ public final class Memories {
 
   private @Nullable Sweep sweep;
   private boolean sweeping;
+
+  /** Those that the last sweep left, and those kept since. One that is kept again counts again. */
+  private long storedKeys;
 
   Memories(Shard shard) {
     this.shard = shard;
@@ -65,7 +76,7 @@ public final class Memories {
       lookup = new Lookup(name);
       lookups.put(name, lookup);
       lookup.memory = unconfirmed.get(name);
-      lookup.known = lookup.memory != null || (filter != null && !filter.mayContain(key));
+      lookup.known = lookup.memory != null || surelyAbsent(key);
       if (!lookup.known) {
         shard.site().stats().add(Stats.Event.OUTCOME_READ);
         shard.read(key, lookup::read);
@@ -73,6 +84,16 @@ public final class Memories {
     }
     lookup.users++;
     return lookup;
+  }
+
+  /** Before there is a filter, the first sweep answers for the keys that it has passed. */
+  private boolean surelyAbsent(byte[] key) {
+    if (filter != null) {
+      return !filter.mayContain(key);
+    }
+    boolean absent = sweep != null && sweep.passed(key) && !sweep.survivors.mayContain(key);
+    shard.site().stats().add(Stats.Event.OUTCOME_READ_SPARED_BY_SWEEP, absent ? 1 : 0);
+    return absent;
   }
 
   /** Adds a memory to the open batch. */
@@ -98,8 +119,13 @@ public final class Memories {
     }
     if (!sweeping) {
       sweeping = true;
-      shard.schedule(SWEEP_EVERY_MS, () -> new Sweep().start());
+      scheduleSweep();
     }
+    storedKeys++;
+  }
+
+  private void scheduleSweep() {
+    shard.schedule(SWEEP_EVERY_MS + shard.number() % 256 * STAGGER_MS, () -> new Sweep().start());
   }
 
   /**
@@ -202,10 +228,23 @@ public final class Memories {
     /** Keys whose stored value may be newer than the page being read shows. */
     private final Set<Name> spared = new HashSet<>();
 
+    private final long keysBefore = storedKeys;
+
+    /** Every stored key below this one is among the survivors. */
+    private byte[] next = Keys.memories();
+
+    boolean passed(byte[] key) {
+      return Arrays.compareUnsigned(key, next) < 0;
+    }
+
     void start() {
       sweep = this;
+      storedKeys = 0;
       survivors.replacing(filter == null ? 0 : filter.sizeBytes());
-      scan(Keys.memories());
+      if (filter != null) {
+        survivors.sizeLike(filter);
+      }
+      scan(next);
     }
 
     void spare(Name name) {
@@ -228,10 +267,13 @@ public final class Memories {
           shard.delete(entry.key());
         } else {
           survivors.add(entry.key());
+          storedKeys++;
         }
       }
       if (page.more()) {
-        shard.afterCommit(() -> scan(Keys.after(page.entries().getLast().key())));
+        next = Keys.after(page.entries().getLast().key());
+        int keysOfPage = page.entries().size();
+        shard.afterCommit(() -> scanOnAfter(keysOfPage));
         return;
       }
       if (filter != null) {
@@ -242,7 +284,18 @@ public final class Memories {
       sweep = null;
       sweeping = !survivors.isEmpty();
       if (sweeping) {
-        shard.schedule(SWEEP_EVERY_MS, () -> new Sweep().start());
+        scheduleSweep();
+      }
+    }
+
+    /** Until the first sweep ends new keys cost a read, so that one does not pause. */
+    private void scanOnAfter(int keysOfPage) {
+      if (filter == null) {
+        scan(next);
+      } else {
+        long pauseMs = SWEEP_SPREAD_MS * keysOfPage / Math.max(1, keysBefore);
+        shard.site().stats().add(Stats.Event.SWEEP_PAUSED);
+        shard.schedule(Math.min(pauseMs, LONGEST_PAUSE_MS), () -> scan(next));
       }
     }
   }

@@ -38,6 +38,26 @@ final class KeyFilterTest {
     assertThat(filled(budget, old.sizeBytes()).sizeBytes()).isEqualTo(old.sizeBytes());
   }
 
+  @Test
+  void aFilterThatIsSizedLikeTheLastMistakesFewerKeys() {
+    int keys = 100_000;
+    Budget budget = new Budget(64 << 20);
+    KeyFilter grown = new KeyFilter(budget, new Stats(), 4096);
+    IntStream.range(0, keys).forEach(i -> grown.add(ownersKey(i)));
+    KeyFilter sized = new KeyFilter(budget, new Stats(), 4096);
+    sized.sizeLike(grown);
+    IntStream.range(0, keys).forEach(i -> sized.add(ownersKey(i)));
+
+    assertThat(IntStream.range(0, keys)).allMatch(i -> sized.mayContain(ownersKey(i)));
+    assertThat(sized.sizeBytes()).isLessThanOrEqualTo(grown.sizeBytes());
+    assertThat(IntStream.range(keys, 2 * keys).filter(i -> sized.mayContain(ownersKey(i))).count())
+        .isLessThan(keys / 250);
+  }
+
+  private static byte[] ownersKey(int number) {
+    return Keys.outcome(ACTOR, 0, CallId.named("key-" + number));
+  }
+
   private static KeyFilter filled(Budget budget, long replacedBytes) {
     KeyFilter filter = new KeyFilter(budget, new Stats(), 4096);
     filter.replacing(replacedBytes);
