@@ -1,6 +1,7 @@
 package dev.tern.cli;
 
 import dev.tern.cli.bench.BenchCommand;
+import dev.tern.cli.bench.BenchSocketsCommand;
 import dev.tern.cli.demo.DemoCommand;
 import dev.tern.cli.project.NewCommand;
 import dev.tern.cli.recovery.BackupCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
       LoseCommand.class,
       RestoreCommand.class,
       BenchCommand.class,
+      BenchSocketsCommand.class,
       NodeCommand.class,
       InitCommand.class,
       AcceptLossCommand.class,

@@ -6,12 +6,13 @@ import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,9 @@ public final class Crowd {
   private final Map<Channel, Client> clients = new HashMap<>();
   private final Map<Client, SequencedSet<Channel>> channels = new HashMap<>();
 
+  /** By how many connections they have, so that a full port need not walk all its clients. */
+  private final NavigableMap<Integer, SequencedSet<Client>> byCount = new TreeMap<>();
+
   public Crowd(int most) {
     this.most = most;
   }
@@ -68,22 +72,26 @@ public final class Crowd {
 
   /** Counts a channel that belongs to a loop, until it closes. */
   public void enter(Channel channel) {
-    Channel displaced = add(channel);
+    enter(channel, Client.strangerAt(channel));
+  }
+
+  /** The same, for a channel whose client is known. */
+  public void enter(Channel channel, Client client) {
+    Channel displaced = add(channel, client);
     channel.closeFuture().addListener(_ -> exempt(channel));
     if (displaced != null) {
       displaced.close();
     }
   }
 
-  private synchronized @Nullable Channel add(Channel channel) {
+  private synchronized @Nullable Channel add(Channel channel, Client client) {
     Channel displaced = null;
     if (clients.size() >= most) {
-      displaced =
-          Collections.max(channels.values(), Comparator.comparingInt(SequencedSet::size))
-              .getFirst();
+      Client greediest = byCount.lastEntry().getValue().getFirst();
+      displaced = Objects.requireNonNull(channels.get(greediest)).getFirst();
       exempt(displaced);
     }
-    put(channel, Client.strangerAt(channel));
+    put(channel, client);
     return displaced;
   }
 
@@ -101,6 +109,7 @@ public final class Crowd {
     if (client != null) {
       channels.computeIfPresent(
           client, (_, own) -> own.remove(channel) && own.isEmpty() ? null : own);
+      recount(client, -1);
     }
   }
 
@@ -110,6 +119,16 @@ public final class Crowd {
 
   private void put(Channel channel, Client client) {
     clients.put(channel, client);
-    channels.computeIfAbsent(client, _ -> new LinkedHashSet<>()).add(channel);
+    channels.computeIfAbsent(client, _ -> LinkedHashSet.newLinkedHashSet(1)).add(channel);
+    recount(client, 1);
+  }
+
+  private void recount(Client client, int change) {
+    int count = connectionsOf(client);
+    byCount.computeIfPresent(
+        count - change, (_, peers) -> peers.remove(client) && peers.isEmpty() ? null : peers);
+    if (count > 0) {
+      byCount.computeIfAbsent(count, _ -> new LinkedHashSet<>()).add(client);
+    }
   }
 }

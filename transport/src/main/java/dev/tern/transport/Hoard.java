@@ -3,6 +3,7 @@ package dev.tern.transport;
 import dev.tern.transport.Crowd.Client;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -46,14 +47,18 @@ public final class Hoard {
   /** Goes well below the bound, so that this walk is rare. */
   private void shed() {
     Map<Client, Long> bytesOf = new HashMap<>();
+    List<Share> holders = new ArrayList<>();
     for (Share share : shares) {
       share.count();
-      bytesOf.merge(share.client, share.bytes, Long::sum);
+      if (share.bytes > 0) {
+        holders.add(share);
+        bytesOf.merge(share.client, share.bytes, Long::sum);
+      }
     }
     Comparator<Share> greed =
         Comparator.<Share>comparingLong(it -> bytesOf.getOrDefault(it.client, 0L))
             .thenComparingLong(it -> it.bytes);
-    List<Share> greediestFirst = shares.stream().sorted(greed.reversed()).toList();
+    List<Share> greediestFirst = holders.stream().sorted(greed.reversed()).toList();
     int dropped = 0;
     for (; dropped < greediestFirst.size() && countedBytes > mostBytes * 3 / 4; dropped++) {
       greediestFirst.get(dropped).drop();

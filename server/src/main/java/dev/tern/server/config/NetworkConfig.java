@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param host where others reach this node
  * @param bind the interface on which both ports listen
+ * @param maxSockets how many WebSockets that have said hello the node holds
  * @param regionProxy takes, by HTTP CONNECT, every connection to another region
  * @param allowedOrigins of the web pages that may call; the port may be {@code *}
  * @param allowedHosts further names by which browsers and tools may reach a node without TLS
@@ -22,6 +23,7 @@ public record NetworkConfig(
     InetAddress bind,
     int port,
     int httpPort,
+    int maxSockets,
     List<Address> seeds,
     @Nullable InetSocketAddress regionProxy,
     List<String> allowedOrigins,
@@ -54,6 +56,7 @@ public record NetworkConfig(
         bind,
         port,
         httpPort,
+        settings.number("network.max_sockets", SocketLimit.here(secured), 1, 10_000_000),
         settings.list("network.seeds", List.of(), seed -> Values.addressIn(region, seed)),
         proxy == null ? null : InetSocketAddress.createUnresolved(proxy.host(), proxy.port()),
         settings.list("network.allowed_origins", List.of(), NetworkConfig::origin),

@@ -187,7 +187,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     open.remove().release();
     idle.cancel();
     channel.pipeline().remove(this);
-    door.open(channel, knock.request(), Objects.requireNonNull(share), throttle, this::identify);
+    door.open(
+        channel,
+        knock.request(),
+        Objects.requireNonNull(share),
+        throttle,
+        pass -> {
+          identify(pass);
+          crowd.exempt(channel);
+          door.crowd().enter(channel, Crowd.Client.servedAs(pass.identity().subject(), channel));
+        });
   }
 
   private void begin(HttpRequest request) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP port. It deals connections to the node's loops in turn. */
 public final class HttpServer {
+  /** A WebSocket counts here only until it has said hello. */
   private static final int MOST_CONNECTIONS = 8192;
 
   private static final HttpDecoderConfig DECODING =
@@ -57,6 +58,7 @@ Connection: close\r
     Origins origins = new Origins(config.network(), tls != null);
     this.gateways = gateways;
     this.transport = transport;
+    Crowd players = new Crowd(config.network().maxSockets());
     this.routers =
         gateways.stream()
             .map(
@@ -64,7 +66,7 @@ Connection: close\r
                   ActorRoutes actors = new ActorRoutes(access.policy(), gateway);
                   SocketDoor sockets =
                       new SocketDoor(
-                          gateway, actors, access, budget, new Fanout(gateway.endpoint()));
+                          gateway, actors, access, budget, new Fanout(gateway.endpoint()), players);
                   return new Router(
                       gateway, actors, operator, origins, new Clearance(access), sockets);
                 })

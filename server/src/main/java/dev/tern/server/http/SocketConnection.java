@@ -44,6 +44,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private final Loop loop;
   private final Fanout fanout;
   private final Hoard.Share share;
+  private final UnparsedBytes unparsed;
   private final SocketSession session;
 
   /** By the id of their watch. The arrays are shared with all the loop's other watchers. */
@@ -54,14 +55,20 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private boolean flushDue;
   private boolean closing;
 
-  SocketConnection(Channel channel, SocketDoor door, Hoard.Share share, Consumer<Pass> admitted) {
+  SocketConnection(
+      Channel channel,
+      SocketDoor door,
+      Hoard.Share share,
+      UnparsedBytes unparsed,
+      Consumer<Pass> admitted) {
     this.channel = channel;
     this.loop = door.gateway().endpoint();
     this.idle = new IdleTimer(loop, IDLE_MS, channel::close);
     this.fanout = door.fanout();
     this.share = share;
     this.session = new SocketSession(this, door, admitted);
-    share.countInstead(session::heldBytes);
+    this.unparsed = unparsed;
+    share.countInstead(() -> session.heldBytes() + unparsed.count());
   }
 
   /** Sends a JSON object, with the id added as its first field. */
@@ -112,6 +119,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       return;
     }
     idle.noteUse();
+    unparsed.parsed(frame);
     switch (frame) {
       case TextWebSocketFrame _ when session.lapsed() -> closeLapsed();
       case TextWebSocketFrame _ -> {

@@ -2,6 +2,7 @@ package dev.tern.server.http;
 
 import dev.tern.core.access.Pass;
 import dev.tern.transport.ClientThrottle;
+import dev.tern.transport.Crowd;
 import dev.tern.transport.Doorman;
 import dev.tern.transport.Hoard;
 import io.netty.buffer.Unpooled;
@@ -21,7 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns connections into WebSockets on one loop, and holds what those share. */
 record SocketDoor(
-    Gateway gateway, ActorRoutes actors, Doorman doorman, Budget budget, Fanout fanout) {
+    Gateway gateway,
+    ActorRoutes actors,
+    Doorman doorman,
+    Budget budget,
+    Fanout fanout,
+    Crowd crowd) {
   static final String PATH = "/v1/socket";
 
   /** A message is read whole before its sender is known, so this is what a stranger can hold. */
@@ -56,12 +62,18 @@ record SocketDoor(
     new WebSocketServerHandshaker13(PATH, null, false, LARGEST_MESSAGE_BYTES)
         .handshake(channel, whole);
     SocketThrottle reads = new SocketThrottle(channel, throttle);
+    UnparsedBytes unparsed = new UnparsedBytes(share);
     channel
         .pipeline()
+        .addFirst(unparsed)
         .addLast(
             reads,
             new WebSocketFrameAggregator(LARGEST_MESSAGE_BYTES),
             new SocketConnection(
-                channel, this, share, admitted.andThen(pass -> reads.identify(pass.identity()))));
+                channel,
+                this,
+                share,
+                unparsed,
+                admitted.andThen(pass -> reads.identify(pass.identity()))));
   }
 }

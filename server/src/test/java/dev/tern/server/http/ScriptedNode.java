@@ -48,6 +48,14 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   }
 
   ScriptedNode(CallerSettings patience) {
+    this(patience, 8192);
+  }
+
+  ScriptedNode(int maxSockets) {
+    this(CallerSettings.withinHost(), maxSockets);
+  }
+
+  private ScriptedNode(CallerSettings patience, int maxSockets) {
     transport.endpoint(0).listen(Protocol.CALL, (from, in) -> host(from, CallMessage.read(in)));
     loop = transport.endpoint(1);
     Caller caller = loop.submit(() -> new Caller(loop, loop, this, patience)).join();
@@ -63,6 +71,8 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
                 "-",
                 "network.http_port",
                 port,
+                "network.max_sockets",
+                maxSockets,
                 "network.allowed_origins",
                 List.of("https://game.example", "http://dev.example:*")));
     server =

@@ -1,0 +1,97 @@
+package dev.tern.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.transport.Hoard;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The bound on WebSockets, which is apart from that on HTTP connections. */
+@Timeout(120)
+class ManySocketsTest {
+  private static final int MOST = 4;
+
+  private final ScriptedNode node = new ScriptedNode(MOST);
+  private final List<Socket> sockets = new ArrayList<>();
+
+  @AfterEach
+  void stop() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    node.close();
+  }
+
+  @Test
+  void oneSocketTooManyCostsTheOldestAndThoseThatSayNothingCostNone() throws IOException {
+    List<Socket> players = new ArrayList<>();
+    for (int i = 0; i < MOST; i++) {
+      players.add(knock());
+      assertThat(answers(players.getLast(), "hello")).isTrue();
+    }
+    for (int i = 0; i < 2 * MOST; i++) {
+      knock();
+    }
+    assertThat(answers(players.getFirst(), "ping")).isTrue();
+
+    players.add(knock());
+    assertThat(answers(players.getLast(), "hello")).isTrue();
+
+    assertThat(players.removeFirst().getInputStream().read()).isEqualTo(-1);
+    for (Socket player : players) {
+      assertThat(answers(player, "ping")).isTrue();
+    }
+  }
+
+  @Test
+  void halfAMessageStaysCountedThroughPings() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    Hoard.Share share = node.loop.submit(() -> node.loop.hoard().join(channel, () -> 0)).join();
+    UnparsedBytes unparsed = new UnparsedBytes(share);
+    channel.pipeline().addLast(unparsed);
+
+    channel.writeInbound(Unpooled.wrappedBuffer(new byte[60_000 + 6]));
+    unparsed.parsed(new PingWebSocketFrame());
+    assertThat(unparsed.count()).isEqualTo(60_000);
+
+    unparsed.parsed(new TextWebSocketFrame("{}"));
+    assertThat(unparsed.count()).isZero();
+  }
+
+  private Socket knock() throws IOException {
+    Socket socket = new Socket("127.0.0.1", node.port);
+    sockets.add(socket);
+    socket.setSoTimeout(30_000);
+    socket.getOutputStream().write(Frames.KNOCK.getBytes(ISO_8859_1));
+    assertThat(readTo(socket, "\r\n\r\n")).startsWith("HTTP/1.1 101");
+    return socket;
+  }
+
+  private static boolean answers(Socket socket, String op) throws IOException {
+    String message = "{\"id\":0,\"op\":\"" + op + "\"}";
+    socket.getOutputStream().write(Frames.text(message.getBytes(ISO_8859_1)));
+    return readTo(socket, "}\n").contains("\"ok\"");
+  }
+
+  private static String readTo(Socket socket, String end) throws IOException {
+    StringBuilder text = new StringBuilder();
+    while (!text.toString().endsWith(end)) {
+      int next = socket.getInputStream().read();
+      if (next < 0) {
+        break;
+      }
+      text.append((char) next);
+    }
+    return text.toString();
+  }
+}
