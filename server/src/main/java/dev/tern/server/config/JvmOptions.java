@@ -34,6 +34,11 @@ public final class JvmOptions {
         "-XX:MaxTenuringThreshold=2",
         // An array of half a region or more starts collections, and a large state is such an array.
         "-XX:G1HeapRegionSize=4m",
+        // Above all of Tern's classes. Otherwise one that is loaded late, as in a fault, starts a
+        // marking of the whole heap.
+        "-XX:MetaspaceSize=256m",
+        // A node has no classes to unload, and looking for them is most of a marking's last pause.
+        "-XX:-ClassUnloadingWithConcurrentMark",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+UseTransparentHugePages",
         // With less inlining the optimizing compiler has under half the work; see journal/peak.md.
