@@ -85,16 +85,25 @@ public record ParityFile(Path path) {
     return mended ? Finding.REPAIRED : Finding.BEYOND_REPAIR;
   }
 
+  /**
+   * It goes through one small array. A span would be large enough to set off a collection, and a
+   * scrub reads for minutes beside the calls.
+   */
   private Comparison compare(Path file, ReadPacer pacer) throws IOException {
     CRC32C whole = new CRC32C();
     byte[] block = new byte[BLOCK_BYTES];
+    byte[] chunk = new byte[UncachedFile.CHUNK_BYTES];
     try (UncachedFile data = new UncachedFile(file)) {
       boolean matches = storedSize() == data.size();
       for (long from = 0; from < data.size(); from += SPAN_BYTES) {
-        byte[] span = data.read(from, spanBytes(data.size(), from), pacer);
-        whole.update(span);
-        ByteBuffer record = ByteBuffer.allocate(recordBytes(span.length));
-        addBlocks(record, span.length, 0, span, span.length, block);
+        int length = spanBytes(data.size(), from);
+        ByteBuffer record = ByteBuffer.allocate(recordBytes(length));
+        for (int at = 0; at < length; at += chunk.length) {
+          int wanted = Math.min(chunk.length, length - at);
+          data.readChunk(from + at, chunk, wanted, pacer);
+          whole.update(chunk, 0, wanted);
+          addBlocks(record, length, at, chunk, wanted, block);
+        }
         matches = matches && Arrays.equals(record.array(), stored(recordAt(from), record.limit()));
       }
       return new Comparison((int) whole.getValue(), matches);

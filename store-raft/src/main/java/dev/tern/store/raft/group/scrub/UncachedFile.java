@@ -19,7 +19,7 @@ public final class UncachedFile implements Closeable {
   /** A disk loses this much at a time. */
   public static final int BLOCK_BYTES = 4096;
 
-  private static final int CHUNK_BYTES = 64 * BLOCK_BYTES;
+  static final int CHUNK_BYTES = 64 * BLOCK_BYTES;
 
   private static final @Nullable OpenOption DIRECT = directOption();
 
@@ -75,17 +75,22 @@ public final class UncachedFile implements Closeable {
    */
   public byte[] read(long from, int length, ReadPacer pacer) throws IOException {
     byte[] bytes = new byte[length];
-    ByteBuffer chunk = ByteBuffer.allocate(Math.min(CHUNK_BYTES, wholeBlocks(length)));
+    byte[] chunk = new byte[Math.min(CHUNK_BYTES, wholeBlocks(length))];
     for (int at = 0; at < length && from + at < size; at += CHUNK_BYTES) {
       int wanted = (int) Math.min(Math.min(CHUNK_BYTES, length - at), size - from - at);
-      if (readWhole(chunk.clear(), from + at, wanted)) {
-        chunk.get(0, bytes, at, wanted);
-      } else {
-        readBlocks(cached, from + at, bytes, at, wanted);
-      }
-      pacer.read(wanted);
+      readChunk(from + at, chunk, wanted, pacer);
+      System.arraycopy(chunk, 0, bytes, at, wanted);
     }
     return bytes;
+  }
+
+  /** As {@link #read}, into the start of an array of whole blocks that can be used again. */
+  void readChunk(long from, byte[] chunk, int length, ReadPacer pacer) throws IOException {
+    if (!readWhole(ByteBuffer.wrap(chunk), from, length)) {
+      Arrays.fill(chunk, (byte) 0);
+      readBlocks(cached, from, chunk, 0, length);
+    }
+    pacer.read(length);
   }
 
   /** Reads block by block, and leaves zeros for each that fails. Returns whether none did. */

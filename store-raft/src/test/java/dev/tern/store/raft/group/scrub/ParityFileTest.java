@@ -3,8 +3,10 @@ package dev.tern.store.raft.group.scrub;
 import static dev.tern.store.raft.group.scrub.ReadPacer.FULL_SPEED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.tern.store.raft.group.scrub.ParityFile.Finding;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -34,6 +36,16 @@ class ParityFileTest {
       flip(file, at);
       assertMended();
     }
+  }
+
+  @Test
+  void checksASoundFileWithoutCopyingItIntoTheHeap() throws IOException {
+    protect(8 * SPAN);
+    assertThat(check()).isEqualTo(Finding.SOUND);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+    assertThat(check()).isEqualTo(Finding.SOUND);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(SPAN);
   }
 
   @Test
