@@ -15,8 +15,13 @@ import java.util.function.IntSupplier;
  * leave once its state is saved, and the next save gives their clients' floors time to pass them.
  */
 final class Saves {
-  /** After a save of heavy news, or of a header that has very many clients to encode. */
+  /** After a save of heavy news of a large state, or of a header that has very many clients. */
   private static final int LONGEST_PAUSE_MS = 400;
+
+  /** Verdicts wait out the pause after heavy news, so it is no longer than the state calls for. */
+  private static final int LEAST_HEAVY_PAUSE_MS = 200;
+
+  private static final int HEAVY_STATE_BYTES_A_MS = 512;
 
   private static final int HEADER_BYTES_A_MS = 4 << 10;
 
@@ -28,6 +33,7 @@ final class Saves {
   private final Shard shard;
   private final Deliveries deliveries;
   private final IntSupplier write;
+  private final IntSupplier stateBytes;
   private final Pace pace;
   private final List<Runnable> waiting = new ArrayList<>(1);
   private boolean dirty;
@@ -36,10 +42,16 @@ final class Saves {
   private long deadlineMs = NO_DEADLINE;
 
   /** {@code write} adds the copy as it stands to the open batch, and gives its header's size. */
-  Saves(Shard shard, Activation activation, Deliveries deliveries, IntSupplier write) {
+  Saves(
+      Shard shard,
+      Activation activation,
+      Deliveries deliveries,
+      IntSupplier write,
+      IntSupplier stateBytes) {
     this.shard = shard;
     this.deliveries = deliveries;
     this.write = write;
+    this.stateBytes = stateBytes;
     this.pace = new Pace(activation, this::paced);
   }
 
@@ -91,8 +103,10 @@ final class Saves {
     if (dirty) {
       now();
     }
-    return wasHeavy
-        ? LONGEST_PAUSE_MS
-        : Math.min(headerBytes / HEADER_BYTES_A_MS, LONGEST_PAUSE_MS);
+    int forStateMs =
+        wasHeavy
+            ? Math.max(LEAST_HEAVY_PAUSE_MS, stateBytes.getAsInt() / HEAVY_STATE_BYTES_A_MS)
+            : 0;
+    return Math.min(Math.max(forStateMs, headerBytes / HEADER_BYTES_A_MS), LONGEST_PAUSE_MS);
   }
 }

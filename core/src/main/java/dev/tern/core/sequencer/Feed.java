@@ -274,6 +274,16 @@ public final class Feed {
     }
   }
 
+  /** Whether the last push to any copy that still follows was heavy. */
+  boolean lastPushHeavy() {
+    for (Follower follower : followers) {
+      if (follower.heavy && follower.following) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void push(Follower follower, int checksum) {
     Check.that(
         follower.unsaved.isEmpty() && follower.filling == null,

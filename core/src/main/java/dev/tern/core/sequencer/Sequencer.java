@@ -64,6 +64,9 @@ public final class Sequencer {
   /** Every region stores each saved state, so a save is followed by a pause that fits its size. */
   private static final int SAVED_BYTES_A_MS = 4 << 10;
 
+  /** A copy shows heavy pushes only a few times a second, so more of them would be sent in vain. */
+  private static final int HEAVY_SAVED_BYTES_A_MS = 1 << 10;
+
   /** However little has changed, a save encodes the whole state, and every copy decodes it. */
   private static final int ENCODED_BYTES_A_MS = 8 << 10;
 
@@ -413,7 +416,8 @@ public final class Sequencer {
       scheduleSlice();
     }
     int encodedBytes = writtenBytes == 0 ? 0 : seat.savedState().length;
-    int pauseMs = Math.max(writtenBytes / SAVED_BYTES_A_MS, encodedBytes / ENCODED_BYTES_A_MS);
+    int savedBytesAMs = feed.lastPushHeavy() ? HEAVY_SAVED_BYTES_A_MS : SAVED_BYTES_A_MS;
+    int pauseMs = Math.max(writtenBytes / savedBytesAMs, encodedBytes / ENCODED_BYTES_A_MS);
     return Math.min(pauseMs, LONGEST_PAUSE_MS);
   }
 
