@@ -12,13 +12,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This host's dealings with other regions. It pings only the hosts that own the same shard numbers,
- * and their pings carry their region's assignment. Where that brings no word it asks its
+ * This host's dealings with other regions. It watches only the hosts that own the same shard
+ * numbers, and their pings carry their region's assignment. Where that brings no word it asks its
  * coordinator, which alone goes to a region's seeds, so no seed is called on by a thousand hosts.
  */
 final class Abroad {
   private static final long QUIET_MS = 700;
   private static final long SCOUT_MS = 400;
+
+  /** Well within the time after which an idle connection is closed. */
+  private static final long KEEP_CONNECTED_MS = 15_000;
+
+  /** With a region of more hosts than this, connections are opened only as they are needed. */
+  private static final int MOST_KEPT_CONNECTED = 40;
+
+  private static final int MOST_DIALS_AT_ONCE = 4;
 
   private final Loop loop;
   private final Network network;
@@ -67,6 +75,23 @@ final class Abroad {
 
   void pingAll() {
     others().forEach(far -> far.pinged().forEach(host -> ping(far, host, false)));
+  }
+
+  /**
+   * Pings, now and then, the hosts abroad that share no shard with this one. Any of them may after
+   * a failover or a move, and calls would then wait for a connection to be opened each way.
+   */
+  void keepConnected() {
+    long nowMs = loop.millis();
+    others()
+        .filter(far -> far.hosts().size() <= MOST_KEPT_CONNECTED)
+        .filter(far -> far.pinged().isEmpty() || nowMs - far.echoedAtMs() <= QUIET_MS)
+        .forEach(
+            far ->
+                far.hosts().stream()
+                    .filter(host -> nowMs - host.sentAtMs() >= KEEP_CONNECTED_MS)
+                    .limit(MOST_DIALS_AT_ONCE)
+                    .forEach(host -> ping(far, host, false)));
   }
 
   /** For the coordinator: tries one more host of each region that is unknown or has gone quiet. */

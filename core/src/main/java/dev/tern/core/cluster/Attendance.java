@@ -142,6 +142,7 @@ final class Attendance {
       beatAtMs = loop.millis();
       beat(sampleIfDue());
       parts.abroad().pingAll();
+      parts.abroad().keepConnected();
     } else if (coordinator == null
         && election.nextInLine()
         && election.liveOffice() instanceof Office office) {

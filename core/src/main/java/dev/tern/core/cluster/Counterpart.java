@@ -17,6 +17,7 @@ final class Counterpart {
   private boolean pinged;
   private long echoedAtMs = Pace.NEVER;
   private long heardAtMs = Pace.NEVER;
+  private long sentAtMs = Pace.NEVER;
   private long theirSentMs;
   private Known told = Known.NOTHING;
   private long toldAtMs = Pace.NEVER;
@@ -49,6 +50,10 @@ final class Counterpart {
     return echoedAtMs;
   }
 
+  long sentAtMs() {
+    return sentAtMs;
+  }
+
   void heard(Ping ping, long nowMs) {
     heardAtMs = nowMs;
     theirSentMs = ping.sentMs();
@@ -64,6 +69,7 @@ final class Counterpart {
 
   /** Sends a ping, with whatever of the chart has not been sent before. */
   void ping(Address self, Chart chart, Known ofTheirs, boolean answer, long nowMs) {
+    sentAtMs = nowMs;
     News news = chart.newsFor(told);
     if (!news.equals(News.NONE)) {
       told = chart.known();

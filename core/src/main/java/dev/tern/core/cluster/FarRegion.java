@@ -5,6 +5,7 @@ import dev.tern.core.cluster.ClusterMessage.Ping;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,10 @@ final class FarRegion {
   /** The hosts that own a shard number that this host owns too. */
   List<Counterpart> pinged() {
     return pinged;
+  }
+
+  Collection<Counterpart> hosts() {
+    return hosts.values();
   }
 
   /** A host that the assignment does not list is answered but not remembered. */

@@ -48,6 +48,19 @@ final class AbroadTest {
   }
 
   @Test
+  void everyHostThatMayInheritAShardIsKeptConnectedToThoseAbroad() {
+    world.run(60_000);
+    world.loops.values().forEach(loop -> loop.sentTo.clear());
+    world.run(20_000);
+    for (FakeHost near : hosts(here)) {
+      for (FakeHost far : hosts(there)) {
+        assertThat(near.loop.sentTo).contains(far.address());
+        assertThat(far.loop.sentTo).contains(near.address());
+      }
+    }
+  }
+
+  @Test
   void regionsThatBothChangedWhileApartFindEachOtherAgain() {
     world.cut = (from, to) -> !from.region().equals(to.region());
     here.getFirst().kill();

@@ -89,8 +89,12 @@ public final class GroupClient {
 
   /** With {@code leaderFirst}, the other replicas are expected to be behind. */
   <T> void ask(
-      byte[] question, boolean leaderFirst, Function<Input, T> reader, Consumer<Result<T>> done) {
-    questions.add(question, leaderFirst, result -> done.accept(decode(result, reader)));
+      byte[] question,
+      int weight,
+      boolean leaderFirst,
+      Function<Input, T> reader,
+      Consumer<Result<T>> done) {
+    questions.add(question, weight, leaderFirst, result -> done.accept(decode(result, reader)));
     used();
   }
 

@@ -33,7 +33,8 @@ public final class RaftDirectory implements Directory {
 
   @Override
   public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
-    group.ask(DirectoryRequests.lookUp(actor), false, Location::read, done);
+    group.ask(
+        DirectoryRequests.lookUp(actor), ReplicaQuestions.READ_WEIGHT, false, Location::read, done);
   }
 
   @Override
@@ -43,7 +44,8 @@ public final class RaftDirectory implements Directory {
 
   @Override
   public void topology(Consumer<Result<Topology>> done) {
-    group.ask(DirectoryRequests.topology(), false, Topology::read, done);
+    group.ask(
+        DirectoryRequests.topology(), ReplicaQuestions.READ_WEIGHT, false, Topology::read, done);
   }
 
   @Override

@@ -72,23 +72,34 @@ public final class RaftStore implements Store {
   @Override
   public void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
     RecentWrites.Need need = recentWrites.ofKey(mark, key, loop.millis());
-    ask(need, RegionRequests.read(need.mark(), key), RegionRequests::readValue, done);
+    ask(
+        need,
+        RegionRequests.read(need.mark(), key),
+        ReplicaQuestions.READ_WEIGHT,
+        RegionRequests::readValue,
+        done);
   }
 
   @Override
   public void scan(Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done) {
     RecentWrites.Need need = recentWrites.ofShard(mark, loop.millis());
-    ask(need, RegionRequests.scan(mark, from, to, maxBytes), RegionRequests::readPage, done);
+    ask(
+        need,
+        RegionRequests.scan(mark, from, to, maxBytes),
+        ReplicaQuestions.SCAN_WEIGHT,
+        RegionRequests::readPage,
+        done);
   }
 
   private <T> void ask(
       RecentWrites.Need need,
       byte[] question,
+      int weight,
       Function<Input, T> reader,
       Consumer<Result<T>> done) {
 
     groups
         .get(Store.groupOf(need.mark().shard(), groups()))
-        .ask(question, need.recent(), reader, done);
+        .ask(question, weight, need.recent(), reader, done);
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * finds it behind goes on to the leader, and one whose replica is lost goes to the next nearest.
  */
 final class ReplicaQuestions {
-  private record Asked(byte[] body, long sinceMs, Consumer<Result<Input>> done) {}
+  private record Asked(byte[] body, int weight, long sinceMs, Consumer<Result<Input>> done) {}
 
   private record Sent(Asked asked, Contact to, long atMs) {}
 
@@ -28,7 +28,12 @@ final class ReplicaQuestions {
   private static final int MAX_IN_FLIGHT = 2048;
 
   /** Small enough that a burst spreads over a replica's reader threads. */
-  private static final int PACK_SIZE = 256;
+  private static final int PACK_WEIGHT = 256;
+
+  static final int READ_WEIGHT = 1;
+
+  /** A scan seeks in every table. A host that inherits shards begins with one for each. */
+  static final int SCAN_WEIGHT = 8;
 
   /**
    * A message of questions wakes four threads, which costs as much as answering a dozen. So a few
@@ -73,12 +78,12 @@ final class ReplicaQuestions {
     return forNearest.size() + forLeader.size() + resting.size() + sent.size();
   }
 
-  void add(byte[] body, boolean leaderFirst, Consumer<Result<Input>> done) {
+  void add(byte[] body, int weight, boolean leaderFirst, Consumer<Result<Input>> done) {
     if (count() >= MAX_QUESTIONS) {
       GroupClient.failSoon(loop, "too many reads are waiting for the store", done);
       return;
     }
-    (leaderFirst ? forLeader : forNearest).add(new Asked(body, loop.millis(), done));
+    (leaderFirst ? forLeader : forNearest).add(new Asked(body, weight, loop.millis(), done));
     long waitNanos = lingerUntilNanos - loop.nanos();
     if (flushDue || waitNanos <= 0 || forNearest.size() + forLeader.size() >= WORTH_A_MESSAGE) {
       flushSoon();
@@ -118,8 +123,10 @@ final class ReplicaQuestions {
       }
       List<Question> pack = new ArrayList<>();
       long now = loop.millis();
-      while (!queue.isEmpty() && pack.size() < PACK_SIZE) {
+      int weight = 0;
+      while (!queue.isEmpty() && weight < PACK_WEIGHT) {
         Asked asked = queue.removeFirst();
+        weight += asked.weight();
         pack.add(new Question(nextId, asked.body()));
         sent.put(nextId++, new Sent(asked, to, now));
         to.asked();
