@@ -156,8 +156,13 @@ public final class RegionPlanner {
     Comparator<Address> fewestLed = Comparator.comparingInt(node -> led.getOrDefault(node, 0));
     // Group 0 comes last, because moving its leader moves the planner too.
     for (Plan plan : healthyPlans().reversed()) {
-      Address idlest = plan.view().members().stream().min(fewestLed).orElseThrow();
-      if (led.getOrDefault(idlest, 0) + 1 < led.getOrDefault(plan.view().leader(), 0)) {
+      Address idlest =
+          plan.view().members().stream()
+              .filter(node -> !roster.cold(node))
+              .min(fewestLed)
+              .orElse(null);
+      if (idlest != null
+          && led.getOrDefault(idlest, 0) + 1 < led.getOrDefault(plan.view().leader(), 0)) {
         plans[plan.group()] = new Plan(plan.view(), true, plan.wanted(), idlest);
         return;
       }

@@ -13,7 +13,10 @@ import java.util.Map;
  */
 final class Roster {
   /** {@code wellAtMs} is when its disk was last not failing, or the node was first heard. */
-  private record Heard(Report report, long atMs, long wellAtMs) {}
+  private record Heard(Report report, long atMs, long wellAtMs, long coldUntilMs) {}
+
+  /** For so long a node that has come back is compiling its code and taking back its actors. */
+  static final long COLD_MS = 60_000;
 
   static final long FRESH_MS = 3000;
 
@@ -31,7 +34,9 @@ final class Roster {
   void heard(Report report, long atMs) {
     Heard last = nodes.get(report.node());
     long wellAtMs = report.diskFailing() && last != null ? last.wellAtMs() : atMs;
-    nodes.put(report.node(), new Heard(report, atMs, wellAtMs));
+    boolean wasAway = atMs - (last == null ? startedAtMs : last.atMs()) > FRESH_MS;
+    long coldUntilMs = wasAway ? atMs + COLD_MS : last == null ? atMs : last.coldUntilMs();
+    nodes.put(report.node(), new Heard(report, atMs, wellAtMs, coldUntilMs));
   }
 
   void advance(long toMs) {
@@ -52,6 +57,11 @@ final class Roster {
         && heard.report().ready()
         && !heard.report().draining()
         && !heard.report().diskFailing();
+  }
+
+  /** Whether it has lately started or returned, so that a group that it led would stall with it. */
+  boolean cold(Address node) {
+    return nodes.get(node) instanceof Heard heard && nowMs < heard.coldUntilMs();
   }
 
   /** Whether its replicas should be made anew elsewhere. */

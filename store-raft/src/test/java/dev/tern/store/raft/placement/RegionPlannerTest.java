@@ -64,6 +64,21 @@ class RegionPlannerTest {
   }
 
   @Test
+  void handsANodeThatHasReturnedNoLeadershipUntilItIsWarm() {
+    found(3, 9);
+    runSeconds(20);
+    Node returning = live.removeLast();
+    runSeconds(8);
+    live.add(returning);
+
+    runSeconds(55);
+    assertThat(groups).noneMatch(group -> returning.address().equals(group.leader()));
+
+    runSeconds(20);
+    assertThat(share(groups.stream().map(GroupView::leader)).getMax()).isEqualTo(3);
+  }
+
+  @Test
   void replacesASilentNodeOnlyOnceItsTimeIsUpAndKeepsTheZones() {
     found(6, 4);
     runSeconds(10);
