@@ -14,6 +14,7 @@ import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.NodeConfig.Role;
 import dev.tern.server.http.Gateway;
+import dev.tern.server.sight.StallWatch;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.Health;
@@ -57,7 +58,8 @@ record Parts(
       Catalog catalog,
       Path storeFolder,
       Backing backing,
-      NodeBuild build) {
+      NodeBuild build,
+      StallWatch stalls) {
     Endpoint loop = transport.endpoint(StoreSettings.ENDPOINT);
     StoreSettings settings =
         config
@@ -68,7 +70,13 @@ record Parts(
             ? await(
                 loop.submit(
                     () ->
-                        StoreNode.start(storeFolder, loop, loop, settings, backing.forFounding())))
+                        StoreNode.start(
+                            storeFolder,
+                            loop,
+                            loop,
+                            settings,
+                            backing.forFounding(),
+                            stalls::synced)))
             : null;
     IdentityAgent identity =
         store != null
@@ -95,6 +103,11 @@ record Parts(
         hosts.isEmpty()
             ? List.of(startGateway(config, transport).join())
             : hosts.stream().map(HostLoop::gateway).toList();
+    stalls.watchLoop("store", loop::execute);
+    for (HostLoop host : hosts) {
+      stalls.watchLoop("host " + host.endpoint().id(), host.endpoint()::execute);
+      stalls.watchHost(host.host().stats());
+    }
     return new Parts(hosts, identity, store, gateways, loop);
   }
 

@@ -1,6 +1,7 @@
 package dev.tern.server;
 
 import dev.tern.server.sight.NodeMetrics;
+import dev.tern.server.sight.StallWatch;
 import dev.tern.server.sight.Subject;
 import dev.tern.transport.Traffic;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -28,9 +29,11 @@ final class Reporter implements AutoCloseable {
           Thread.ofPlatform().name("tern-reporter").daemon().factory());
 
   private final Traffic traffic;
+  private final StallWatch stalls;
   private volatile @Nullable NodeMetrics metrics;
 
-  Reporter(Traffic traffic) {
+  Reporter(Traffic traffic, StallWatch stalls) {
+    this.stalls = stalls;
     this.traffic = traffic;
   }
 
@@ -47,7 +50,7 @@ final class Reporter implements AutoCloseable {
         () -> {
           NodeMetrics made = metrics;
           if (made == null) {
-            made = new NodeMetrics(subject, traffic);
+            made = new NodeMetrics(subject, traffic, stalls);
             metrics = made;
           }
           return made.scrape();

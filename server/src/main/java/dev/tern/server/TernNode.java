@@ -12,6 +12,7 @@ import dev.tern.server.http.HttpServer;
 import dev.tern.server.http.Operations.Progress;
 import dev.tern.server.security.Access;
 import dev.tern.server.sight.Spans;
+import dev.tern.server.sight.StallWatch;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
@@ -68,7 +69,9 @@ public final class TernNode implements AutoCloseable {
       Transport transport = listen(config, access, backing);
       stops.push(transport::close);
       BuildMark build = new BuildMark(folder, BuildDigest.of(config.host().apps()));
-      parts = Parts.start(config, transport, catalog, folder.store(), backing, build);
+      StallWatch stalls = StallWatch.logging(config.sight().logEveryStall());
+      stops.push(stalls::close);
+      parts = Parts.start(config, transport, catalog, folder.store(), backing, build, stalls);
       if (parts.store() != null) {
         stops.push(() -> await("close the replicas", parts.store().stop(), 15));
       }
@@ -77,7 +80,7 @@ public final class TernNode implements AutoCloseable {
         stops.push(spans::close);
         parts.hosts().forEach(it -> it.traceWith(spans));
       }
-      Reporter reporter = new Reporter(transport.traffic());
+      Reporter reporter = new Reporter(transport.traffic(), stalls);
       stops.push(reporter::close);
       identity = parts.identity();
       operations = new NodeOperations(config, parts, catalog, reporter, transport);

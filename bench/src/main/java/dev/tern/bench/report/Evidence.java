@@ -1,6 +1,7 @@
 package dev.tern.bench.report;
 
 import dev.tern.bench.check.Findings;
+import dev.tern.bench.explain.Clues;
 import dev.tern.bench.score.Incidents;
 import dev.tern.bench.score.Totals;
 import dev.tern.bench.workload.Scale;
@@ -23,4 +24,5 @@ public record Evidence(
     Incidents incidents,
     List<Usage> usages,
     Map<String, Long> wanBytes,
-    List<String> notes) {}
+    List<String> notes,
+    Clues clues) {}

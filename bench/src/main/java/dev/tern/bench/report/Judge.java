@@ -1,6 +1,7 @@
 package dev.tern.bench.report;
 
 import dev.tern.bench.check.Findings;
+import dev.tern.bench.explain.Explainer;
 import dev.tern.bench.score.Counter;
 import dev.tern.bench.score.Latencies;
 import dev.tern.bench.score.ServiceRules;
@@ -75,6 +76,7 @@ public final class Judge {
         cores,
         cores == 0 ? 0 : callsPerSecond / cores,
         rules,
+        Explainer.explain(totals, evidence.clues()),
         faults(),
         ops(),
         latencies(),

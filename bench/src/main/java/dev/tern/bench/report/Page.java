@@ -1,5 +1,6 @@
 package dev.tern.bench.report;
 
+import dev.tern.bench.explain.Explanation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ public final class Page {
     Page page = new Page(report);
     page.head();
     page.rules();
+    page.explanation();
     page.charts();
     page.details();
     return page.html.append("</main></html>\n").toString();
@@ -74,6 +76,33 @@ public final class Page {
       }
     }
     html.append("</table>");
+  }
+
+  private void explanation() {
+    Explanation why = report.explanation();
+    table(
+        "What the late calls of all missed windows overlapped",
+        List.of("cause", "share", "where"),
+        why.causes().stream()
+            .map(
+                it -> List.of(it.cause(), decimal(it.pct()) + "%", String.join(", ", it.where()))));
+    table(
+        "The control: a bare replicated write on the same disks",
+        List.of("region", "windows", "missed", "p50 ms", "p99 ms"),
+        why.controls().stream()
+            .map(
+                it ->
+                    List.of(
+                        it.region(),
+                        whole(it.windows()),
+                        it.missed().isEmpty() ? "none" : String.join(", ", it.missed()),
+                        decimal(it.p50Ms()),
+                        decimal(it.p99Ms()))));
+    if (!why.windows().isEmpty()) {
+      html.append("<details><summary>each missed window</summary>")
+          .append(list(why.windows().stream().map(Explanation.Window::toString).toList()))
+          .append("</details>");
+    }
   }
 
   private void charts() {

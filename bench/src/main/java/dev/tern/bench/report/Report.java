@@ -1,5 +1,6 @@
 package dev.tern.bench.report;
 
+import dev.tern.bench.explain.Explanation;
 import dev.tern.bench.score.Verdict;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ public record Report(
     double serverCpuCores,
     double callsPerServerCpuSecond,
     List<Verdict> rules,
+    Explanation explanation,
     List<FaultCost> faults,
     List<OpResult> ops,
     Map<String, Percentiles> latencyMs,

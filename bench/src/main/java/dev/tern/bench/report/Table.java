@@ -1,5 +1,6 @@
 package dev.tern.bench.report;
 
+import dev.tern.bench.explain.Explanation;
 import dev.tern.bench.score.Verdict;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -10,6 +11,7 @@ import java.util.stream.Collectors;
 public final class Table {
   private static final int MISSES_SHOWN = 6;
   private static final int FAILURES_SHOWN = 5;
+  private static final int WINDOWS_SHOWN = 4;
   private static final double MIB = 1 << 20;
 
   private final StringBuilder text = new StringBuilder();
@@ -88,6 +90,7 @@ public final class Table {
                 line(
                     "lost %6.2f s to %s; %,d calls failed, and the longest wait was %.0f ms",
                     it.lostSeconds(), it.fault(), it.failedCalls(), it.longestWaitMs()));
+    explanation(report.explanation());
     report.voidBecause().forEach(it -> line("void: %s", it));
     line(
         "%s %s at scale %s: safetyViolations %d, callsPerSecond %.0f, serverCpuCores %.2f, callsPerServerCpuSecond %.0f",
@@ -98,6 +101,33 @@ public final class Table {
         report.callsPerSecond(),
         report.serverCpuCores(),
         report.callsPerServerCpuSecond());
+  }
+
+  private void explanation(Explanation why) {
+    why.windows().stream().limit(WINDOWS_SHOWN).forEach(it -> line("why: %s", it));
+    if (why.windows().size() > 1) {
+      line(
+          "why, all %d missed windows: %s; the control missed in %d of them",
+          why.windows().size(),
+          Explanation.describe(why.causes()),
+          why.windows().stream().filter(Explanation.Window::controlMissed).count());
+    }
+    if (!why.controls().isEmpty()) {
+      line(
+          "control: %s",
+          why.controls().stream()
+              .map(
+                  it ->
+                      String.format(
+                          Locale.ROOT,
+                          "%s missed %d of %d windows, p50 %.1f, p99 %.1f ms",
+                          it.region(),
+                          it.missed().size(),
+                          it.windows(),
+                          it.p50Ms(),
+                          it.p99Ms()))
+              .collect(Collectors.joining("; ")));
+    }
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // Not worth a dependency on the annotation.

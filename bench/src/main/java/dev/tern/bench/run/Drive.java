@@ -1,6 +1,8 @@
 package dev.tern.bench.run;
 
 import dev.tern.bench.check.Checker;
+import dev.tern.bench.explain.Clues;
+import dev.tern.bench.explain.Suspect;
 import dev.tern.bench.load.Generator;
 import dev.tern.bench.load.Part;
 import dev.tern.bench.load.Roll;
@@ -11,6 +13,7 @@ import dev.tern.bench.score.Tally;
 import dev.tern.bench.workload.Fault;
 import dev.tern.bench.workload.Workload;
 import dev.tern.bench.world.World;
+import dev.tern.server.sight.StallWatch;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -34,6 +37,7 @@ final class Drive implements AutoCloseable {
   private static final int CHECKER_HEAP_BYTES_AN_ACTOR = 400;
 
   private final World world;
+  private final Part part;
   private final Checker checker;
   private final Generator generator;
   private final GeneratorHeap heap;
@@ -41,6 +45,7 @@ final class Drive implements AutoCloseable {
 
   Drive(World world, Roll roll, Part part, Site site, Checker checker, Consumer<String> say) {
     this.world = world;
+    this.part = part;
     this.checker = checker;
     this.generator = new Generator(world, roll, part, site, checker);
     this.say = say;
@@ -64,8 +69,25 @@ final class Drive implements AutoCloseable {
         seesAll);
   }
 
-  /** Returns when every call has ended or the time to drain is up. */
-  List<Tally> run(RunClock clock, int lanes) throws InterruptedException {
+  /**
+   * Returns when every call has ended or the time to drain is up. Its own stalls go to the clues.
+   */
+  List<Tally> run(RunClock clock, int lanes, Clues clues) throws InterruptedException {
+    int region = part.regions().size() == 1 ? part.regions().getFirst() : Suspect.EVERYWHERE;
+    try (StallWatch _ =
+        StallWatch.start(
+            stalls ->
+                clues
+                    .suspects()
+                    .addAll(
+                        stalls.stream()
+                            .map(it -> Suspect.of(it, "the generator", region, clock))
+                            .toList()))) {
+      return play(clock, lanes);
+    }
+  }
+
+  private List<Tally> play(RunClock clock, int lanes) throws InterruptedException {
     generator.start(clock, lanes);
     int seconds = world.timeline().seconds();
     for (int until = REPORT_EVERY_S; until < seconds; until += REPORT_EVERY_S) {

@@ -77,7 +77,8 @@ public final class Fleet {
   }
 
   /** Writes each node's configuration into the folder, and returns a line about each. */
-  public List<String> configure(Path folder, String dataDir, Map<String, Object> settings)
+  public List<String> configure(
+      Path folder, String dataDir, Map<String, Object> settings, boolean defaults)
       throws IOException {
     Files.createDirectories(folder);
     List<String> lines = new ArrayList<>();
@@ -100,7 +101,8 @@ public final class Fleet {
       config.put(
           "store.directory",
           directory().stream().map(it -> it.region() + "/" + it.address()).toList());
-      config.putAll(Tuning.acrossMachines(workload, settings));
+      config.putAll(
+          defaults ? Tuning.untuned(settings) : Tuning.acrossMachines(workload, settings));
       Path file = folder.resolve(node.name() + ".toml");
       ConfigFile.write(file, config);
       lines.add(

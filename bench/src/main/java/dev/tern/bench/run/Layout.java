@@ -108,7 +108,10 @@ final class Layout {
         .basePort(options.basePort() > 0 ? options.basePort() : ClusterSpec.freeBasePort())
         .jvmOptions(jvmOptions(world))
         .apps(List.of(ClusterSpec.appOf(Ledger.class)))
-        .settings(Tuning.onOneMachine(workload, options.settings()))
+        .settings(
+            options.defaults()
+                ? Tuning.untuned(options.settings())
+                : Tuning.onOneMachine(workload, options.settings()))
         .secured(options.secured())
         .faultShim(true)
         .attached(true)
@@ -121,7 +124,10 @@ final class Layout {
     var all = new ArrayList<>(List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"));
     // Or G1 gives most of it back after its first marking, and claims it again inside pauses.
     all.add("-XX:MaxHeapFreeRatio=100");
-    if (busiestNodePerS(world) >= WORTH_OPTIMIZING_PER_S) {
+    if (options.defaults() && !options.jvmOptions().isEmpty()) {
+      throw new BadWorkload("--defaults runs the recommended JVM; leave out it, or --jvm-option");
+    }
+    if (options.defaults() || busiestNodePerS(world) >= WORTH_OPTIMIZING_PER_S) {
       all.add("-XX:TieredStopAtLevel=4");
     }
     all.addAll(options.jvmOptions());

@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param logs where to keep the nodes' logs
  * @param measureHeap whether to measure the heap that the stored actors take, before the run
  * @param force whether to run what does not seem to fit the machine
+ * @param defaults whether to leave every setting as a user gets it, and tune none to the workload
  * @param secured whether nodes and clients use TLS and tokens
  */
 public record LocalOptions(
@@ -32,4 +33,5 @@ public record LocalOptions(
     Optional<Path> logs,
     boolean measureHeap,
     boolean force,
+    boolean defaults,
     boolean secured) {}

@@ -1,6 +1,8 @@
 package dev.tern.bench.run;
 
 import dev.tern.bench.check.Checker;
+import dev.tern.bench.explain.Clues;
+import dev.tern.bench.explain.Suspect;
 import dev.tern.bench.load.Census;
 import dev.tern.bench.load.Part;
 import dev.tern.bench.load.Roll;
@@ -60,6 +62,7 @@ public final class LocalRun {
   private final Consumer<String> say;
   private final Incidents incidents = Incidents.none();
   private final List<String> notes = new ArrayList<>();
+  private final Clues clues = Clues.none();
 
   /** Every node that there has been, since one that left with its region still has a log. */
   private final Map<String, LocalNode> everyNode = new ConcurrentHashMap<>();
@@ -117,14 +120,15 @@ public final class LocalRun {
       Census census = new Census(world, roll, part, site, checker, say);
       load(census);
       Map<String, Long> wanBefore = wanBytes();
-      List<Tally> tallies = underFaults(drive, meter);
+      RunClock clock = RunClock.startingAt(Instant.now().plus(TIME_TO_CONNECT));
+      List<Tally> tallies = underFaults(drive, meter, clock);
       Map<String, Long> wan = wanBytes();
       wan.replaceAll((link, bytes) -> bytes - wanBefore.getOrDefault(link, 0L));
       FinalFaults finalFaults =
           new FinalFaults(cluster, world.workload().regions(), site, notes, say);
       Optional<String> notReadBack = cutPowerAndReadBack(finalFaults, census);
       watchNodes();
-      searchLogs();
+      searchLogs(clock);
       Checker.Conclusion conclusion = checker.conclude();
       if (notReadBack.isEmpty() && conclusion.findings().violations() == 0) {
         conclusion.findings().add(conclusion.digest().judge().findings());
@@ -145,7 +149,8 @@ public final class LocalRun {
               incidents,
               meter.usages(),
               wan,
-              notes));
+              notes,
+              clues));
     }
   }
 
@@ -173,8 +178,8 @@ public final class LocalRun {
     }
   }
 
-  private List<Tally> underFaults(Drive drive, Meter meter) throws InterruptedException {
-    RunClock clock = RunClock.startingAt(Instant.now().plus(TIME_TO_CONNECT));
+  private List<Tally> underFaults(Drive drive, Meter meter, RunClock clock)
+      throws IOException, InterruptedException {
     Saboteur saboteur = new Saboteur(world, cluster, clock, meter, incidents, say);
     Thread metering =
         Thread.ofPlatform()
@@ -190,11 +195,17 @@ public final class LocalRun {
                     incidents.botched().add("the servers' CPU could not be measured: " + e);
                   }
                 });
-    try {
+    try (LocalControl control =
+        new LocalControl(world.workload(), clock, world.timeline().seconds(), cluster.dir())) {
       saboteur.start();
-      List<Tally> tallies = drive.run(clock, options.lanes());
+      List<Tally> tallies = drive.run(clock, options.lanes(), clues);
       metering.join();
       saboteur.await();
+      try {
+        clues.controls().addAll(control.await());
+      } catch (IOException e) {
+        notes.add("the control did not finish: " + e.getMessage());
+      }
       return tallies;
     } finally {
       metering.interrupt();
@@ -252,8 +263,14 @@ public final class LocalRun {
     return pids;
   }
 
-  private void searchLogs() {
+  private void searchLogs(RunClock clock) {
     for (LocalNode node : everyNode.values()) {
+      try {
+        int region = world.workload().region(node.region());
+        clues.suspects().addAll(Suspect.inLog(node.log(), node.name(), region, clock));
+      } catch (IOException e) {
+        notes.add("the stalls of " + node.name() + " could not be read: " + e);
+      }
       findInLog(node, line -> EXHAUSTION.stream().anyMatch(line::contains))
           .ifPresent(line -> incidents.mishaps().add(node.name() + " logged " + line));
     }

@@ -2,6 +2,7 @@ package dev.tern.bench.run;
 
 import dev.tern.bench.check.Digest;
 import dev.tern.bench.check.Findings;
+import dev.tern.bench.explain.Clues;
 import dev.tern.bench.load.Part;
 import dev.tern.bench.report.Evidence;
 import dev.tern.bench.report.Judge;
@@ -67,7 +68,8 @@ public final class Merge {
             presumedIncidents(workload),
             unmetered.isEmpty() ? usages : List.of(),
             Map.of(),
-            notes));
+            notes,
+            Clues.none()));
   }
 
   /** Names servers whose meters are missing, or stopped before their region or the run ended. */

@@ -1,6 +1,7 @@
 package dev.tern.bench.run;
 
 import dev.tern.bench.check.Checker;
+import dev.tern.bench.explain.Clues;
 import dev.tern.bench.load.Census;
 import dev.tern.bench.load.Part;
 import dev.tern.bench.load.Roll;
@@ -114,7 +115,7 @@ public final class RemoteRun {
             "the generator was not ready in time for the start; give a later --start");
       }
       List<Tally> tallies =
-          new Totals(new Rulebook(world.workload()), drive.run(clock, lanes))
+          new Totals(new Rulebook(world.workload()), drive.run(clock, lanes, Clues.none()))
               .regions().stream().filter(it -> part.regions().contains(it.region())).toList();
       Checker.Conclusion seen = checker.conclude();
       return new PartResult(

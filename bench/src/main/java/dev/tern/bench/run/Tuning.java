@@ -1,10 +1,12 @@
 package dev.tern.bench.run;
 
+import dev.tern.bench.workload.BadWorkload;
 import dev.tern.bench.workload.Fault;
 import dev.tern.bench.workload.Op;
 import dev.tern.bench.workload.Workload;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** The settings that an operator who knew the workload's deadlines and disks would choose. */
 final class Tuning {
@@ -20,6 +22,11 @@ final class Tuning {
   /** A call's three round trips between zones, on a bad day. */
   private static final double NETWORK_MS = 7.5;
 
+  /** What a run with default settings may set: the size of a node, and who may reach it. */
+  private static final Pattern NOT_TUNING =
+      Pattern.compile(
+          "roles|host\\.loops|store\\.groups|\\w+\\.memory_mib|network\\.trust_everyone");
+
   private Tuning() {}
 
   /** What was asked for, and the rest for nodes that share a machine with their callers. */
@@ -29,6 +36,25 @@ final class Tuning {
 
   static Map<String, Object> acrossMachines(Workload workload, Map<String, Object> askedFor) {
     return settings(workload, NETWORK_MS, askedFor);
+  }
+
+  /** Only what was asked for, which must not be tuning. */
+  static Map<String, Object> untuned(Map<String, Object> askedFor) {
+    for (String key : askedFor.keySet()) {
+      if (!NOT_TUNING.matcher(key).matches()) {
+        throw new BadWorkload(
+            "--defaults allows only memory, loops, roles and groups to be set; leave out it, or "
+                + key);
+      }
+    }
+    return withStallsLogged(askedFor);
+  }
+
+  /** This changes what a node logs, and nothing that it does. */
+  private static Map<String, Object> withStallsLogged(Map<String, Object> askedFor) {
+    Map<String, Object> settings = new TreeMap<>(askedFor);
+    settings.putIfAbsent("sight.log_every_stall", true);
+    return settings;
   }
 
   private static Map<String, Object> settings(
@@ -41,7 +67,7 @@ final class Tuning {
             .orElse(Double.POSITIVE_INFINITY);
     double intervalUs =
         1000 * INTERVAL_SHARE * (tightestMs - networkMs - workload.storage().syncMs().p99());
-    Map<String, Object> settings = new TreeMap<>(askedFor);
+    Map<String, Object> settings = withStallsLogged(askedFor);
     if (intervalUs < USUAL_INTERVAL_US) {
       settings.putIfAbsent(
           "host.commit_interval_us", Math.max(LEAST_INTERVAL_US, (int) intervalUs));

@@ -1,6 +1,7 @@
 package dev.tern.bench.score;
 
 import dev.tern.bench.workload.Fault;
+import dev.tern.bench.workload.Op;
 import dev.tern.bench.workload.Workload;
 import java.util.List;
 
@@ -49,11 +50,15 @@ public final class Scorecard {
     count(call.duty().held, call, true);
     count(Counter.SENT_LATE, call, lagMs > TOLERATED_LAG_MS);
     tally.lag().record(lagMs);
+    tally.late().lagged(call.atMs(), lagMs);
   }
 
   /** The call had its answer; for a multi-instance write, its first. */
   public void succeeded(Entry call, int nestedCalls, double nowMs) {
     credit(call, nowMs, 1);
+    if (call.duty() != Duty.NONE && nowMs - call.scheduledMs() > dueMs(call)) {
+      tally.late().add(call.duty().held, call.op(), isFar(call), call.atMs(), dueMs(call));
+    }
     tally.add(Counter.NESTED, call.atMs(), call.op(), nestedCalls);
     tally.latencies().get(call.atMs() / 1000).record(nowMs - call.scheduledMs());
   }
@@ -117,6 +122,9 @@ public final class Scorecard {
       count(Counter.CONFIRMS, call, true);
       count(Counter.CONFIRMS_MET, call, nowMs - call.scheduledMs() <= pass.confirmP99Ms());
       tally.confirmation().record(nowMs - call.scheduledMs());
+      if (nowMs - call.scheduledMs() > pass.confirmP99Ms()) {
+        tally.late().add(Counter.CONFIRMS, call.op(), true, call.atMs(), pass.confirmP99Ms());
+      }
     }
   }
 
@@ -151,9 +159,19 @@ public final class Scorecard {
     if (tookMs <= call.limitMs()) {
       tally.add(Counter.ON_TIME, call.atMs(), call.op(), calls);
     }
-    if (tookMs <= (call.duty().asksPunctuality() ? call.limitMs() : pass.refuseMs())) {
+    if (tookMs <= dueMs(call)) {
       tally.add(call.duty().met, call.atMs(), call.op(), calls);
     }
+  }
+
+  private double dueMs(Entry call) {
+    return call.duty().asksPunctuality() ? call.limitMs() : pass.refuseMs();
+  }
+
+  /** A call that is given more than its op's deadline is cold, or goes to another region. */
+  private boolean isFar(Entry call) {
+    List<Op> ops = rulebook.workload().ops();
+    return call.op() >= ops.size() || call.limitMs() > (float) ops.get(call.op()).deadlineMs();
   }
 
   private void count(Counter counter, Entry call, boolean happened) {

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Passes judgement on rules 6 to 10. */
@@ -24,6 +25,7 @@ public final class ServiceRules {
   private final Totals totals;
   private final Workload workload;
   private final Workload.Pass pass;
+  private final List<MissedWindow> missed = new ArrayList<>();
 
   public ServiceRules(Totals totals) {
     this.totals = totals;
@@ -39,6 +41,13 @@ public final class ServiceRules {
         serviceInFaults(incidents.lateJoins()),
         resolution(),
         overload());
+  }
+
+  /** The calls behind each miss of rules 7, 8 and 10 that has a time and a place. */
+  public List<MissedWindow> missedWindows() {
+    ServiceRules fresh = new ServiceRules(totals);
+    var _ = fresh.judge(Incidents.none());
+    return List.copyOf(fresh.missed);
   }
 
   /** Why the run is void, if the generator fell behind while a service rule was counting. */
@@ -154,15 +163,34 @@ public final class ServiceRules {
     } else if (!open.isEmpty()) {
       merged.add(open);
     }
-    return merged.stream()
-        .map(
-            it ->
-                new Ratio(
-                    what + ", " + name(tally, op) + " " + span(it),
-                    sum(tally, op, met, it),
-                    sum(tally, op, of, it),
-                    neededPct))
-        .toList();
+    List<Ratio> ratios = new ArrayList<>();
+    for (List<Integer> seconds : merged) {
+      String label = what + ", " + name(tally, op) + " " + span(seconds);
+      long done = sum(tally, op, met, seconds);
+      long asked = sum(tally, op, of, seconds);
+      ratios.add(new Ratio(label, done, asked, neededPct));
+      if (ratios.getLast().missed()) {
+        missed.add(
+            new MissedWindow(7, label, tally.region(), List.of(op), seconds, of, done, asked));
+      }
+    }
+    return ratios;
+  }
+
+  /** If a ratio over all regions is missed, notes the regions that fall short by themselves. */
+  private Ratio byRegion(
+      Ratio ratio, int rule, String what, Duty duty, List<Integer> seconds, double neededPct) {
+    for (Tally tally : totals.regions()) {
+      long done = seconds.stream().mapToLong(it -> tally.count(duty.met, it)).sum();
+      long asked = seconds.stream().mapToLong(it -> tally.count(duty.held, it)).sum();
+      if (ratio.missed() && 100.0 * done < neededPct * (double) asked) {
+        List<Integer> ops = IntStream.range(0, tally.ops()).boxed().toList();
+        String label = what + " from " + regionName(tally);
+        missed.add(
+            new MissedWindow(rule, label, tally.region(), ops, seconds, duty.held, done, asked));
+      }
+    }
+    return ratio;
   }
 
   private Verdict serviceInFaults(List<String> lateJoins) {
@@ -182,18 +210,21 @@ public final class ServiceRules {
     long most = 0;
     for (Tally tally : totals.regions()) {
       for (int op = 0; op < tally.ops(); op++) {
-        long missed = sum(tally, op, duty.held, seconds) - sum(tally, op, duty.met, seconds);
-        if (missed > most) {
-          most = missed;
-          worst = String.format(Locale.ROOT, " (%,d misses are %s)", missed, name(tally, op));
+        long misses = sum(tally, op, duty.held, seconds) - sum(tally, op, duty.met, seconds);
+        if (misses > most) {
+          most = misses;
+          worst = String.format(Locale.ROOT, " (%,d misses are %s)", misses, name(tally, op));
         }
       }
     }
-    return new Ratio(
-        fault.label() + ", " + what + worst,
-        totals.sum(duty.met, seconds),
-        totals.sum(duty.held, seconds),
-        neededPct);
+    String label = fault.label() + ", " + what;
+    Ratio ratio =
+        new Ratio(
+            label + worst,
+            totals.sum(duty.met, seconds),
+            totals.sum(duty.held, seconds),
+            neededPct);
+    return byRegion(ratio, 8, label, duty, seconds, neededPct);
   }
 
   private Verdict resolution() {
@@ -224,12 +255,11 @@ public final class ServiceRules {
     for (List<Integer> window : windows(totals.seconds(Check.OVERLOAD))) {
       double base =
           Math.min((double) totals.sum(Counter.OVERLOAD, window), steadyPerS * window.size());
-      ratios.add(
+      String label = "goodput in " + span(window);
+      Ratio ratio =
           new Ratio(
-              "goodput in " + span(window),
-              totals.sum(Counter.OVERLOAD_MET, window),
-              base,
-              pass.overloadGoodputPct()));
+              label, totals.sum(Counter.OVERLOAD_MET, window), base, pass.overloadGoodputPct());
+      ratios.add(byRegion(ratio, 10, label, Duty.OVERLOAD, window, pass.overloadGoodputPct()));
     }
     return verdict(10, "overload", ratios);
   }
@@ -253,7 +283,7 @@ public final class ServiceRules {
   }
 
   /** Cuts seconds into windows, starting afresh after each gap. */
-  private static List<List<Integer>> windows(List<Integer> seconds) {
+  public static List<List<Integer>> windows(List<Integer> seconds) {
     List<List<Integer>> windows = new ArrayList<>();
     for (int second : seconds) {
       if (windows.isEmpty()
@@ -270,7 +300,7 @@ public final class ServiceRules {
     return seconds.stream().mapToLong(it -> tally.count(counter, it, op)).sum();
   }
 
-  private static String span(List<Integer> seconds) {
+  public static String span(List<Integer> seconds) {
     return seconds.getFirst() + "-" + (seconds.getLast() + 1) + " s";
   }
 

@@ -31,7 +31,8 @@ public record Tally(
     long[][] backlogs,
     long[] unresolved,
     Map<String, Map<Integer, Long>> silences,
-    Map<String, Long> failures) {
+    Map<String, Long> failures,
+    LateCalls late) {
   static final int SILENCE_SLOT_MS = 100;
   private static final int COUNTERS = Counter.values().length;
 
@@ -49,7 +50,8 @@ public record Tally(
         new long[rulebook.workload().hot().size()][seconds],
         new long[rulebook.workload().faults().size()],
         new TreeMap<>(),
-        new TreeMap<>());
+        new TreeMap<>(),
+        LateCalls.none());
   }
 
   public void add(Tally other) {
@@ -62,6 +64,7 @@ public record Tally(
       add(backlogs[hot], other.backlogs[hot]);
     }
     lag.add(other.lag);
+    late.add(other.late);
     confirmation.add(other.confirmation);
     visibility.add(other.visibility);
     other.silences.forEach(

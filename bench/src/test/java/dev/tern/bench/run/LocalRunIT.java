@@ -32,6 +32,7 @@ class LocalRunIT {
             Optional.empty(),
             false,
             true,
+            false,
             false);
 
     Report report = LocalRun.run(Samples.small(), new Scale(1), options, System.out::println);

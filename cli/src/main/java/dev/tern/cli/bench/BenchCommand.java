@@ -109,6 +109,7 @@ public final class BenchCommand extends BenchStep {
             Optional.ofNullable(logs),
             measureHeap,
             force,
+            settings.defaults,
             secure);
     return publish(
         LocalRun.run(given.workload(), given.scaleOnOneMachine(), options, this::say), report);

@@ -13,6 +13,12 @@ final class NodeSettings {
       description = "A setting for every node, such as store.memory_mib=512. May be repeated.")
   Map<String, String> given = new LinkedHashMap<>();
 
+  @Option(
+      names = "--defaults",
+      description =
+          "Tune nothing to the workload, and allow only memory, loops, roles and groups to be set.")
+  boolean defaults;
+
   /** A value is a number or a truth value if it reads as one, and otherwise text. */
   Map<String, Object> typed() {
     Map<String, Object> typed = new TreeMap<>();

@@ -53,7 +53,7 @@ final class RemoteSteps {
     @Override
     boolean run() throws IOException {
       new Fleet(given.workload(), servers)
-          .configure(out, dataDir, settings.typed())
+          .configure(out, dataDir, settings.typed(), settings.defaults)
           .forEach(this::say);
       return true;
     }

@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param collector where spans go, by OTLP over HTTP, or null for nowhere
  * @param spansASecond the most that the node records
+ * @param logEveryStall whether short stalls are logged too
  */
-public record SightConfig(LogFormat logFormat, @Nullable URI collector, int spansASecond) {
+public record SightConfig(
+    LogFormat logFormat, @Nullable URI collector, int spansASecond, boolean logEveryStall) {
   /** How a line of the log is written. */
   public enum LogFormat {
     TEXT,
@@ -21,7 +23,8 @@ public record SightConfig(LogFormat logFormat, @Nullable URI collector, int span
         settings.get(
             "sight.log_format", LogFormat.TEXT, it -> Values.choice(it, LogFormat.values())),
         settings.optional("sight.otlp_url", SightConfig::collector),
-        settings.number("sight.spans_a_second", 1000, 1, 1_000_000));
+        settings.number("sight.spans_a_second", 1000, 1, 1_000_000),
+        settings.flag("sight.log_every_stall"));
   }
 
   /**

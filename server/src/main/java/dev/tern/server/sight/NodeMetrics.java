@@ -95,7 +95,7 @@ public final class NodeMetrics implements AutoCloseable {
     }
   }
 
-  public NodeMetrics(Subject subject, Traffic traffic) {
+  public NodeMetrics(Subject subject, Traffic traffic, StallWatch stalls) {
     this.subject = subject;
     this.traffic = traffic;
     this.region = Tags.of("region", subject.config().region());
@@ -111,6 +111,15 @@ public final class NodeMetrics implements AutoCloseable {
             new DiskSpaceMetrics(subject.config().dataDir().toFile()))
         .forEach(it -> it.bindTo(registry));
     subject.recorders().forEach(this::addHost);
+    for (Stall.Cause cause : Stall.Cause.values()) {
+      registry
+          .more()
+          .counter(
+              "tern.stalled_seconds",
+              Tags.of("cause", label(cause)),
+              stalls,
+              it -> it.stalledSeconds(cause));
+    }
     for (RateLimiter.Limit limit : RateLimiter.Limit.values()) {
       registry
           .more()

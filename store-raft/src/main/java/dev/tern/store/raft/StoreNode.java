@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,8 +109,20 @@ public final class StoreNode {
    */
   public static StoreNode start(
       Path folder, Loop loop, Network network, StoreSettings settings, ShardDatabase database) {
+    return start(folder, loop, network, settings, database, _ -> {});
+  }
+
+  /** The same, with a listener to how many nanoseconds each sync of a log takes. */
+  public static StoreNode start(
+      Path folder,
+      Loop loop,
+      Network network,
+      StoreSettings settings,
+      ShardDatabase database,
+      LongConsumer onSync) {
     try {
-      return start(folder, loop, network, settings, StorePlatform.real(settings, folder, database));
+      return start(
+          folder, loop, network, settings, StorePlatform.real(settings, folder, database, onSync));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use the store's folder " + folder, e);
     }

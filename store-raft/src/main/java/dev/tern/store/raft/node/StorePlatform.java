@@ -8,6 +8,7 @@ import dev.tern.store.raft.identity.ShardDatabase;
 import dev.tern.store.raft.machine.TableMachine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
 
 /**
  * What a store node stands on, beside its loop, its network and the file system of its folder. The
@@ -34,11 +35,12 @@ public record StorePlatform(
   }
 
   /** JRaft, threads and RocksDB. */
-  public static StorePlatform real(StoreSettings settings, Path folder, ShardDatabase database)
+  public static StorePlatform real(
+      StoreSettings settings, Path folder, ShardDatabase database, LongConsumer onSync)
       throws IOException {
     return new StorePlatform(
         RaftLibrary.JRAFT,
-        Background.threads(),
+        Background.threads(onSync),
         new Workers(),
         new MemoryBudget(settings, Folders.create(folder)),
         database);

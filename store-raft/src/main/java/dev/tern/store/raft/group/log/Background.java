@@ -7,6 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -38,6 +39,25 @@ public interface Background extends Executor {
   /** Has a job leave the disk to others for a while. */
   default void rest(long nanos) {
     LockSupport.parkNanos(nanos);
+  }
+
+  /** Hears how long each append to a log took, with its sync, on the thread that made it. */
+  default void synced(long tookNanos) {}
+
+  /** The real threads, with a listener to {@link #synced}. */
+  static Background threads(LongConsumer onSync) {
+    Background threads = threads();
+    return new Background() {
+      @Override
+      public void execute(Runnable job) {
+        threads.execute(job);
+      }
+
+      @Override
+      public void synced(long tookNanos) {
+        onSync.accept(tookNanos);
+      }
+    };
   }
 
   default long nanos() {

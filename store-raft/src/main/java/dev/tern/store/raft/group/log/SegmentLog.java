@@ -301,6 +301,7 @@ public final class SegmentLog implements LogStorage, Closeable {
     int usedBefore = tail.usedBytes();
     tail.append(frames, staging);
     lastSyncNanos = background.nanos() - syncStartNanos;
+    background.synced(lastSyncNanos);
     syncing = false;
     if (syncMs() >= ALARMING_SYNC_MS) {
       LOG.warn("Syncing {} took {} ms; check the disk", folder, syncMs());
