@@ -94,8 +94,8 @@ class ExplainerTest {
     }
   }
 
-  private void stall(Cause cause, String node, int region, int startMs, float endMs) {
-    Stall stall = new Stall(cause, "host 0", (long) endMs, (long) endMs - startMs);
+  private void stall(Cause cause, String node, int region, float startMs, float endMs) {
+    Stall stall = new Stall(cause, "host 0", (long) endMs, (long) (endMs - startMs));
     clues.suspects().add(Suspect.of(stall, node, region, new RunClock(0)));
   }
 
