@@ -37,6 +37,9 @@ final class Launcher {
           "-XX:MaxDirectMemorySize=4g");
   private static final Duration EMULATOR_START_LIMIT = Duration.ofSeconds(60);
 
+  /** Three such nodes weigh as much as the terminal from which they are called. */
+  private static final int CROWDED_NICENESS = 5;
+
   private final ClusterFolder folder;
 
   Launcher(ClusterFolder folder) {
@@ -166,6 +169,11 @@ final class Launcher {
             command, shimEnvironment(ledger, seat), folder.log(seat), ledger.spec.attached());
     seat.intended = NodeState.RUNNING;
     folder.save(ledger);
+    // A node that has just started can keep two cores busy.
+    if (!ledger.spec.attached()
+        && 2 * ledger.seats.size() > Runtime.getRuntime().availableProcessors()) {
+      seat.process.yieldToTerminal(CROWDED_NICENESS);
+    }
   }
 
   private Map<String, String> shimEnvironment(Ledger ledger, Seat seat) {

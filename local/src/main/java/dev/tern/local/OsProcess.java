@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,8 +25,11 @@ record OsProcess(long pid, String birth) {
   private static final boolean HAS_PROC = Files.isDirectory(PROC.resolve("self/task"));
   private static final Duration SIGNAL_LIMIT = Duration.ofSeconds(60);
 
+  private static final Duration YIELD_LIMIT = Duration.ofSeconds(1);
+
   // Fields of /proc/PID/stat, counted from the one after the command's name.
   private static final int STATE = 0;
+  private static final int SESSION = 3;
   private static final int THREADS = 17;
   private static final int START_TICKS = 19;
 
@@ -49,6 +53,32 @@ record OsProcess(long pid, String birth) {
       return new OsProcess(pid, birthOf(pid).orElse(""));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Lowers the claim of a detached process to the CPU. Linux shares that out by sessions, so each
+   * such process would weigh as much as all the programs in the user's terminal together. Does
+   * nothing where the system has no such groups, or will not have it.
+   */
+  void yieldToTerminal(int niceness) {
+    Path self = PROC.resolve(Long.toString(pid));
+    if (Files.isWritable(self.resolve("autogroup"))) {
+      // Until it leads a session, the group is still our own. Linux takes one change in 100 ms.
+      Waiting.until(
+          YIELD_LIMIT,
+          () ->
+              stat(self).filter(stat -> stat.get(SESSION).equals(Long.toString(pid))).isPresent()
+                  && write(self.resolve("autogroup"), Integer.toString(niceness)));
+    }
+  }
+
+  private static boolean write(Path file, String text) {
+    try {
+      Files.writeString(file, text, StandardOpenOption.WRITE);
+      return true;
+    } catch (IOException refused) {
+      return false;
     }
   }
 
