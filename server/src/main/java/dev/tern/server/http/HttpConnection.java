@@ -84,6 +84,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean finishing;
   private boolean hangingUp;
   private boolean flushDue;
+  private final long acceptedAtMs;
+  private long adoptedAtMs;
 
   HttpConnection(
       Channel channel,
@@ -96,6 +98,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.crowd = crowd;
     this.channel = channel;
     this.loop = loop;
+    this.acceptedAtMs = loop.millis();
     this.idle = new IdleTimer(loop, IDLE_MS, channel::close);
     this.router = router;
     this.budget = budget;
@@ -130,7 +133,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     share = loop.hoard().join(channel, () -> reading == null ? 0 : reading.partialBytes());
-    router.expect();
+    adoptedAtMs = loop.millis();
+    router.punctuality().expect();
     idle.start();
   }
 
@@ -162,6 +166,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         router.route(
             exchange.request(),
             exchange.takeBody(),
+            router.punctuality().firstWaitMs(acceptedAtMs, adoptedAtMs),
             this::identify,
             given -> respond(exchange, given));
       }

@@ -3,13 +3,20 @@ package dev.tern.server.http;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Loop;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one loop's calls within their 2 s when the loop is behind, as it is under a flood or while
  * the JVM is cold. A call's own deadline starts only once it is read, so the time that it may have
  * lain in its socket is taken off here. That time is bounded by a timer, which the loop runs only
  * after it has read its sockets.
+ *
+ * <p>A loop that is behind is also late with its deadlines, and with the responses. So calls are
+ * given up earlier, by as much as that may take.
  */
 final class Punctuality {
   private static final long LOOK_EVERY_MS = 50;
@@ -20,6 +27,34 @@ final class Punctuality {
   private static final long NEGLIGIBLE_MS = 2 * LOOK_EVERY_MS;
   private static final long DEADLINE_MS = CallerSettings.withinHost().deadlineMs() + NEGLIGIBLE_MS;
   private static final long REFUSE_FROM_MS = 750;
+
+  /** How long a loop that was behind is expected to fall as far behind again. */
+  private static final long REMEMBER_LAG_MS = 2000;
+
+  private static final long MOST_SLACK_MS = 600;
+
+  /** The first calls run cold, and are let in before the lag that they cause can be seen. */
+  private static final int COLD_CALLS = 5000;
+
+  /** Passes on a call's first response, and then holds nothing of it. */
+  private static final class Watched implements Consumer<Response> {
+    final long cameAtMs;
+    private @Nullable Consumer<Response> respond;
+
+    Watched(long cameAtMs, Consumer<Response> respond) {
+      this.cameAtMs = cameAtMs;
+      this.respond = respond;
+    }
+
+    @Override
+    public void accept(Response response) {
+      Consumer<Response> first = respond;
+      respond = null;
+      if (first != null) {
+        first.accept(response);
+      }
+    }
+  }
 
   private static final Response STARTING =
       Response.unavailable("this node does not know its region yet; wait for /readyz");
@@ -39,9 +74,28 @@ final class Punctuality {
   /** Nothing that is still unread came before this. */
   private long caughtUpToMs;
 
+  /** Calls that may have to be given up, oldest first. A warm loop that keeps up has none. */
+  private final Queue<Watched> watched =
+      new PriorityQueue<>(Comparator.comparingLong(it -> it.cameAtMs));
+
+  private int coldCalls = COLD_CALLS;
+
+  /** The worst recent lag that was not negligible, or 0. */
+  private long lagMs;
+
+  private long lagAtMs;
+
   Punctuality(Loop loop, Routes routes) {
     this.loop = loop;
     this.routes = routes;
+  }
+
+  /**
+   * How long a connection's first request may have lain unread, if it is read now. A loop that is
+   * behind takes a turn to adopt a connection, and another to read it.
+   */
+  long firstWaitMs(long acceptedAtMs, long adoptedAtMs) {
+    return caughtUpToMs <= adoptedAtMs ? loop.millis() - acceptedAtMs : 0;
   }
 
   /** Says that requests are coming. */
@@ -55,20 +109,24 @@ final class Punctuality {
   }
 
   /**
-   * Returns whether a call that was just read may start. If not, it has been refused. If so, it may
-   * be given a response here before it has its own, and the first must stand.
+   * Returns how to respond to a call that was just read, or null if it has been refused.
+   *
+   * @param waitedMs how long the call may have waited, where more is known of it than of the rest
    */
-  boolean admits(Consumer<Response> respond) {
+  @Nullable Consumer<Response> admit(long waitedMs, Consumer<Response> respond) {
     expect();
-    long behindMs = wantedAtMs - caughtUpToMs;
+    long behindMs = Math.max(waitedMs, wantedAtMs - caughtUpToMs);
     if (routes.region() == 0 || behindMs >= REFUSE_FROM_MS) {
       respond.accept(routes.region() == 0 ? STARTING : BEHIND);
-      return false;
+      return null;
     }
-    if (behindMs > NEGLIGIBLE_MS) {
-      loop.scheduleMs(DEADLINE_MS - behindMs, () -> respond.accept(OUT_OF_TIME));
+    if (behindMs > NEGLIGIBLE_MS || lagMs > 0 || coldCalls > 0) {
+      coldCalls = Math.max(0, coldCalls - 1);
+      Watched call = new Watched(wantedAtMs - behindMs, respond);
+      watched.add(call);
+      return call;
     }
-    return true;
+    return respond;
   }
 
   private void lookAfter(long delayMs) {
@@ -77,11 +135,21 @@ final class Punctuality {
   }
 
   private void look(long dueMs) {
+    long nowMs = loop.millis();
     caughtUpToMs = dueMs;
-    looking = loop.millis() - wantedAtMs < LOOK_FOR_MS;
+    if (nowMs - dueMs >= lagMs || nowMs - lagAtMs > REMEMBER_LAG_MS) {
+      lagMs = nowMs - dueMs > NEGLIGIBLE_MS ? nowMs - dueMs : 0;
+      lagAtMs = nowMs;
+    }
+    looking = nowMs - wantedAtMs < LOOK_FOR_MS;
     if (looking) {
       // Once behind, it looks again at once, so that fresh calls are not taken for old ones.
       lookAfter(loop.millis() - dueMs > LOOK_EVERY_MS ? 0 : LOOK_EVERY_MS);
+    }
+    // One lag may pass before the next look, and another before the response has left.
+    long oldestMs = nowMs - DEADLINE_MS + Math.min(2 * lagMs, MOST_SLACK_MS);
+    while (watched.peek() instanceof Watched call && call.cameAtMs <= oldestMs) {
+      watched.remove().accept(OUT_OF_TIME);
     }
   }
 }

@@ -12,14 +12,19 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import java.util.stream.IntStream;
 
 /**
- * Takes one request through HTTP and JSON before the port opens, and calls no actor. Otherwise the
- * first real one would load several hundred classes on a host's loop, with heartbeats waiting.
+ * Takes requests through HTTP and JSON before the port opens, and calls no actor. Otherwise the
+ * first real ones would load several hundred classes on a host's loop, and be interpreted there,
+ * with heartbeats waiting.
  */
 final class Rehearsal {
   private static final String REQUEST =
-      "POST /v1/actors/Type/key/method?wait=confirmed HTTP/1.1\r\nContent-Length: 2\r\n\r\n[]";
+      "POST /v1/actors/Type/key/method?wait=confirmed HTTP/1.1\r\nHost: tern\r\nIdempotency-Key: key\r\nContent-Length: 2\r\n\r\n[]";
+
+  /** The JVM compiles a method once it has been called 200 times, which it checks every 128. */
+  private static final int ROUNDS = 300;
 
   private Rehearsal() {}
 
@@ -27,7 +32,7 @@ final class Rehearsal {
     catalog.types().stream()
         .flatMap(type -> type.methods().stream())
         .findFirst()
-        .ifPresent(Rehearsal::run);
+        .ifPresent(method -> IntStream.range(0, ROUNDS).forEach(_ -> run(method)));
   }
 
   private static void run(ActorMethod method) {

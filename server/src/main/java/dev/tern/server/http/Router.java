@@ -46,9 +46,8 @@ final class Router {
     return clearance.withinLimits(request, throttle);
   }
 
-  /** Says that a client has connected. */
-  void expect() {
-    punctuality.expect();
+  Punctuality punctuality() {
+    return punctuality;
   }
 
   /**
@@ -56,7 +55,12 @@ final class Router {
    *
    * @param admitted hears whose request it is, unless it is turned away
    */
-  void route(HttpRequest request, byte[] body, Consumer<Pass> admitted, Consumer<Response> reply) {
+  void route(
+      HttpRequest request,
+      byte[] body,
+      long waitedMs,
+      Consumer<Pass> admitted,
+      Consumer<Response> reply) {
     Consumer<Response> respond = reply;
     try {
       if (origins.check(request.headers()) instanceof String origin) {
@@ -69,7 +73,7 @@ final class Router {
       Target target = Target.parse(request.uri());
       Pass pass = clearance.check(request, target);
       admitted.accept(pass);
-      dispatch(request, target, pass, body, respond);
+      dispatch(request, target, pass, body, waitedMs, respond);
     } catch (Invalid e) {
       respond.accept(Clearance.challenge(request, BadRequest.of(e.answer()).response()));
     } catch (BadRequest e) {
@@ -93,17 +97,22 @@ final class Router {
   }
 
   private void dispatch(
-      HttpRequest request, Target target, Pass pass, byte[] body, Consumer<Response> respond) {
+      HttpRequest request,
+      Target target,
+      Pass pass,
+      byte[] body,
+      long waitedMs,
+      Consumer<Response> respond) {
     if (target.isUnder("actors", 3)) {
       require(HttpMethod.POST, request);
-      if (punctuality.admits(respond)) {
-        actors.call(pass, target, request.headers(), body, respond);
+      if (punctuality.admit(waitedMs, respond) instanceof Consumer<Response> inTime) {
+        actors.call(pass, target, request.headers(), body, inTime);
       }
     } else if (target.isUnder("receipts", 1)) {
       require(HttpMethod.GET, request);
       target.allowOnly(List.of());
-      if (punctuality.admits(respond)) {
-        actors.inquire(pass, target.path().get(2), body.length, respond);
+      if (punctuality.admit(waitedMs, respond) instanceof Consumer<Response> inTime) {
+        actors.inquire(pass, target.path().get(2), body.length, inTime);
       }
     } else {
       String path = "/" + String.join("/", target.path());
