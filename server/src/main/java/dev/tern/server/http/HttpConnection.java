@@ -272,6 +272,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     exchange.respond(response);
     if (!channel.isOpen()) {
       exchange.release();
+    } else if (response.code() == HttpResponseStatus.GATEWAY_TIMEOUT.code()) {
+      // Its time is up, so it cannot wait behind the loop's other tasks.
+      flush();
     } else if (!flushDue) {
       flushDue = true;
       loop.execute(this::flush);

@@ -115,7 +115,12 @@ final class Punctuality {
    */
   @Nullable Consumer<Response> admit(long waitedMs, Consumer<Response> respond) {
     expect();
-    long behindMs = Math.max(waitedMs, wantedAtMs - caughtUpToMs);
+    long unlookedMs = wantedAtMs - caughtUpToMs;
+    if (unlookedMs > NEGLIGIBLE_MS) {
+      // The look waits behind the loop's tasks, but sockets are read between them.
+      giveUpOldCalls(wantedAtMs, Math.max(lagMs, unlookedMs - LOOK_EVERY_MS));
+    }
+    long behindMs = Math.max(waitedMs, unlookedMs);
     if (routes.region() == 0 || behindMs >= REFUSE_FROM_MS) {
       respond.accept(routes.region() == 0 ? STARTING : BEHIND);
       return null;
@@ -146,8 +151,12 @@ final class Punctuality {
       // Once behind, it looks again at once, so that fresh calls are not taken for old ones.
       lookAfter(loop.millis() - dueMs > LOOK_EVERY_MS ? 0 : LOOK_EVERY_MS);
     }
-    // One lag may pass before the next look, and another before the response has left.
-    long oldestMs = nowMs - DEADLINE_MS + Math.min(2 * lagMs, MOST_SLACK_MS);
+    giveUpOldCalls(nowMs, lagMs);
+  }
+
+  private void giveUpOldCalls(long nowMs, long expectedLagMs) {
+    // One lag may pass before the next look, and another before the client has the response.
+    long oldestMs = nowMs - DEADLINE_MS + Math.min(2 * expectedLagMs, MOST_SLACK_MS);
     while (watched.peek() instanceof Watched call && call.cameAtMs <= oldestMs) {
       watched.remove().accept(OUT_OF_TIME);
     }

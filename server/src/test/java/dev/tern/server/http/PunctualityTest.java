@@ -74,6 +74,17 @@ class PunctualityTest {
     assertThat(responses).isEmpty();
   }
 
+  @Test
+  void oldCallsAreGivenUpEvenWhileTheTimersAreHeldUp() {
+    assertThat(punctuality.admit(0, responses::add)).isNotNull();
+    keepUpUntil(600);
+    loop.nowMs = 1100;
+
+    assertThat(punctuality.admit(0, _ -> {})).isNotNull();
+
+    assertThat(responses).extracting(Response::code).containsExactly(504);
+  }
+
   private void keepUpUntil(long endMs) {
     while (loop.nowMs < endMs) {
       loop.turnAt(loop.nowMs + 50);
