@@ -2,7 +2,6 @@ package dev.tern.cli;
 
 import dev.tern.core.access.Role;
 import dev.tern.local.LocalCluster;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +9,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -28,11 +28,7 @@ final class AcceptLossCommand implements Callable<Integer> {
   @Parameters(arity = "0..1", paramLabel = "NODE", description = "With --dir, the node that waits.")
   @Nullable String node;
 
-  @Option(
-      names = "--authority",
-      paramLabel = "PEM",
-      description = "The certificate that vouches for the node at --url.")
-  @Nullable Path authority;
+  @Mixin AuthorityOption authority;
 
   @Option(names = "--wait-s", description = "How long to keep trying (default: ${DEFAULT-VALUE}).")
   int waitS = 60;
@@ -51,7 +47,7 @@ final class AcceptLossCommand implements Callable<Integer> {
 
   private NodeHttp target() {
     if (where.dir == null) {
-      return NodeHttp.at(Objects.requireNonNull(where.url), authority);
+      return authority.reach(Objects.requireNonNull(where.url));
     }
     if (node == null) {
       throw new ParameterException(command.commandLine(), "Name the node that waits.");

@@ -30,6 +30,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -78,11 +79,7 @@ final class CallCommand implements Callable<Integer> {
       description = "On a secured local cluster, call as this player (default: as a service).")
   @Nullable String subject;
 
-  @Option(
-      names = "--authority",
-      paramLabel = "PEM",
-      description = "The certificate that vouches for the node at --url.")
-  @Nullable Path authority;
+  @Mixin AuthorityOption authority;
 
   @Parameters(index = "0", paramLabel = "TYPE/KEY/METHOD", description = "As in Player/ana/spend.")
   String target;
@@ -109,8 +106,8 @@ final class CallCommand implements Callable<Integer> {
               ? local.token("tern", Role.SERVICE)
               : local.token(Identity.of(subject), Duration.ofMinutes(1));
     }
-    if (authority != null) {
-      client.sslContext(Credentials.trusting(authority));
+    if (authority.pem != null) {
+      client.sslContext(Credentials.trusting(authority.pem));
     }
     try (HttpClient http = client.build()) {
       for (var entrance : entrances().entrySet()) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -50,11 +51,7 @@ final class CheckCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   Against against;
 
-  @Option(
-      names = "--authority",
-      paramLabel = "PEM",
-      description = "The certificate that vouches for the node at --url.")
-  @Nullable Path authority;
+  @Mixin AuthorityOption authority;
 
   @Spec CommandSpec command;
 
@@ -74,6 +71,6 @@ final class CheckCommand implements Callable<Integer> {
       return BuildCheck.after(against.earlier.stream().map(Project::jarOf).toList());
     }
     return BuildCheck.byStatus(
-        List.of(StatusCommand.fetch(NodeHttp.at(against.url, authority), "/v1/status")));
+        List.of(StatusCommand.fetch(authority.reach(against.url), "/v1/status")));
   }
 }

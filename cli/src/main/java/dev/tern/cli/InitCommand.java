@@ -1,13 +1,12 @@
 package dev.tern.cli;
 
 import java.net.URI;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -26,11 +25,7 @@ final class InitCommand implements Callable<Integer> {
           "The HTTP address of the first of a region's store.founders; once for each region. A token is taken from $TERN_TOKEN.")
   List<URI> urls = new ArrayList<>();
 
-  @Option(
-      names = "--authority",
-      paramLabel = "PEM",
-      description = "The certificate that vouches for the node at --url.")
-  @Nullable Path authority;
+  @Mixin AuthorityOption authority;
 
   @Option(names = "--wait-s", description = "How long to keep trying (default: ${DEFAULT-VALUE}).")
   int waitS = 120;
@@ -41,7 +36,7 @@ final class InitCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     new AdminSteps(
             "/v1/admin/init", Duration.ofSeconds(waitS), command.commandLine().getOut()::println)
-        .follow(urls.stream().map(url -> NodeHttp.at(url, authority)).toList());
+        .follow(urls.stream().map(url -> authority.reach(url)).toList());
     return 0;
   }
 }

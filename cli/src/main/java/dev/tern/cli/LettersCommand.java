@@ -13,7 +13,6 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,6 +20,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -55,11 +55,7 @@ final class LettersCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   CallCommand.Where where;
 
-  @Option(
-      names = "--authority",
-      paramLabel = "PEM",
-      description = "The certificate that vouches for the node at --url.")
-  @Nullable Path authority;
+  @Mixin AuthorityOption authority;
 
   @Spec CommandSpec command;
 
@@ -149,7 +145,7 @@ final class LettersCommand implements Callable<Integer> {
 
   private NodeHttp node() {
     if (where.dir == null) {
-      return NodeHttp.at(Objects.requireNonNull(where.url), authority);
+      return authority.reach(Objects.requireNonNull(where.url));
     }
     LocalCluster cluster = LocalCluster.open(where.dir);
     URI node =

@@ -9,17 +9,14 @@ import dev.tern.server.sight.Overview;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -36,15 +33,11 @@ final class QuarantineCommand {
     @ArgGroup(multiplicity = "1")
     CallCommand.Where where;
 
-    @Option(
-        names = "--authority",
-        paramLabel = "PEM",
-        description = "The certificate that vouches for the node at --url.")
-    @Nullable Path authority;
+    @Mixin AuthorityOption authority;
 
     List<NodeHttp> reach(Role role) {
       if (where.dir == null) {
-        return List.of(NodeHttp.at(Objects.requireNonNull(where.url), authority));
+        return List.of(authority.reach(Objects.requireNonNull(where.url)));
       }
       LocalCluster cluster = LocalCluster.open(where.dir);
       return cluster.nodes().stream()

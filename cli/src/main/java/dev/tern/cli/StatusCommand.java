@@ -12,15 +12,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -36,11 +35,7 @@ final class StatusCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   CallCommand.Where where;
 
-  @Option(
-      names = "--authority",
-      paramLabel = "PEM",
-      description = "The certificate that vouches for the node at --url.")
-  @Nullable Path authority;
+  @Mixin AuthorityOption authority;
 
   @Option(names = "--json", description = "Print the node's report as it is.")
   boolean json;
@@ -51,8 +46,7 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     Optional<byte[]> report =
         where.dir == null
-            ? Optional.of(
-                fetch(NodeHttp.at(Objects.requireNonNull(where.url), authority), OVERVIEW))
+            ? Optional.of(fetch(authority.reach(Objects.requireNonNull(where.url)), OVERVIEW))
             : askLocal(LocalCluster.open(where.dir));
     if (report.isEmpty()) {
       command.commandLine().getErr().println("No node runs. Start the cluster with 'tern up'.");
