@@ -71,7 +71,7 @@ public record NodeConfig(
 
   private static Rates readLimits(Settings settings) {
     return new Rates(
-        settings.number("limits.subject_calls", 200, 1, 10_000_000),
+        settings.number("limits.subject_calls", 60, 1, 10_000_000),
         settings.number("limits.stranger_requests", 20, 1, 10_000_000),
         settings.number("limits.stranger_connections", 10, 1, 10_000_000),
         settings.list("limits.proxies", List.of(), it -> Rates.range(Values.text(it))));
