@@ -38,10 +38,9 @@ final class EarnedBans {
     int ofMethod = 0;
     for (StopDealer.StoppedRun stop : stops) {
       if (stop.method().equals(request.method().name())) {
-        // An append that a task made has no origin here, and may have been on this actor.
         Origin origin = origins.get(stop.arguments());
         ofClient += origin != null && origin.client().equals(client) ? 1 : 0;
-        ofActor += origin == null || origin.subject().equals(subject) ? 1 : 0;
+        ofActor += origin != null && origin.subject().equals(subject) ? 1 : 0;
         ofMethod++;
       }
     }

@@ -108,9 +108,13 @@ final class Recorder {
             begin(client, new Subject(Instances.SINGLE, single), Intent.Append.plain(tag + 1)),
             begin(client, new Subject(Instances.MULTI, multi), Intent.Append.plain(tag + 2)));
     appends.forEach(Operation::markByTask);
-    unsentByTasks.putIfAbsent(
-        ByteBuffer.wrap(MultiProbeRef.Requests.append(multi, tag + 2, 0).arguments()),
-        appends.getLast());
+    Request toMulti = MultiProbeRef.Requests.append(multi, tag + 2, 0);
+    unsentByTasks.putIfAbsent(ByteBuffer.wrap(toMulti.arguments()), appends.getLast());
+    // A task's calls are held against whoever called the task.
+    bans.called(client, appends.get(0).subject(), SingleProbeRef.Requests.append(key, tag, 0));
+    bans.called(
+        client, appends.get(1).subject(), SingleProbeRef.Requests.append(single, tag + 1, 0));
+    bans.called(client, appends.get(2).subject(), toMulti);
     client
         .caller()
         .call(
