@@ -71,8 +71,18 @@ The last two columns are from the busy machine again, at a load of 12 to 70, and
 | one player | 91.1%, 88.5%, 68.7% | 98.4%, 84.5% | 98.8%, 100% |
 | handshakes only | 100%, 99.9%, 99.7% | not run | 100% |
 
-**These runs do not show that the target of 99% is met.** The runs differ among themselves by as much as the change gains, the
-load was lower during most of the later ones, and the quiet machines have not run the new code.
+These runs differ among themselves by as much as the change gains, so the new code also ran on quiet virtual machines of 8 cores, once on each.
+One player's flood stayed the worst, since his share of 200 calls a second on each node was twelve times the bystanders' whole load. The default is now 60.
+
+| flood | `59c08414`, three machines | with 60 calls a second, four other machines |
+| --- | --- | --- |
+| no token | 100%, 100%, 99.9% | 98.1%, 99.9%, 100%, 98.1% |
+| forged tokens | 99.2%, 97.9%, 98.0% | 88.4%, 96.0%, 92.1%, 91.1% |
+| `/readyz` | 100%, 99.7%, 100% | 78.9%, 99.7%, 97.7%, 99.3% |
+| one player | 90.7%, 90.9%, 89.7% | 98.4%, 98.1%, 97.3%, 88.7% |
+
+**The target of 99% is missed.** Every late call was made in a flood's first 4 s, and none in the 11 s after, while three young nodes shared two cores.
+The first three floods do not use the setting, so their two columns show how much the machines differ.
 
 With only the first two cuts, the player gave 96.7%, no token 99.9% and forged tokens 97.5%. In the first second of that flood
 with no token, the three nodes' threads used 562 ms for handshakes, 519 ms for the loops and 612 ms for the JIT compilers, of

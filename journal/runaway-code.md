@@ -38,11 +38,21 @@ on 32 cores. Times are in ns: the mean, and in brackets the best one-second iter
 
 The cheapest workload costs [11 µs of CPU a call](peak.md), so 3% is 330 ns. Marking and weaving add 10 to 16 ns to a run, and a call is one
 run, or a few if its actor is loaded or saved. A tight loop also pays about 0.2 ns a turn by the best iterations, and 0.6 by the means. So an
-update that does little but loop over thousands of numbers can pay more than 3%. We did not measure a whole cluster with and without the guard.
+update that does little but loop over thousands of numbers can pay more than 3%.
 
 Those figures are from before each loop also [watched the heap](heap.md). With that, at a load of about 30, the woven row is 19, 100 and 2,002 ns against
 11, 19 and 285 with no guard. A run still pays about 10 ns, but a tight loop now pays 1.3 to 1.7 ns a turn, so an update passes 3% at about 200 turns.
 So a loop that has no call and no `new` in it, and thus cannot fill the heap, now gets only the first check again. Other loops still pay for both.
+
+A whole cluster pays 1 to 2%. These are calls a server CPU-second in `players.toml` at scale 4, on 32 quiet cores, with the two commits taking turns.
+The later one also has the quarantine, the counting of failures and the rate limits.
+
+| commit | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| `37cae350`, before | 107,840 | 106,199 | 109,105 |
+| `592328c6`, after | 94,425, and missed the latency target | 105,313 | 108,132 |
+
+The medians differ by 2.3%, and the last two pairs by under 1%. In the run that missed, the machine waited 69 s for its processors, against at most 2 s in the others.
 
 **Handing each run to a worker** adds half a call's cost or more. **Abandoning the loop's thread** costs a good call no less than weaving does, as far as
 these figures can tell, and we built no more of it than the marks. The thread owns the loop's sockets and shards, so each stop would be a failover. An
