@@ -56,6 +56,7 @@ final class Attendance {
   private boolean draining;
   private long coordinatorsTopology;
   private long dropDueInMs;
+  private List<Load> sample = List.of();
   private long beatAtMs = Pace.NEVER;
   private long extraBeatAtMs = Pace.NEVER;
   private long sampledAtMs = Pace.NEVER;
@@ -161,7 +162,16 @@ final class Attendance {
       return List.of();
     }
     sampledAtMs = loop.millis();
-    return holdings.sample(chart.topology().is(chart.region(), Topology.Standing.LEAVING));
+    sample = holdings.sample(chart.topology().is(chart.region(), Topology.Standing.LEAVING));
+    return sample;
+  }
+
+  /**
+   * For a new coordinator, which must place its predecessor's shards at once. By their number
+   * alone, it would give them all to the host that has few because one of them is hot.
+   */
+  private List<Load> lastWork() {
+    return sample.stream().map(it -> new Load(it.shard(), it.workPerS(), false, "")).toList();
   }
 
   private void stand() {
@@ -181,7 +191,7 @@ final class Attendance {
     coordinator = reign;
     dropDueInMs = Coordinator.LAST_CHANCE_MS;
     reign.start(election.missing());
-    beat(List.of());
+    beat(lastWork());
     summon(reign);
   }
 
@@ -357,7 +367,7 @@ final class Attendance {
     coordinatorsTopology = report.topologyVersion();
     if (election.follow(theirs, report.officeAgeMs())) {
       uplink.trust(false);
-      beat(List.of());
+      beat(lastWork());
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +69,7 @@ final class Balancer {
         layout.setHome(shard, hosts.get(shard * hosts.size() / Limits.SHARDS));
       }
     }
-    Scales scales = new Scales(layout, hosts, workPerS, setAside);
+    Scales scales = new Scales(layout, hosts, estimatedWorkPerS(), setAside);
     List<Integer> orphans = new ArrayList<>();
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       if (layout.owner(shard) == null && roomAtHome(scales, shard)) {
@@ -80,6 +81,15 @@ final class Balancer {
     if (!orphans.isEmpty()) {
       spread(scales, orphans);
     }
+  }
+
+  /** A new coordinator has not heard from the host that is lost, whose shards were not idle. */
+  private double[] estimatedWorkPerS() {
+    double[] known = measured.stream().mapToDouble(shard -> workPerS[shard]).sorted().toArray();
+    double median = known.length == 0 ? 0 : known[known.length / 2];
+    return IntStream.range(0, Limits.SHARDS)
+        .mapToDouble(shard -> measured.get(shard) ? workPerS[shard] : median)
+        .toArray();
   }
 
   /** Fills the lightest few hosts to one level, each with one stretch of the orphans. */

@@ -57,6 +57,26 @@ final class BalanceTest {
   }
 
   @Test
+  void aNewCoordinatorSharesOutItsPredecessorsShardsByLoadAndNotByNumber() {
+    List<Node> nodes = world.serving("a", 3, 1);
+    Node lost = World.coordinator(nodes);
+    List<Node> heirs = World.without(nodes, lost);
+    int hot = heirs.getLast().shards().getFirst();
+    hosts(nodes).forEach(host -> host.workPerS = shard -> shard == hot ? 12_000 : 25);
+    world.run(60_000);
+    assertThat(heirs.getLast().shards()).hasSizeLessThan(100);
+    List<Integer> orphans = lost.shards();
+
+    lost.pause(60_000);
+    world.within(1000, () -> World.serveAll(heirs));
+
+    for (Node heir : heirs) {
+      assertThat(heir.shards().stream().filter(orphans::contains).count())
+          .isGreaterThan(orphans.size() * 4L / 10);
+    }
+  }
+
+  @Test
   void aHotShardThatFailedOverDoesNotMoveBack() {
     List<Node> nodes = world.start("a", 3, 2);
     hosts(nodes).forEach(host -> host.workPerS = shard -> shard == 400 ? 75_000 : 50);
