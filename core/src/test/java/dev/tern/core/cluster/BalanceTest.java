@@ -65,15 +65,16 @@ final class BalanceTest {
     hosts(nodes).forEach(host -> host.workPerS = shard -> shard == hot ? 12_000 : 25);
     world.run(60_000);
     assertThat(heirs.getLast().shards()).hasSizeLessThan(100);
-    List<Integer> orphans = lost.shards();
 
     lost.pause(60_000);
     world.within(1000, () -> World.serveAll(heirs));
 
-    for (Node heir : heirs) {
-      assertThat(heir.shards().stream().filter(orphans::contains).count())
-          .isGreaterThan(orphans.size() * 4L / 10);
-    }
+    long half = (12_000 + 25 * (Limits.SHARDS - 1)) / 2;
+    assertThat(hosts(heirs))
+        .allSatisfy(
+            host ->
+                assertThat(host.shards().stream().mapToLong(host.workPerS::applyAsLong).sum())
+                    .isBetween(half * 9 / 10, half * 11 / 10));
   }
 
   @Test
