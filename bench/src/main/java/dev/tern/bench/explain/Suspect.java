@@ -39,7 +39,11 @@ public record Suspect(
         stall.cause().label(),
         2 * stall.cause().ordinal(),
         stall.cause().timed(),
-        stall.cause() == Stall.Cause.LOOP ? process + " " + stall.detail() : process,
+        switch (stall.cause()) {
+          case LOOP -> process + " " + stall.detail();
+          case STEAL, CPU_PRESSURE, IO_PRESSURE, MEMORY_PRESSURE -> "the machine of " + process;
+          case COLLECTION, MACHINE, SYNC, SHARD_MOVES, COLD_READS -> process;
+        },
         region,
         endMs - (int) stall.lengthMs(),
         endMs);

@@ -1,5 +1,6 @@
 package dev.tern.bench.report;
 
+import dev.tern.bench.explain.Suspect;
 import java.util.List;
 
 /**
@@ -7,8 +8,14 @@ import java.util.List;
  *
  * @param cpuSeconds by each whole second of the run, from 0
  * @param residentBytes at those moments
+ * @param stalls what it logged, in a run across machines
  */
-public record Usage(String node, List<Double> cpuSeconds, List<Long> residentBytes) {
+public record Usage(
+    String node, List<Double> cpuSeconds, List<Long> residentBytes, List<Suspect> stalls) {
+  public Usage(String node, List<Double> cpuSeconds, List<Long> residentBytes) {
+    this(node, cpuSeconds, residentBytes, List.of());
+  }
+
   /** The cores that it kept busy during one second. */
   public double cores(int second) {
     return second + 1 < cpuSeconds.size() ? cpuSeconds.get(second + 1) - cpuSeconds.get(second) : 0;

@@ -32,6 +32,9 @@ public final class Merge {
       Workload workload, Scale scale, List<PartResult> results, List<Usage> usages) {
     requireWhole(workload, scale, results);
     Findings findings = new Findings();
+    Clues clues = Clues.none();
+    usages.forEach(it -> clues.suspects().addAll(it.stalls()));
+    results.forEach(it -> clues.add(it.clues()));
     results.forEach(it -> findings.add(it.findings()));
     List<String> notes = new ArrayList<>();
     boolean readBack = results.stream().allMatch(PartResult::readBack);
@@ -69,7 +72,7 @@ public final class Merge {
             unmetered.isEmpty() ? usages : List.of(),
             Map.of(),
             notes,
-            Clues.none()));
+            clues));
   }
 
   /** Names servers whose meters are missing, or stopped before their region or the run ended. */

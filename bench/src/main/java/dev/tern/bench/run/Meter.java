@@ -20,6 +20,7 @@ final class Meter {
   private final Supplier<Map<String, Long>> pidsByNode;
   private final Map<String, Map<Long, Double>> cpuSecondsByPid = new HashMap<>();
   private final Map<String, Usage> usages = new TreeMap<>();
+  private Map<String, Long> lastPids = Map.of();
 
   Meter(Supplier<Map<String, Long>> pidsByNode) {
     this.pidsByNode = pidsByNode;
@@ -50,6 +51,7 @@ final class Meter {
    */
   synchronized Map<String, Long> refresh() {
     Map<String, Long> pids = pidsByNode.get();
+    lastPids = pids;
     pids.forEach(
         (node, pid) ->
             ProcessHandle.of(pid)
@@ -60,6 +62,10 @@ final class Meter {
                             .computeIfAbsent(node, _ -> new HashMap<>())
                             .merge(pid, cpu.toNanos() / 1e9, Math::max)));
     return pids;
+  }
+
+  synchronized Map<String, Long> lastPids() {
+    return lastPids;
   }
 
   synchronized double recentCpuSeconds(String node) {

@@ -2,6 +2,7 @@ package dev.tern.bench.run;
 
 import dev.tern.bench.check.Digest;
 import dev.tern.bench.check.Findings;
+import dev.tern.bench.explain.Clues;
 import dev.tern.bench.load.Part;
 import dev.tern.bench.score.Tally;
 import java.util.List;
@@ -24,4 +25,5 @@ public record PartResult(
     Findings findings,
     Digest digest,
     Map<Integer, String> stems,
+    Clues clues,
     boolean readBack) {}

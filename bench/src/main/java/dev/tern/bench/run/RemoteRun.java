@@ -1,6 +1,7 @@
 package dev.tern.bench.run;
 
 import dev.tern.bench.check.Checker;
+import dev.tern.bench.control.ControlWrites;
 import dev.tern.bench.explain.Clues;
 import dev.tern.bench.load.Census;
 import dev.tern.bench.load.Part;
@@ -15,6 +16,7 @@ import dev.tern.bench.workload.BadWorkload;
 import dev.tern.bench.workload.Scale;
 import dev.tern.bench.workload.Workload;
 import dev.tern.bench.world.World;
+import dev.tern.server.config.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,12 +24,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** One generator's steps in a run on servers that something else starts, and does the faults to. */
 public final class RemoteRun {
   private static final int TIME_TO_CONNECT_MS = 2000;
+  private static final int LAST_STALLS_MS = 1100;
 
   private final World world;
   private final Roll roll;
@@ -49,7 +54,8 @@ public final class RemoteRun {
    * ends. The file is kept up to date, so a meter that is started again during the run, as after a
    * power cut, carries on from what it finds there.
    */
-  public static void meter(Workload workload, Instant start, Path config, Path file)
+  public static void meter(
+      Workload workload, Instant start, Path config, Path file, Consumer<String> say)
       throws IOException, InterruptedException {
     String name = config.getFileName().toString();
     Meter meter =
@@ -65,13 +71,24 @@ public final class RemoteRun {
       meter.resume(Json.read(file, Usage.class));
     }
     int seconds = Math.ceilDiv(workload.durationMs(), 1000);
-    for (int second = (int) Math.max(0, Math.ceil(clock.nowMs() / 1000));
-        second <= seconds;
-        second++) {
-      clock.sleepUntil(second * 1000.0);
-      meter.sample(second);
-      for (Usage usage : meter.usages()) {
-        Json.replace(usage, file);
+    try (ServerClues clues = new ServerClues(ConfigFile.read(config), say)) {
+      for (int second = (int) Math.max(0, Math.ceil(clock.nowMs() / 1000));
+          second <= seconds;
+          second++) {
+        clock.sleepUntil(second * 1000.0);
+        meter.sample(second);
+        meter.lastPids().values().forEach(clues::follow);
+        for (Usage usage : meter.usages()) {
+          Json.replace(usage, file);
+        }
+      }
+      // A node logs a second's stalls when it is over.
+      clock.sleepUntil(seconds * 1000.0 + LAST_STALLS_MS);
+      for (Usage it : meter.usages()) {
+        Json.replace(
+            new Usage(
+                it.node(), it.cpuSeconds(), it.residentBytes(), clues.stalls(workload, clock)),
+            file);
       }
     }
     if (meter.usages().isEmpty()) {
@@ -114,9 +131,18 @@ public final class RemoteRun {
         throw new BadWorkload(
             "the generator was not ready in time for the start; give a later --start");
       }
+      Clues clues = Clues.none();
+      List<FutureTask<ControlWrites>> controls = startControls(part, clock);
       List<Tally> tallies =
-          new Totals(new Rulebook(world.workload()), drive.run(clock, lanes, Clues.none()))
+          new Totals(new Rulebook(world.workload()), drive.run(clock, lanes, clues))
               .regions().stream().filter(it -> part.regions().contains(it.region())).toList();
+      for (FutureTask<ControlWrites> control : controls) {
+        try {
+          clues.controls().add(control.get());
+        } catch (ExecutionException e) {
+          say.accept("the control did not finish: " + e.getCause());
+        }
+      }
       Checker.Conclusion seen = checker.conclude();
       return new PartResult(
           fingerprint(world.workload(), world.scale()),
@@ -127,8 +153,28 @@ public final class RemoteRun {
           seen.findings(),
           seen.digest(),
           roll.stems(),
+          clues,
           false);
     }
+  }
+
+  /** A region's first generator is the client of its control. */
+  private List<FutureTask<ControlWrites>> startControls(Part part, RunClock clock) {
+    List<FutureTask<ControlWrites>> controls =
+        part.regions().stream()
+            .filter(_ -> part.index() == 0)
+            .map(
+                region ->
+                    new FutureTask<>(
+                        () ->
+                            ControlWrites.play(
+                                region,
+                                ServerClues.leaderAt(fleet.seeds(region).getFirst()),
+                                clock,
+                                world.timeline().seconds())))
+            .toList();
+    controls.forEach(Thread.ofPlatform().name("control").daemon()::start);
+    return controls;
   }
 
   /** Returns the result with this part's actors, as they are after the power cut, added to it. */
@@ -154,6 +200,7 @@ public final class RemoteRun {
           seen.findings(),
           seen.digest(),
           result.stems(),
+          result.clues(),
           true);
     }
   }

@@ -169,7 +169,7 @@ final class RemoteSteps {
 
     @Override
     boolean run() throws IOException, InterruptedException {
-      RemoteRun.meter(given.workload(), Instant.ofEpochSecond(startS), config, usage);
+      RemoteRun.meter(given.workload(), Instant.ofEpochSecond(startS), config, usage, this::say);
       return true;
     }
   }
