@@ -1,5 +1,6 @@
 package dev.tern.server.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The paths that an application uses: calls, receipts and minted keys. */
@@ -45,7 +47,7 @@ final class ActorRoutes {
   void call(
       Pass pass, Target target, HttpHeaders headers, byte[] body, Consumer<Response> respond) {
     Request request =
-        request(target, headers.getAll("Idempotency-Key"), body)
+        request(target, headers.getAll("Idempotency-Key"), () -> JsonCalls.parse(body))
             .withTrace(Trace.parse(headers.get("traceparent")));
     ActorMethod method = request.method();
     boolean awaitVerdict = target.choice("wait", WAITS).equals("confirmed");
@@ -61,7 +63,7 @@ final class ActorRoutes {
   }
 
   /** The call that a target names, whether it came in a URL or over a socket. */
-  Request request(Target target, List<String> idempotencyKeys, byte[] body) {
+  Request request(Target target, List<String> idempotencyKeys, Supplier<JsonNode> body) {
     target.allowOnly(PARAMETERS);
     ActorMethod method = method(target.path().get(2), target.path().get(4));
     return new Request(
@@ -135,9 +137,9 @@ final class ActorRoutes {
     return key;
   }
 
-  private static byte[] arguments(ActorMethod method, byte[] body) {
+  private static byte[] arguments(ActorMethod method, Supplier<JsonNode> body) {
     try {
-      return JsonCalls.arguments(method, body);
+      return JsonCalls.arguments(method, body.get());
     } catch (Malformed e) {
       throw BadRequest.malformed(String.valueOf(e.getMessage()));
     }

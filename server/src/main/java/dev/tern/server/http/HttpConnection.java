@@ -161,7 +161,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (open.size() == 1
           && !exchange.answered()
           && router.doorFor(exchange.request()) instanceof SocketDoor door) {
-        upgrade(door, exchange);
+        Runnable upgrade = () -> upgrade(door);
+        channel.closeFuture().addListener(_ -> door.upgrades().withdraw(upgrade));
+        door.upgrades().submit(upgrade);
       } else if (exchange.complete()) {
         router.route(
             exchange.request(),
@@ -188,8 +190,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Leaves the channel to a WebSocket. Of this object only {@link #finish} still acts. */
-  private void upgrade(SocketDoor door, Exchange knock) {
-    open.remove().release();
+  private void upgrade(SocketDoor door) {
+    if (open.size() != 1 || finishing) {
+      // It has sent more without waiting for the answer, or either side is closing.
+      channel.close();
+      return;
+    }
+    Exchange knock = open.remove();
+    knock.release();
     idle.cancel();
     channel.pipeline().remove(this);
     door.open(

@@ -66,7 +66,13 @@ Connection: close\r
                   ActorRoutes actors = new ActorRoutes(access.policy(), gateway);
                   SocketDoor sockets =
                       new SocketDoor(
-                          gateway, actors, access, budget, new Fanout(gateway.endpoint()), players);
+                          gateway,
+                          actors,
+                          access,
+                          budget,
+                          new Fanout(gateway.endpoint()),
+                          players,
+                          new UpgradeQueue(gateway.endpoint()));
                   return new Router(
                       gateway, actors, operator, origins, new Clearance(access), sockets);
                 })

@@ -27,7 +27,8 @@ record SocketDoor(
     Doorman doorman,
     Budget budget,
     Fanout fanout,
-    Crowd crowd) {
+    Crowd crowd,
+    UpgradeQueue upgrades) {
   static final String PATH = "/v1/socket";
 
   /** A message is read whole before its sender is known, so this is what a stranger can hold. */

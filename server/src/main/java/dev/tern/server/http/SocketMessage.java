@@ -46,10 +46,20 @@ record SocketMessage(long id, JsonNode fields) {
     if (value.isMissingNode() || value.isNull()) {
       return null;
     }
-    if (!value.isTextual() || !StandardCharsets.UTF_8.newEncoder().canEncode(value.textValue())) {
+    if (!value.isTextual() || !wholeCharacters(value.textValue())) {
       throw BadRequest.malformed("the field \"" + name + "\" must be a string of whole characters");
     }
     return value.textValue();
+  }
+
+  /** Few texts have any surrogate, and an encoder is dear to make. */
+  private static boolean wholeCharacters(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        return StandardCharsets.UTF_8.newEncoder().canEncode(text);
+      }
+    }
+    return true;
   }
 
   /** The call as it would be named over HTTP. */
@@ -70,8 +80,8 @@ record SocketMessage(long id, JsonNode fields) {
     return textOrNull("idempotencyKey") instanceof String key ? List.of(key) : List.of();
   }
 
-  byte[] body() {
-    return fields.path("args").toString().getBytes(StandardCharsets.UTF_8);
+  JsonNode arguments() {
+    return fields.path("args");
   }
 
   Mark after() {

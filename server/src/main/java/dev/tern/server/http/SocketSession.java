@@ -129,7 +129,7 @@ final class SocketSession {
 
   private Request request(SocketMessage message) {
     return door.actors()
-        .request(message.target(), message.idempotencyKeys(), message.body())
+        .request(message.target(), message.idempotencyKeys(), message::arguments)
         .withTrace(Trace.parse(message.textOrNull("traceparent")));
   }
 

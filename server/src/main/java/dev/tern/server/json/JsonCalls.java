@@ -41,7 +41,12 @@ public final class JsonCalls {
    * @throws Malformed saying which argument is wrong, and what it should be
    */
   public static byte[] arguments(ActorMethod method, byte[] json) {
-    JsonNode given = parse(json);
+    return arguments(method, parse(json));
+  }
+
+  /** The same, for JSON that has been parsed. A missing node means no arguments. */
+  public static byte[] arguments(ActorMethod method, JsonNode json) {
+    JsonNode given = json.isMissingNode() ? JSON.createArrayNode() : json;
     List<ActorMethod.Parameter> parameters = method.parameters();
     if (!given.isArray() || given.size() != parameters.size()) {
       String expected =

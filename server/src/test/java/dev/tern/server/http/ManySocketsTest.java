@@ -54,6 +54,20 @@ class ManySocketsTest {
   }
 
   @Test
+  void allOfACrowdThatKnocksAtOnceGetIn() throws IOException {
+    for (int i = 0; i < 100; i++) {
+      sockets.add(new Socket("127.0.0.1", node.port));
+    }
+    for (Socket socket : sockets) {
+      socket.getOutputStream().write(Frames.KNOCK.getBytes(ISO_8859_1));
+    }
+    for (Socket socket : sockets) {
+      assertThat(readTo(socket, "\r\n\r\n")).startsWith("HTTP/1.1 101");
+      assertThat(answers(socket, "hello")).isTrue();
+    }
+  }
+
+  @Test
   void halfAMessageStaysCountedThroughPings() {
     EmbeddedChannel channel = new EmbeddedChannel();
     Hoard.Share share = node.loop.submit(() -> node.loop.hoard().join(channel, () -> 0)).join();

@@ -1,0 +1,36 @@
+package dev.tern.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class UpgradeQueueTest {
+  @Test
+  void aFewGoAtOnceAndTheRestInOrderUnlessWithdrawn() {
+    try (ScriptedNode node = new ScriptedNode()) {
+      UpgradeQueue queue = new UpgradeQueue(node.loop);
+      List<Integer> opened = new ArrayList<>();
+      CompletableFuture<Void> done = new CompletableFuture<>();
+      CompletableFuture<Integer> atOnce =
+          node.loop.submit(
+              () -> {
+                IntStream.range(0, 20).forEach(i -> queue.submit(() -> opened.add(i)));
+                Runnable gone = () -> opened.add(-1);
+                queue.submit(gone);
+                queue.submit(() -> done.complete(null));
+                queue.withdraw(gone);
+                return opened.size();
+              });
+
+      assertThat(atOnce.join()).isEqualTo(UpgradeQueue.MOST_A_ROUND);
+      done.join();
+      assertThat(opened).isEqualTo(IntStream.range(0, 20).boxed().toList());
+    }
+  }
+}
