@@ -6,6 +6,7 @@ A read of a single-instance actor must not come from an owner that has been repl
 
 **A fence check.** The reply waits for the loop's next commit, which succeeds only if the epoch still stands. It needs
 no clock. All of a loop's reads share one check, and under mixed load they ride on a commit that leaves anyway.
+(Since these measurements, reads have [a check of their own](beat.md), which waits for no sync.)
 
 **A lease** (`host.lease_ms`, `core.shard.Tenure`). A read of an actor with nothing unconfirmed is answered at once, while
 the shard's last successful commit or check *began* less than a term ago. A new owner waits a term after its fence. A

@@ -23,11 +23,11 @@ public final class CallsInTurnBenchmark {
     LocalCluster cluster = LocalCluster.open(Path.of(args[0]));
     try (TernClient tern = TernClient.builder().seeds(cluster.seeds(args[1])).connect()) {
       IntFunction<PlayerRef> player = i -> PlayerRef.of(tern, "p" + i % ACTORS);
-      for (String round : new String[] {"cold", "warm"}) {
-        time(round + ", updates of many actors", i -> player.apply(i).earn(1));
-        time(round + ", reads of many actors", i -> player.apply(i).profile());
-        time(round + ", updates of one actor", _ -> player.apply(0).earn(1));
-        time(round + ", reads of one actor", _ -> player.apply(0).profile());
+      for (String round : new String[] {"first", "second", "third", "fourth"}) {
+        time(round + " round, updates of many actors", i -> player.apply(i).earn(1));
+        time(round + " round, reads of many actors", i -> player.apply(i).profile());
+        time(round + " round, updates of one actor", _ -> player.apply(0).earn(1));
+        time(round + " round, reads of one actor", _ -> player.apply(0).profile());
       }
     }
   }

@@ -24,6 +24,8 @@ final class Cadence {
   private final Site site;
   private final long intervalNanos;
   private int points = MOST_POINTS;
+  private long meanCommitNanos;
+  private boolean slow;
 
   Cadence(Site site, long intervalNanos) {
     this.site = site;
@@ -42,28 +44,32 @@ final class Cadence {
   }
 
   /**
+   * Notes how long a commit took. Commits that outlast the beat queue behind each other's syncs, so
+   * the beat then grows by half. The mean moves slowly, and must fall well back, so that the hosts
+   * of a group stay on one beat.
+   */
+  void committed(long tookNanos) {
+    meanCommitNanos += (Math.min(tookNanos, 4 * intervalNanos) - meanCommitNanos) / 64;
+    slow = meanCommitNanos > (slow ? intervalNanos * 5 / 4 : intervalNanos * 3 / 2);
+  }
+
+  /**
    * How long the next request waits.
    *
    * @param lastNanos when the last of its kind left
    * @param inFlight whether one of its kind is still unanswered
-   * @param typicalNanos how long they take. The beat doubles until it is half of that, so that a
-   *     slow disk is asked for fewer syncs, and hosts with different beats still meet.
+   * @param typicalNanos how long they take. A store so slow that four would be in flight is asked
+   *     less often than the beat.
    */
   long waitNanos(long lastNanos, boolean inFlight, long typicalNanos) {
     if (points >= QUIET_POINTS && !inFlight) {
       return 0;
     }
     long sinceNanos = site.loop().nanos() - lastNanos;
-    long wantedNanos = Math.min(typicalNanos, LONGEST_BEAT_NANOS) / 2;
-    if (intervalNanos == 0) {
-      return Math.max(0, wantedNanos - sinceNanos);
-    }
-    long beatNanos = intervalNanos;
-    while (beatNanos < wantedNanos) {
-      beatNanos *= 2;
-    }
-    if (sinceNanos >= 2 * beatNanos) {
-      return 0;
+    long stretchedNanos = Math.min(typicalNanos / 4, LONGEST_BEAT_NANOS);
+    long beatNanos = slow ? intervalNanos * 3 / 2 : intervalNanos;
+    if (stretchedNanos > beatNanos || sinceNanos >= 2 * beatNanos) {
+      return Math.max(0, stretchedNanos - sinceNanos);
     }
     // Regions take turns, in case they share a machine or a link.
     long phaseNanos = site.loop().wallMicros() * 1000 + site.cluster().region() * intervalNanos / 5;

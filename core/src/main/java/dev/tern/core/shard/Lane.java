@@ -229,6 +229,7 @@ public final class Lane {
     }
     if (flight.writes && !flight.resent) {
       site.stats().add(Stats.Event.COMMIT_MICROS, tookNanos / 1000);
+      cadence.committed(tookNanos);
       // Quick to fall and slow to rise, so that one hiccup does not slow the commits after it.
       typicalNanos = Math.min(tookNanos, typicalNanos + typicalNanos / 4 + 100_000);
     }

@@ -26,6 +26,7 @@ final class ReadGateTest {
   private final List<Consumer<Result<int[]>>> withheldChecks = new ArrayList<>();
   private boolean withholding;
   private int commits;
+  private int nextEntry = 10;
   private final Scenario scenario = new Scenario(new Observed());
 
   @BeforeEach
@@ -104,6 +105,26 @@ final class ReadGateTest {
     long beganMs = scenario.world.millis();
     callInTurn(20_000);
     assertThat(scenario.world.millis() - beganMs).isLessThan(3 * BEAT_MS);
+  }
+
+  @Test
+  void theBeatGrowsByHalfWhileCommitsOutlastIt() {
+    scenario.west.store().slowDown(2 * BEAT_MS);
+    commitsUnderLoad(200);
+    assertThat(commitsUnderLoad(30)).isBetween(19, 22);
+
+    scenario.west.store().slowDown(-2 * BEAT_MS);
+    commitsUnderLoad(100);
+    assertThat(commitsUnderLoad(30)).isBetween(29, 32);
+  }
+
+  private int commitsUnderLoad(int beats) {
+    commits = 0;
+    for (int i = 0; i < 10 * beats; i++) {
+      scenario.inWest.caller().call(Requests.append("k" + i % 40, nextEntry++, 0), _ -> {});
+      scenario.world.runForMs(BEAT_MS / 10);
+    }
+    return commits;
   }
 
   private void callInTurn(int firstEntry) {
