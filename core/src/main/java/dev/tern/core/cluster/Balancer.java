@@ -36,6 +36,9 @@ final class Balancer {
   /** ...and those it trades with are pushed no farther than this. */
   private static final double PARTNER_BAND = 0.12;
 
+  /** How far above the others an heir may be taken, so that it bears its part of a failover. */
+  private static final double HEIR_BAND = 0.35;
+
   /** The price of one more run, and of taking a shard from its home, in shares of a mean load. */
   private static final double RUN_COST = 0.15;
 
@@ -92,23 +95,32 @@ final class Balancer {
         .toArray();
   }
 
-  /** Fills the lightest few hosts to one level, each with one stretch of the orphans. */
+  /**
+   * Gives each of the lightest few hosts one stretch of the orphans. Calls wait for the heir that
+   * has the most actors to load, so the stretches are equal, unless that leaves the heavier heirs
+   * too far above the level. A host that has just returned is light, and the slowest of all.
+   */
   private static void spread(Scales scales, List<Integer> orphans) {
     double left = orphans.stream().mapToDouble(scales::weight).sum();
     List<Integer> pool = scales.poolLightestFirst();
     int wanted = (int) Math.ceil(HEIRS_PER_HOST * left / scales.mean());
     List<Integer> heirs = pool.subList(0, Math.min(wanted, Math.min(pool.size(), orphans.size())));
     double total = left + heirs.stream().mapToDouble(scales::load).sum();
+    double ceiling = (1 + HEIR_BAND) * total / heirs.size();
     int next = 0;
     for (int i = 0; i < heirs.size(); i++) {
       int heir = heirs.get(i);
-      double level = total / (heirs.size() - i);
+      int others = heirs.size() - i - 1;
+      double loadBefore = scales.load(heir);
+      double wantedLoad = Math.max(loadBefore + left / (others + 1), total - others * ceiling);
+      double level = Math.min(total / (others + 1), wantedLoad);
       while (next < orphans.size()
           && (i == heirs.size() - 1
               || scales.load(heir) + scales.weight(orphans.get(next)) / 2 <= level)) {
         scales.lend(orphans.get(next++), heir);
       }
       total -= scales.load(heir);
+      left -= scales.load(heir) - loadBefore;
     }
   }
 

@@ -78,6 +78,24 @@ final class BalanceTest {
   }
 
   @Test
+  void aNodeThatHasJustReturnedDoesNotInheritEverythingBecauseItIsLight() {
+    List<Node> nodes = world.serving("a", 3, 1);
+    Node back = World.without(nodes, World.coordinator(nodes)).getFirst();
+    Node lost = World.without(nodes, World.coordinator(nodes)).getLast();
+    back.kill();
+    world.run(5000);
+    back.start();
+    world.within(10_000, () -> !back.shards().isEmpty());
+    List<Integer> orphans = lost.shards();
+
+    lost.kill();
+    world.within(500, () -> World.serveAll(World.without(nodes, lost)));
+
+    assertThat(back.shards().stream().filter(orphans::contains).count())
+        .isLessThan(orphans.size() * 2L / 3);
+  }
+
+  @Test
   void aHotShardThatFailedOverDoesNotMoveBack() {
     List<Node> nodes = world.start("a", 3, 2);
     hosts(nodes).forEach(host -> host.workPerS = shard -> shard == 400 ? 75_000 : 50);
