@@ -103,9 +103,10 @@ record Parts(
         hosts.isEmpty()
             ? List.of(startGateway(config, transport).join())
             : hosts.stream().map(HostLoop::gateway).toList();
-    stalls.watchLoop("store", loop::execute);
+    loop.execute(() -> stalls.watchLoop("store", loop::schedule));
     for (HostLoop host : hosts) {
-      stalls.watchLoop("host " + host.endpoint().id(), host.endpoint()::execute);
+      Endpoint own = host.endpoint();
+      own.execute(() -> stalls.watchLoop("host " + own.id(), own::schedule));
       stalls.watchHost(host.host().stats());
     }
     return new Parts(hosts, identity, store, gateways, loop);

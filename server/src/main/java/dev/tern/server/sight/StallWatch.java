@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -18,8 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Notices what holds calls up in one process. Its thread wakes a hundred times a second, sees
- * whether it overslept or a collection ran, and gives each loop an empty task to time. No call pays
- * for any of it. Any thread may use it.
+ * whether it overslept or a collection ran, and each loop has a timer that sees how late it is.
+ * Nothing is done for a call. Any thread may use it.
  */
 public final class StallWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StallWatch.class);
@@ -38,7 +37,6 @@ public final class StallWatch implements AutoCloseable {
 
   private final Consumer<List<Stall>> sink;
   private final BlockingQueue<Stall> unreported = new ArrayBlockingQueue<>(MOST_A_REPORT);
-  private final List<LoopProbe> loops = new CopyOnWriteArrayList<>();
   private final List<Stats> hosts = new CopyOnWriteArrayList<>();
   private final AtomicLongArray stalledMs = new AtomicLongArray(Cause.values().length);
   private final Thread thread =
@@ -48,30 +46,31 @@ public final class StallWatch implements AutoCloseable {
   private long coldReads;
   private long shardsOpened;
 
-  /** Times the wait of a task on a loop. Only one is out at a time. */
+  /** Runs a task on a loop after so many nanoseconds. */
+  public interface Timers {
+    void schedule(long delayNanos, Runnable task);
+  }
+
+  /** A timer that sees how late it is. Waking the loop from outside would cost more. */
   private final class LoopProbe implements Runnable {
     private final String name;
-    private final Executor loop;
-    private volatile boolean waiting;
-    private long sentNanos;
+    private final Timers loop;
+    private long dueNanos = System.nanoTime();
 
-    LoopProbe(String name, Executor loop) {
+    LoopProbe(String name, Timers loop) {
       this.name = name;
       this.loop = loop;
     }
 
-    void send() {
-      if (!waiting) {
-        sentNanos = System.nanoTime();
-        waiting = true;
-        loop.execute(this);
-      }
-    }
-
     @Override
     public void run() {
-      note(Cause.LOOP, name, (System.nanoTime() - sentNanos) / MS, LEAST_STALL_MS);
-      waiting = false;
+      long nowNanos = System.nanoTime();
+      long lateMs = (nowNanos - dueNanos) / MS;
+      dueNanos = nowNanos + TICK_MS * MS;
+      if (!closed) {
+        loop.schedule(TICK_MS * MS, this);
+      }
+      note(Cause.LOOP, name, lateMs, LEAST_STALL_MS);
     }
   }
 
@@ -98,8 +97,9 @@ public final class StallWatch implements AutoCloseable {
         });
   }
 
-  public void watchLoop(String name, Executor loop) {
-    loops.add(new LoopProbe(name, loop));
+  /** Call it on the loop. */
+  public void watchLoop(String name, Timers loop) {
+    new LoopProbe(name, loop).run();
   }
 
   public void watchHost(Stats stats) {
@@ -130,6 +130,17 @@ public final class StallWatch implements AutoCloseable {
   }
 
   private void run() {
+    while (!closed) {
+      try {
+        watch();
+      } catch (OutOfMemoryError _) {
+        // An actor's run may hold the heap for a moment. Only watching must not end the node.
+        LockSupport.parkNanos(REPORT_EVERY_MS * MS);
+      }
+    }
+  }
+
+  private void watch() {
     // The "cycles" of a concurrent collector stop nothing.
     List<GarbageCollectorMXBean> collectors =
         ManagementFactory.getGarbageCollectorMXBeans().stream()
@@ -150,7 +161,6 @@ public final class StallWatch implements AutoCloseable {
       if (oversleptMs - pausedMs >= LEAST_STALL_MS) {
         note(Cause.MACHINE, "", oversleptMs, LEAST_STALL_MS);
       }
-      loops.forEach(LoopProbe::send);
       if (nowNanos - reportedNanos >= REPORT_EVERY_MS * MS) {
         report(machine, (nowNanos - reportedNanos) / MS);
         reportedNanos = nowNanos;

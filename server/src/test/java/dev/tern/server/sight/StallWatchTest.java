@@ -10,10 +10,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -35,16 +35,15 @@ class StallWatchTest {
 
   @Test
   void aBlockedLoopIsNamed() throws InterruptedException {
-    try (ExecutorService loop = Executors.newSingleThreadExecutor()) {
-      CountDownLatch probed = new CountDownLatch(1);
-      watch.watchLoop(
-          "host 3",
-          task -> {
-            if (probed.getCount() > 0) {
-              probed.countDown();
-              loop.execute(() -> LockSupport.parkNanos(300_000_000));
-            }
-            loop.execute(task);
+    try (ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor()) {
+      loop.execute(
+          () -> {
+            watch.watchLoop(
+                "host 3",
+                (nanos, task) -> {
+                  var _ = loop.schedule(task, nanos, TimeUnit.NANOSECONDS);
+                });
+            LockSupport.parkNanos(300_000_000);
           });
 
       assertThat(await(it -> it.cause() == Cause.LOOP && it.lengthMs() >= 250).detail())
