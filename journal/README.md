@@ -76,3 +76,4 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Testing the tests with planted bugs](planted-bugs.md)
 - [The local cluster: faults that are real enough to trust](local-cluster.md)
 - [Checking every answer at two million calls a second](checker.md)
+- [Why a call was late: stalls and a control](late-calls.md)
