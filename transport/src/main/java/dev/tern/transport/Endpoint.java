@@ -218,6 +218,14 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     return hoard;
   }
 
+  /**
+   * Says that a player's connection has brought a message. A loop that hears from many gathers
+   * their messages into fewer turns. Pass what this last returned for the connection, or 0.
+   */
+  public long heardFromPlayer(long lastPeriod) {
+    return loop.pace.heard(lastPeriod);
+  }
+
   public Allowances allowances() {
     return allowances;
   }

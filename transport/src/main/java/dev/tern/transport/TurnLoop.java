@@ -6,6 +6,7 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** A Netty event loop that says when a turn (reads, then timers and tasks) has ended. */
 final class TurnLoop extends SingleThreadIoEventLoop {
@@ -13,6 +14,8 @@ final class TurnLoop extends SingleThreadIoEventLoop {
   private static final long TASK_SLICE_MS = 2;
 
   private static final long STOP_WITHIN_MS = 5000;
+
+  final TurnPace pace = new TurnPace(System.nanoTime());
 
   private final Runnable turnEnded;
 
@@ -42,6 +45,10 @@ final class TurnLoop extends SingleThreadIoEventLoop {
   @Override
   protected int runIo() {
     if (!hasTasks()) {
+      long waitNanos = pace.waitNanos(System.nanoTime());
+      if (waitNanos > 0) {
+        LockSupport.parkNanos(waitNanos);
+      }
       return super.runIo(); // It may sleep, and nothing is behind.
     }
     long beganNanos = System.nanoTime();

@@ -1,7 +1,7 @@
 package dev.tern.server.http;
 
 import dev.tern.core.access.Pass;
-import dev.tern.core.port.Loop;
+import dev.tern.transport.Endpoint;
 import dev.tern.transport.Hoard;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -41,7 +41,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private static final int LARGE_ANSWER_BYTES = 16 << 10;
 
   private final Channel channel;
-  private final Loop loop;
+  private final Endpoint loop;
   private final Fanout fanout;
   private final Hoard.Share share;
   private final UnparsedBytes unparsed;
@@ -52,6 +52,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   private final IdleTimer idle;
 
+  private long heardInPeriod;
   private boolean flushDue;
   private boolean closing;
 
@@ -119,6 +120,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       return;
     }
     idle.noteUse();
+    heardInPeriod = loop.heardFromPlayer(heardInPeriod);
     unparsed.parsed(frame);
     switch (frame) {
       case TextWebSocketFrame _ when session.lapsed() -> closeLapsed();
