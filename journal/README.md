@@ -48,6 +48,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Overload and slow storage](overload.md)
 - [What `/readyz` means](readiness.md)
 - [Failover under load: which misses were real](failover.md)
+- [Moving shards without making calls late](moving-shards.md)
 - [Two seconds: why answers were late](two-seconds.md)
 - [Runs on many machines](scale.md)
 - [What the correctness work cost](cost-of-correctness.md)

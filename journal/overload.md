@@ -32,6 +32,7 @@ early once that would take 10 ms.
 
 **A cold actor** runs its call when the store answers. `Reads` multiplies the reads outstanding by what
 recent ones cost the loop, and refuses cold calls from 300 ms owed, and then from 40 ms until a calm second.
+Just after it has taken a shard, a host [bears 750 ms](moving-shards.md).
 My first try had one threshold, 150 ms, and no memory. It kept the goodput, but a host was dropped, only
 99.6% of attempts were answered in 2 s, and recovery took 7 s.
 
