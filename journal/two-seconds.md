@@ -78,6 +78,7 @@ These are answers after 2 s, in every run that we made, on virtual machines of 8
 | `full-disks` | | | | 0; passed |
 | `disks` | | | | 0; passed |
 | `backup` | 0 and 0 | | | |
+| `backup`, another machine | | | | 0; passed |
 | `ownership` | | | | **78,607** |
 
 The first of the two runs of `backup` failed later on a port that the second had taken, which was our mistake.
