@@ -221,6 +221,8 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | a review of stopped runs | After two stops in rebases, a tentative view **dropped an update that it had shown**, and which the sequencer then confirmed. | The old view serves on until the prefix covers that update. | `StoppedRunTest` |
 | a review of promise 3 | After three updates of a method were stopped in rebases, a ban kept **its innocent updates out of the tentative view** too. | That kind of ban is gone. | `StoppedRunTest` |
 | a review of the heap | An `OutOfMemoryError` just outside the guard, or wrapped by a future, was taken for the actor's bug, so **a sound update or task could be rejected for good**. A node also ended without naming a run that it had stopped for memory. | [The error is never an ordinary verdict](heap.md), and such a run is condemned first. | `WrappedMemoryErrorTest`, `TaskReplayTest`, `FullHeapTest` |
+| reading `Calls` | One lost append, or one lost answer, **stalled a follower's feed for 15 s** while its heartbeats succeeded. | After each heartbeat the follower names the oldest append that it has yet to answer. | `ReplicaTest` |
+| a timeline of a failover | A new coordinator placed its predecessor's shards by their number, and so **gave them all to the host of a hot actor**. A node that had just returned inherited everything too. | [Hosts tell it their loads, and heirs share equally](failover-waits.md). | `BalanceTest` |
 
 ## Known, and not fixed
 

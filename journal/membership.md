@@ -11,6 +11,8 @@ Two sources of numbers. *Virtual* ones come from the fakes in `core/src/test/jav
 
 ## How long to wait
 
+[A later page](failover-waits.md) makes these times exact, at 840 and 860 ms. The figures here are from before it.
+
 Heartbeats go every 200 ms. Virtual, 60 seeds for the times and 100 single pauses for each count:
 
 | dead after | paused node | paused coordinator, store away 600 ms | false failovers for pauses of 200 / 400 / 600 ms |

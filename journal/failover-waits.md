@@ -1,0 +1,84 @@
+# What a failover waits for
+
+The aim is that calls to a lost node's actors succeed within 1 s of a kill, and within 1.2 s of a pause or a power loss. A pause of 600 ms
+must still move nothing, and a copy that is cut off must still fall silent before its successor speaks. **For silent faults the aim is not met.**
+This page says where the time goes, what was removed, and what is left.
+
+We used `failover.toml` at its scale of 0.06, with its faults replaced by six, 18 s apart: a pause, a kill and a power loss, twice. A temporary patch
+logged each step and the slow calls. Each run had a virtual machine of 8 cores for six nodes and the generator. Machine A was nearly
+saturated by that, and B had a little to spare. The faults are so close that an heir has often run for only 10 s, which is harsher than the file.
+
+## One timeline
+
+A pause of the node that was a host, the coordinator and the group's leader, on `59c08414` and machine A, in ms from the fault:
+
+| step | at |
+| --- | --- |
+| The group has a new leader | 494 |
+| The hosts have found it | 544, 562 |
+| A host stands for coordinator | 704 |
+| It has fenced the system shard and read it | 769 |
+| It drops the lost node | 852 |
+| The heir fences its 510 shards | 870 |
+| It has read what each must resume | 1,009 |
+| The last slow call is answered | about 2,800 |
+
+We had expected waits in series, and backoffs. There were few. The store's election is over before the coordinator's begins, fences take about 5 ms, and clients have
+the new routes within 10 ms of the hosts and send again at once. **Most of what exceeds 0.9 s is an heir working off the backlog, all of it for cold actors.** The longest wait
+followed the number of shards on the busiest heir: 1.0 to 1.5 s with about 245, 1.4 to 2.5 s with 300 to 370, and 2.1 to 3.2 s with about 500.
+
+## What changed
+
+**Deadlines are met when they fall due.** A silent host was dropped at the first 100 ms tick after its 800 ms, and a silent coordinator after three such roundings. Now a host is
+dropped after 840 ms exactly, and a coordinator after 860. Exactly 800 would leave nothing for a pause of 600 ms that begins just as a heartbeat is due.
+In virtual time every shard is served within 890 ms of a pause, which the old code missed under all eight seeds of the test. From standing to dropping took 83 to 172 ms, and now takes about 50.
+
+The roundings had a use that nobody had written down. A candidate last heard the coordinator up to 200 ms before a cut, and the coordinator's copies serve for 750 ms after it. With
+the roundings gone, the successor could speak 680 ms after the cut. So the host that is next in line sends heartbeats every 100 ms, and the planted bug `next-in-line-beats-seldom` takes that out.
+
+**A new coordinator knows the loads.** It placed its predecessor's shards before any host had reported, and so by their number. A host with few shards because one of them is hot
+then got all the rest. Hosts now greet a new coordinator with their last sample, and a shard that nobody has reported counts as the median.
+
+**Heirs share equally.** Filling the lightest hosts to one level gave everything to a node that had just returned, whose code is not yet compiled. That grew worse
+once such a node took its shards back slowly. Now each heir takes an equal part, unless that leaves the others more than 35% above the level.
+
+**Connections abroad are kept open.** A host spoke only to those abroad that share its shards. After the first failover of one run, a host abroad learned of the heir 200 ms after its neighbours, which
+is two round trips, as opening a connection takes. Each host now pings every host of a region of up to 40, once in 15 s. We did not measure this by itself.
+
+**A burst of scans is spread.** An heir begins with one scan for each shard, and up to 256 went in one message, to one reader thread, which took 20 to 110 ms. Now 32 do.
+The first shards open sooner. We saw no clear gain for the last.
+
+**A node that has returned is handed no leadership for a minute.** These runs have one group, whose leader never moves by choice, so this is reasoned and not measured.
+
+**A lost append is noticed at the next heartbeat.** The leader gave it 15 s, since it could not tell it from one that waits for a slow disk. The follower now says, after each heartbeat, which is the
+oldest append that it has yet to answer.
+
+## Runs
+
+The longest wait of each fault, in seconds. In the first four runs the busiest node was hit. In the others the first three faults hit the group's leader, and the last three the coordinator.
+The later builds hold other changes of the same day too. One of those leaves a hot shard with its heir, so the victims differ: on `59c08414` every second one held the hot lobby and only about 150 shards.
+
+| build | machine | pause | kill | power loss | pause | kill | power loss |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `59c08414` | A | 1.46 | 1.10 | 1.52 | 1.27 | 0.54 | 1.15 |
+| `59c08414` | B | 1.44 | 0.54 | 1.07 | 1.16 | 0.54 | 1.03 |
+| exact deadlines | A | not read | | | | | |
+| exact deadlines | B | 1.55 | 0.64 | 1.22 | 1.47 | 0.48 | 1.42 |
+| `59c08414` | A | 1.25 | 1.12 | 1.35 | 2.67 | 1.00 | 2.15 |
+| `59c08414` | B | 1.75 | 0.68 | 2.15 | 1.52 | 0.85 | 1.30 |
+| `59c08414` | B | 1.69 | 0.64 | 2.21 | 1.41 | 0.56 | 1.16 |
+| and connections and scans | A | 1.46 | 0.95 | 3.83 | 5.08 | 0.87 | 4.29 |
+| the same | B | 1.34 | 0.61 | 2.52 | 3.21 | 0.61 | 2.83 |
+| and loads known | B | 1.22 | 0.68 | 1.52 | 2.44 | 0.63 | 2.08 |
+ROWS
+
+Like runs differ by more than the exact deadlines could gain. The first four also logged every slow call, which itself cost time.
+
+## Not done
+
+- **Heartbeats every 100 ms for all, and a limit of 740 ms,** would gain 100 ms at worst and 50 on average. It doubles the heartbeats, and leaves less room for TCP to send a lost packet again.
+- **Loading during the silence.** From 450 ms on the coordinator suspects the host, and the heirs could already be reading its hottest actors. That is where the rest of the time is.
+- **Handing over when the leader's loop lags, and replying before the apply,** were not tried.
+- A kill takes 110 to 230 ms to be noticed. We think that this is the time that the kernel takes to close a large process's sockets.
+- One write that was under way before a power loss took 2.5 s, with an answer in doubt on the way. We did not trace it.
+- If the lost node led the directory, the hosts found its new leader after 1.9 to 2.9 s. The first use of a new name waits for that.
