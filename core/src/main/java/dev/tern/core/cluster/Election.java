@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Election {
   private static final long TURN_MS = 150;
+
+  /** The second in line may have last heard the coordinator a whole heartbeat before the first. */
+  private static final long HEAD_START_MS = 100;
+
   private static final long CANVASS_MS = 40;
   private static final long SHORT_REIGN_MS = 10_000;
   private static final int MOST_SHORT_REIGNS = 5;
@@ -255,6 +259,6 @@ final class Election {
     if (place < 0) {
       place = order.size() + settings.self().endpoint();
     }
-    return TURN_MS * Math.min(place, 5) + 10L * place;
+    return (place == 0 ? 0 : HEAD_START_MS) + TURN_MS * Math.min(place, 5) + 10L * place;
   }
 }
