@@ -27,12 +27,12 @@ All figures are from virtual machines of 8 cores. Two ways of timing a loop were
 
 | a loop is timed by | CPU of the watch's thread, on each of three nodes |
 | --- | --- |
-| an empty task, sent to it every 10 ms | 1.1% of a core; 1.4% in another run |
+| an empty task, sent to it every 10 ms | 1.1% of a core in two runs, and 1.4% in a third |
 | a timer of its own, every 10 ms (kept) | 0.7% in both of two runs |
 
-That leaves out what the loops spend on waking. All servers together used 1.08 cores with tasks, and 1.23 and 1.13 with timers, but those builds differed in other changes too, so this
-does not show which is cheaper in all. With `players.toml` at 1 and the dearer thread, the servers used 2.07 and 2.14 cores, and with the watch's thread
-never started, 2.10 and 2.09. So its cost is below the noise between runs. What the control's 300 syncs a second cost Tern on a shared disk was not measured.
+That leaves out what the loops spend on waking. All servers together used 1.08 and 1.14 cores with tasks, and 1.23 and 1.13 with timers, but those builds differed in other changes too, so this
+does not show which is cheaper in all. With `players.toml` at 1 and the dearer thread, the servers used 2.07, 2.14 and 2.11 cores, and with the watch's thread
+never started, 2.10, 2.09 and 1.94. The means differ by 3%, which three runs cannot tell from noise. What the control's 300 syncs a second cost Tern on a shared disk was not measured.
 
 ## What it found at once
 
