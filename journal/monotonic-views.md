@@ -14,7 +14,7 @@ host showed an older state for as long as the partition lasted: a client with 20
 For a heavy push the state is saved first. Its verdicts are then given, and saved with the next state. So a stored copy may contain updates
 that are still in its journal, and the tentative view skips those.
 
-The cost is delay. A busy copy saves every 400 ms, so its views and verdicts come up to that much later. We have not measured the lobby since.
+The cost is delay. A busy copy saves every 400 ms, so its views and verdicts come up to that much later. It was measured, and shortened for smaller states, [later](peak-profile.md).
 
 ## What saving first cannot do
 
