@@ -267,6 +267,7 @@ final class AccessTest {
             impatient, new Pass(Identity.of("ana"), Long.MAX_VALUE, () -> keysTrusted));
     scenario.world.runForMs(1000);
     outcome(ana, append("ana", 1));
+    scenario.cluster.links().loseBehindCuts();
     Links.Cut deaf = (_, to) -> to == ana.process();
     scenario.cluster.links().add(deaf);
     List<Answer> answers = new ArrayList<>();
