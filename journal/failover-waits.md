@@ -1,7 +1,7 @@
 # What a failover waits for
 
 The aim is that calls to a lost node's actors succeed within 1 s of a kill, and within 1.2 s of a pause or a power loss. A pause of 600 ms
-must still move nothing, and a copy that is cut off must still fall silent before its successor speaks. **For silent faults the aim is not met.**
+must still move nothing, and a copy that is cut off must still fall silent before its successor speaks. **For silent faults the aim is not met, and for kills only on a machine with CPU to spare.**
 This page says where the time goes, what was removed, and what is left.
 
 We used `failover.toml` at its scale of 0.06, with its faults replaced by six, 18 s apart: a pause, a kill and a power loss, twice. A temporary patch
@@ -25,7 +25,7 @@ A pause of the node that was a host, the coordinator and the group's leader, on 
 
 We had expected waits in series, and backoffs. There were few. The store's election is over before the coordinator's begins, fences take about 5 ms, and clients have
 the new routes within 10 ms of the hosts and send again at once. **Most of what exceeds 0.9 s is an heir working off the backlog, all of it for cold actors.** The longest wait
-followed the number of shards on the busiest heir: 1.0 to 1.5 s with about 245, 1.4 to 2.5 s with 300 to 370, and 2.1 to 3.2 s with about 500.
+followed the number of shards on the busiest heir: 1.0 to 1.5 s with about 245, 1.4 to 2.5 s with 300 to 370, and 1.9 to 3.2 s with about 500.
 
 ## What changed
 
@@ -62,23 +62,32 @@ The later builds hold other changes of the same day too. One of those leaves a h
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `59c08414` | A | 1.46 | 1.10 | 1.52 | 1.27 | 0.54 | 1.15 |
 | `59c08414` | B | 1.44 | 0.54 | 1.07 | 1.16 | 0.54 | 1.03 |
-| exact deadlines | A | not read | | | | | |
+| exact deadlines | A | 1.77 | 0.96 | 1.36 | 1.48 | 0.66 | 1.34 |
 | exact deadlines | B | 1.55 | 0.64 | 1.22 | 1.47 | 0.48 | 1.42 |
 | `59c08414` | A | 1.25 | 1.12 | 1.35 | 2.67 | 1.00 | 2.15 |
+| `59c08414` | A | 1.24 | 1.20 | 1.35 | 2.15 | 0.86 | 2.31 |
 | `59c08414` | B | 1.75 | 0.68 | 2.15 | 1.52 | 0.85 | 1.30 |
 | `59c08414` | B | 1.69 | 0.64 | 2.21 | 1.41 | 0.56 | 1.16 |
 | and connections and scans | A | 1.46 | 0.95 | 3.83 | 5.08 | 0.87 | 4.29 |
 | the same | B | 1.34 | 0.61 | 2.52 | 3.21 | 0.61 | 2.83 |
 | and loads known | B | 1.22 | 0.68 | 1.52 | 2.44 | 0.63 | 2.08 |
-ROWS
+| and equal shares | A | 1.69 | 1.38 | 2.57 | 2.61 | 1.38 | 6.69 |
+| the same | B | 1.11 | 0.61 | 2.43 | 2.20 | 0.80 | 1.90 |
 
-Like runs differ by more than the exact deadlines could gain. The first four also logged every slow call, which itself cost time.
+**These runs show no gain over `59c08414`, and the later silent faults are worse.** Each of the later victims held 400 to 600 shards, and its main heir had restarted 10 s before. Equal shares moved only
+about a fifth of them to the other survivor, which held the hot lobby. On machine A the builds with slow returns failed up to 12,094 calls in one fault, where `59c08414` failed 41 at most. On B the last build failed 12 at most.
+No run whose verdict we read had a safety violation.
+
+In the fault of 6.69 s two hosts stood for coordinator within 14 ms, and the shards were placed 0.8 s late. The first in line now has fresher word of the coordinator than the second, by up to a heartbeat,
+which can use up the 160 ms between their turns. The second therefore waits 100 ms longer. That change is not in any run above. We wrote a test for the race, could not make it fail in virtual time, and did not keep it.
+
+Like runs differ by more than the exact deadlines could gain, and the first four were no better with them. Those also logged every slow call, which itself cost time.
 
 ## Not done
 
 - **Heartbeats every 100 ms for all, and a limit of 740 ms,** would gain 100 ms at worst and 50 on average. It doubles the heartbeats, and leaves less room for TCP to send a lost packet again.
 - **Loading during the silence.** From 450 ms on the coordinator suspects the host, and the heirs could already be reading its hottest actors. That is where the rest of the time is.
 - **Handing over when the leader's loop lags, and replying before the apply,** were not tried.
-- A kill takes 110 to 230 ms to be noticed. We think that this is the time that the kernel takes to close a large process's sockets.
+- A kill takes 110 to 230 ms to be noticed, and up to 490 if it hits the coordinator. We think that this is the time that the kernel takes to close a large process's sockets.
 - One write that was under way before a power loss took 2.5 s, with an answer in doubt on the way. We did not trace it.
 - If the lost node led the directory, the hosts found its new leader after 1.9 to 2.9 s. The first use of a new name waits for that.

@@ -108,17 +108,6 @@ final class FailoverTest {
   }
 
   @RepeatedTest(SEEDS)
-  void theSecondInLineNeverRacesTheFirst() {
-    for (int i = 0; i < 20; i++) {
-      List<Node> others = without(nodes, coordinator(nodes));
-      coordinator(nodes).pause(3000);
-      world.run(1500);
-      assertThat(coordinator(others)).isSameAs(others.getFirst());
-      world.run(10_000 + world.random.nextInt(200));
-    }
-  }
-
-  @RepeatedTest(SEEDS)
   void aPauseOf600MsMovesNothingWhateverThePhase() {
     long elections = store.elections();
     for (int i = 0; i < 300; i++) {
