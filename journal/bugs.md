@@ -218,6 +218,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `Callee` | A newer disk was put back after a loss that nobody had noticed. It **skipped the leader's entries**, or never caught up, and said nothing. | A replica whose leader contradicts what it has applied is [kept whole and copied afresh](replica-guard.md#a-newer-disk-after-a-loss-that-nobody-noticed). | `KeptDataTest` |
 | reading `UnidentifiedReplicas` | A disk that lost its identity took nothing back if only its directory was marked and another replica lay beside that, so an old disk and a laggard could go on without it. | It takes the directory's replica back alone. | `LostIdentityTest` |
 | reading `Recovery` | A log whose last batch and sync mark were both damaged was cut off as torn. | What follows the sound entries counts as damage if the mark is damaged, and is set aside. | `SegmentLogTest` |
+| store seed 17333657, on 59c08414 | A damaged sync mark beside a sound log was left in place, and only overwritten without a sync. A later power cut brought it back, so a sound log was reported as damaged. With a second replica damaged, **the group waited for an operator**, though nothing was lost. | A start that finds the mark damaged removes it durably. | `SegmentLogTest` |
 | a review of stopped runs | After two stops in rebases, a tentative view **dropped an update that it had shown**, and which the sequencer then confirmed. | The old view serves on until the prefix covers that update. | `StoppedRunTest` |
 | a review of promise 3 | After three updates of a method were stopped in rebases, a ban kept **its innocent updates out of the tentative view** too. | That kind of ban is gone. | `StoppedRunTest` |
 | a review of the heap | An `OutOfMemoryError` just outside the guard, or wrapped by a future, was taken for the actor's bug, so **a sound update or task could be rejected for good**. A node also ended without naming a run that it had stopped for memory. | [The error is never an ordinary verdict](heap.md), and such a run is condemned first. | `WrappedMemoryErrorTest`, `TaskReplayTest`, `FullHeapTest` |

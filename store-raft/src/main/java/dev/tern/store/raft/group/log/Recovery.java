@@ -93,6 +93,10 @@ final class Recovery {
       Folders.sync(aside);
       SyncMark.erase(folder);
       Folders.sync(folder);
+    } else if (markDamaged) {
+      // Later marks are not synced, so a power cut would bring the damage back beside a torn write.
+      SyncMark.erase(folder);
+      Folders.sync(folder);
     }
     for (Segment segment : all.reversed()) {
       if (!kept.contains(segment)) {

@@ -195,6 +195,27 @@ class SegmentLogTest {
   }
 
   @Test
+  void aSyncMarkThatWasDamagedBeforeTheLastStartDoesNotMakeATornBatchDamage() throws IOException {
+    try (SegmentLog log = open(Position.NONE)) {
+      append(log, 1, 1, 2);
+      log.markSynced();
+    }
+    Path mark = root.resolve("log/synced");
+    byte[] bytes = Files.readAllBytes(mark);
+    bytes[3] ^= 16;
+    Files.write(mark, bytes);
+    try (SegmentLog log = open(Position.NONE)) {
+      append(log, 1, 3, 3); // No newer mark reaches the disk before the power fails.
+    }
+    assertThat(losses).isEmpty();
+    flip(1, 40);
+    try (SegmentLog log = open(Position.NONE)) {
+      assertThat(log.last()).isEqualTo(new Position(1, 2));
+    }
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
   void aSyncMarkThatAPowerCutLeftBlankDoesNotMakeATornBatchDamage() throws IOException {
     fill(3);
     flip(0, 2 * FRAME_BYTES + 40);
