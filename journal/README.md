@@ -65,6 +65,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [A test kit and a first project](test-kit.md)
 - [Security: judged at the door, and what TLS costs](security.md)
 - [Fair shares: limits that come before the work](fair-shares.md)
+- [Many sockets, and many keys](many-sockets.md)
 - [Sight: sampling on the host, gathering on demand](sight.md)
 - [Quarantine: whom to ban when runs keep being stopped](quarantine.md)
 - [The launcher and the build](build.md)
