@@ -224,6 +224,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | a review of the heap | An `OutOfMemoryError` just outside the guard, or wrapped by a future, was taken for the actor's bug, so **a sound update or task could be rejected for good**. A node also ended without naming a run that it had stopped for memory. | [The error is never an ordinary verdict](heap.md), and such a run is condemned first. | `WrappedMemoryErrorTest`, `TaskReplayTest`, `FullHeapTest` |
 | reading `Calls` | One lost append, or one lost answer, **stalled a follower's feed for 15 s** while its heartbeats succeeded. | After each heartbeat the follower names the oldest append that it has yet to answer. | `ReplicaTest` |
 | a timeline of a failover | A new coordinator placed its predecessor's shards by their number, and so **gave them all to the host of a hot actor**. A node that had just returned inherited everything too. | [Hosts tell it their loads, and heirs share equally](failover-waits.md). | `BalanceTest` |
+| seed 17129529, on 59c08414 | The checker was wrong. The simulator's stalls add up on a connection, and one client's held its calls **until 8 s after the storm**. `CutOffRegionServes` took the region for healthy after 4 s. | The network records each stall inside a region, and a call that begins there during one is not judged by this check. No time is added for recovery. | `InvariantTest` |
 
 ## Known, and not fixed
 

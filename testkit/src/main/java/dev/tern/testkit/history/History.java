@@ -20,7 +20,8 @@ public record History(
     List<Unanswered> unanswered,
     Map<String, String> heirs,
     NavigableSet<Long> twinsSentNanos,
-    List<EpochGrant> grants) {
+    List<EpochGrant> grants,
+    List<LinkStall> stalls) {
 
   private boolean mayHaveTwin(Operation operation) {
     Long nextNanos = twinsSentNanos.ceiling(operation.startNanos());

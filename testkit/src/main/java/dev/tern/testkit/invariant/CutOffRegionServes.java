@@ -62,9 +62,11 @@ final class CutOffRegionServes implements Invariant {
 
   private static boolean healthy(Operation operation, Heard heard, History history) {
     return history.spared(
-        operation.startNanos() - RECOVERY_NANOS,
-        heard.nanos(),
-        it -> it.kind() == Disturbance.Kind.MISHAPS || it.place().startsWith(operation.region()));
+            operation.startNanos() - RECOVERY_NANOS,
+            heard.nanos(),
+            it ->
+                it.kind() == Disturbance.Kind.MISHAPS || it.place().startsWith(operation.region()))
+        && history.stalls().stream().noneMatch(it -> it.covers(operation));
   }
 
   private static boolean served(Answer answer) {

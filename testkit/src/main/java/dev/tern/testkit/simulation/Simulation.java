@@ -257,7 +257,8 @@ public final class Simulation {
         recorder.unanswered(),
         nemesis.heirs(),
         cluster.internet().twinsSentNanos(),
-        grants());
+        grants(),
+        cluster.internet().stalls());
   }
 
   private List<EpochGrant> grants() {

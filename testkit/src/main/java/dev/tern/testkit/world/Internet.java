@@ -14,6 +14,7 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
+import dev.tern.testkit.history.LinkStall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +46,7 @@ public final class Internet {
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
   private final List<Endpoint> running = new ArrayList<>();
   private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
+  private final List<LinkStall> stalls = new ArrayList<>();
   private final Revivals revivals = new Revivals();
   private final Output scratch = new Output(4096);
   private BiConsumer<SimProcess, Message> sendListener = (_, _) -> {};
@@ -58,6 +60,11 @@ public final class Internet {
   /** When a message that may carry a call was duplicated. */
   public NavigableSet<Long> twinsSentNanos() {
     return twinsSentNanos;
+  }
+
+  /** The stalls inside regions. Those between regions excuse nothing, and are not kept. */
+  public List<LinkStall> stalls() {
+    return stalls;
   }
 
   /** The calls that were delivered twice, and accepted in two epochs. */
@@ -318,6 +325,9 @@ public final class Internet {
       Mishaps mishaps = from.process == to.process ? Mishaps.NONE : links.mishaps();
       if (befalls(mishaps.stall(), "network: stalled")) {
         lastArrivalNanos += world.random().nextLong(1000 * World.MS);
+        if (from.process.region().equals(to.process.region())) {
+          stalls.add(new LinkStall(from.process.region(), world.nanos(), lastArrivalNanos));
+        }
       }
       if (befalls(mishaps.reset(), "network: connection reset")) {
         connection.sever();

@@ -11,6 +11,7 @@ import dev.tern.testkit.history.EpochGrant;
 import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.LinkStall;
 import dev.tern.testkit.history.Operation;
 import dev.tern.testkit.history.Subject;
 import dev.tern.testkit.history.Unanswered;
@@ -37,6 +38,7 @@ final class InvariantTest {
   private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
   private final List<Disturbance> disturbances = new ArrayList<>();
   private final List<EpochGrant> grants = new ArrayList<>();
+  private final List<LinkStall> stalls = new ArrayList<>();
   private long nowNanos;
 
   @BeforeEach
@@ -182,6 +184,19 @@ final class InvariantTest {
   }
 
   @Test
+  void aStallExcusesOnlyACallThatBeganDuringItInItsRegion() {
+    call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
+    long startNanos = operations.getLast().startNanos();
+    stalls.add(new LinkStall("east", 0, nowNanos));
+    stalls.add(new LinkStall("west", 0, startNanos));
+    stalls.add(new LinkStall("west", startNanos + 1, nowNanos));
+    assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
+
+    stalls.add(new LinkStall("west", 0, startNanos + 1));
+    assertThat(broken(1L, 2L)).isEqualTo("nothing");
+  }
+
+  @Test
   void aRefusedViewIsExcusedOnlyIfItIsTheConfirmedOneAndItsClientKnewBetter() {
     assertThat(brokenByRefusing(View.CONFIRMED, 2, 1)).isEqualTo("nothing");
     assertThat(brokenByRefusing(View.CONFIRMED, 2, 2)).isEqualTo("CutOffRegionServes");
@@ -265,7 +280,8 @@ final class InvariantTest {
   private String broken(Long... order) {
     ActorHistory actor = new ActorHistory(SUBJECT, operations, new Sight(List.of(order), 0));
     History history =
-        new History(List.of(actor), disturbances, unanswered, Map.of(), twinsSentNanos, grants);
+        new History(
+            List.of(actor), disturbances, unanswered, Map.of(), twinsSentNanos, grants, stalls);
     try {
       Invariant.all().forEach(invariant -> invariant.check(actor, history));
       new WatchesAdvance(vigils).check(actor, history);
