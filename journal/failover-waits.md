@@ -73,10 +73,11 @@ The later builds hold other changes of the same day too. One of those leaves a h
 | and loads known | B | 1.22 | 0.68 | 1.52 | 2.44 | 0.63 | 2.08 |
 | and equal shares | A | 1.69 | 1.38 | 2.57 | 2.61 | 1.38 | 6.69 |
 | the same | B | 1.11 | 0.61 | 2.43 | 2.20 | 0.80 | 1.90 |
+| the same | B | 1.20 | 0.96 | 2.65 | 2.65 | 0.59 | 2.09 |
 
 **These runs show no gain over `59c08414`, and the later silent faults are worse.** Each of the later victims held 400 to 600 shards, and its main heir had restarted 10 s before. Equal shares moved only
-about a fifth of them to the other survivor, which held the hot lobby. On machine A the builds with slow returns failed up to 12,094 calls in one fault, where `59c08414` failed 41 at most. On B the last build failed 12 at most.
-No run whose verdict we read had a safety violation.
+about a fifth of them to the other survivor, which held the hot lobby. On machine A the builds with slow returns failed up to 12,094 calls in one fault, where `59c08414` failed 41 at most. On B the last build failed 13 at most.
+No run whose verdict we read had a safety violation. Of those, only the one with loads known passed.
 
 In the fault of 6.69 s two hosts stood for coordinator within 14 ms, and the shards were placed 0.8 s late. The first in line now has fresher word of the coordinator than the second, by up to a heartbeat,
 which can use up the 160 ms between their turns. The second therefore waits 100 ms longer. That change is not in any run above. We wrote a test for the race, could not make it fail in virtual time, and did not keep it.
