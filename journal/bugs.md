@@ -247,7 +247,7 @@ These were found by reading.
 - Actor code that waits for ever to enter `synchronized`, or stays in native code other than a socket's, [cannot be stopped](runaway-code.md). It costs a node, and native code may cost two.
 - **A node that has just restarted can answer late.** On 2-core machines with five minutes of data, 2,660 answers of 1.7 million
   took over 2 s, the worst 3.7 s, all in the first seconds after a region resumed. On 1a1b2d35, 124 of 682,131 did, the worst 2.5 s. None was wrong. We have no profile of it.
-  A node that comes back empty is also given shards some seconds before it is ready.
+  [Some causes](two-seconds.md) have since been removed, but that run has not been repeated.
 - A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks. Its status says
   so, and it goes on once both have the type (`UpgradeTest`).
 - **One player can still close a method through letters that [name no player](../docs/operating/quarantine.md#what-earns-a-ban),** above all those of a multi-instance actor, whose journal names no caller.
@@ -261,7 +261,8 @@ These were found by reading.
   unless an operator follows it. A node's hint that two members came back empty also names the command when no copy is left.
 - **An accepted loss can give up more than it must** (store seed 8071913, on 7a708b64). If the emptied members hear from a node that the group has just left,
   while the survivor is silent, they go on from that node's shorter log. The survivor's replica is then set aside and kept, but the group does not use it.
-- One unanswered append can stall a follower's feed for 15 s while its heartbeats succeed.
+- **A second fault soon after a node's return may cost more than it did.** A busy shard now stays with its heir, so losing that heir can leave 400 shards to a node that is
+  seconds old. On one saturated machine such a fault failed 12,094 calls, against at most 41 before ([the runs](failover-waits.md)). The head start that the next coordinator has since been given has no test.
 - **An honest player's run can be stopped under a cut limit.** For 2 s after a stop, [runs like it get less time](runaway-code.md), down to 10 ms or twice the slowest that ended lately.
   A run that would have kept the full limit is then rejected as if it had run away. Nothing of it is applied.
 - A slow leak into a static field of an actor's code [ends a node](heap.md#what-is-left) each time that it has filled a heap, and no log names the actor.
