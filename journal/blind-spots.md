@@ -33,6 +33,17 @@ these; later changes send the seeds down other paths.
 
 The last three rows show no gain from `CRASH_AFTER_SEND`: those bugs are common enough for any crash to find. It stays for the rarer messages.
 
+## A partition that is long enough
+
+A copy was changed on purpose to hold its calls while it cannot reach its sequencer, which plainly breaks promise 5: each such call is refused
+after 1.4 s. Yet 150 seeds passed. We first suspected the checker, which had just been taught to excuse calls during a stalled connection.
+That was wrong: the same number of seeds, 7 of 1,000, caught the bug with and without that change. The cause was in the faults. A host takes 1.5 s to notice
+a cut, and a call another 1.4 s to fail, and the checker judges only a region that no other fault has touched for 4 s. A storm seldom deals all that.
+
+Longer cuts in the storm would have sent every seed down another path, and other faults would still have excused most calls. So every fourth seed of calls now
+cuts one region off for 5 s after the storm has settled, and keeps calling its copies (`LongPartition`). The checker is unchanged.
+Of the same 1,000 seeds, 91 now catch the bug, which is kept as `copy-waits-while-cut-off`. They take 0.3% more turns, and 11,000 seeds without the bug raised no false alarm.
+
 ## Checks
 
 `Check.that` is always on. A failure inside a shard's turn ends the shard's epoch, so that nothing which waits at the output gate leaves,

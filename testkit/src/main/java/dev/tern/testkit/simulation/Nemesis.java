@@ -163,7 +163,7 @@ final class Nemesis {
               region.name(),
               ms,
               between(it -> it == region.store().process(), _ -> true));
-      case CUT_OFF_REGION -> cut(Kind.PARTITION, "", ms, between(in(region), in(region).negate()));
+      case CUT_OFF_REGION -> cutOff(region, ms);
       case CUT_REGIONS ->
           cut(Kind.PARTITION, "", ms, between(in(region), in(other).and(in(region).negate())));
       case CUT_ONE_WAY ->
@@ -177,6 +177,10 @@ final class Nemesis {
       case LEAVE -> leave(region, other);
       case MISS_ASSIGNMENTS -> missAssignments(node, pick(region.nodes()));
     }
+  }
+
+  void cutOff(SimRegion region, long ms) {
+    cut(Kind.PARTITION, "", ms, between(in(region), in(region).negate()));
   }
 
   void takeDown(SimNode node, long ms, Consumer<SimNode> how) {

@@ -229,6 +229,10 @@ public final class Simulation {
     world.runForMs(VISIBLE_MS);
     insist(reads);
     await(this::openOperations);
+    if (seed % 4 == 0) {
+      LongPartition.play(world, nemesis, workload, recorder);
+      await(this::openOperations);
+    }
   }
 
   /** After a crash of everything, asks for every receipt's verdict and every actor's state. */

@@ -43,6 +43,7 @@ final class SimulationTest {
     assertThat(campaign.seedsReaching())
         .containsKeys(
             "region left and was deleted",
+            "healthy region cut off",
             "region left and joined again",
             "key repeated at an heir",
             "key sent to an heir and a namesake",
