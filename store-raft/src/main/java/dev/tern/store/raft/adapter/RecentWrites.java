@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A busy shard was always written a moment ago, but the actor being loaded was not. So keys are
  * followed too, in a few buckets a shard, and a read asks only for the last batch that wrote to its
  * bucket. A later batch cannot change its answer.
+ *
+ * <p>A fence does not count as a write of a key. The calls that waited for a takeover come all at
+ * once, and if every heir sent their reads to the leader, one node would make them all. A follower
+ * that lacks the fence says so, and has it a moment later.
  */
 final class RecentWrites {
   private static final long FOLLOWER_LAG_MS = 60;
@@ -37,7 +41,7 @@ final class RecentWrites {
   Need ofKey(Mark mark, byte[] key, long nowMs) {
     History history = mark.shard() < histories.length ? histories[mark.shard()] : null;
     if (history == null || history.epoch != mark.epoch() || history.through < mark.sequence()) {
-      return ofShard(mark, nowMs);
+      return mark.sequence() == 0 ? new Need(mark, false) : ofShard(mark, nowMs);
     }
     int bucket = bucket(key, 0, key.length);
     return new Need(
@@ -75,10 +79,9 @@ final class RecentWrites {
     final long[] recentUntilMs = new long[1 << BUCKET_BITS];
     long through;
 
-    History(long epoch, long nowMs) {
+    History(long epoch) {
       this.epoch = epoch;
-      // The fence itself may be recent.
-      Arrays.fill(recentUntilMs, nowMs + FOLLOWER_LAG_MS);
+      Arrays.fill(recentUntilMs, Long.MIN_VALUE);
     }
   }
 
@@ -99,7 +102,7 @@ final class RecentWrites {
       add(shard, nowMs);
       History known = histories[shard];
       if (known == null || known.epoch < epoch) {
-        known = new History(epoch, nowMs);
+        known = new History(epoch);
         histories[shard] = known;
       }
       // After a batch that was not seen, the history goes no further, and reads ask for all.
