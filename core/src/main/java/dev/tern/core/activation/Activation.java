@@ -4,6 +4,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
+import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Chores;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Outbox;
@@ -91,6 +92,11 @@ public abstract class Activation implements Chores.Chore {
 
   /** Runs a turn, once the actor is loaded. Turns run in the order submitted. */
   public final void submit(Runnable turn) {
+    submit(Attempt.NO_PLACE, turn);
+  }
+
+  /** The same, for a call with a {@linkplain Attempt#place place} in a backlog. */
+  public final void submit(int place, Runnable turn) {
     if (phase == Phase.READY) {
       usedLately = true;
       pins++;
@@ -106,7 +112,7 @@ public abstract class Activation implements Chores.Chore {
     if (deferred.size() < MAX_DEFERRED) {
       deferred.add(turn);
     }
-    load();
+    load(place);
   }
 
   public final ActorId id() {
@@ -204,7 +210,7 @@ public abstract class Activation implements Chores.Chore {
     enlist();
   }
 
-  private void load() {
+  private void load(int place) {
     if (phase != Phase.UNLOADED) {
       return;
     }
@@ -212,6 +218,7 @@ public abstract class Activation implements Chores.Chore {
     site.stats().add(Stats.Event.ACTOR_LOADED);
     shard.read(
         Keys.image(among.role(), id),
+        place,
         stored -> {
           image = stored.map(Image::load).orElse(Image.ABSENT);
           imageChanged = true;
@@ -242,7 +249,7 @@ public abstract class Activation implements Chores.Chore {
 
   private void visit(long nowMs) {
     if (phase != Phase.READY) {
-      load();
+      load(Attempt.NO_PLACE);
     } else if (unfinished()) {
       pins++;
       pursue(nowMs);

@@ -39,6 +39,7 @@ final class Door {
   private final Meters meters;
   private final Slumber slumber;
   private final Intake intake;
+  private final ArrivalOrder arrivals;
   private final Topics.Desk desk;
   private final Attempts ownAttempts;
   private final Attempts forwardedAttempts;
@@ -61,6 +62,7 @@ final class Door {
     this.meters = meters;
     this.slumber = slumber;
     this.intake = new Intake(site.loop(), site.stats());
+    this.arrivals = new ArrivalOrder(site.loop());
     this.desk = new Topics.Desk(catalog, this::receive, watched);
     this.ownAttempts =
         new Attempts(site.loop(), site.stats(), CallMessage.REPLY_WITHIN_MS, unanswered);
@@ -162,6 +164,9 @@ final class Door {
     Attempt attempt =
         new Attempt(probe == null ? call : probe.adopt(call), method, from, forwardedIn);
     attempt.report(probe);
+    if (slots.at(call.actor().shard()).awaitsBacklog(nowMs)) {
+      attempt.queueAt(arrivals.next(from));
+    }
     (forwardedIn == null ? ownAttempts : forwardedAttempts).open(attempt, nowMs);
     if (intake.hasRoom()) {
       start(attempt, turn);

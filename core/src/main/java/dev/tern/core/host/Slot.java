@@ -27,6 +27,9 @@ final class Slot {
   private static final int RELEASE_WITHIN_MS = 1000;
   private static final int EXPECT_FOR_MS = 1500;
 
+  /** By then the callers, those abroad too, have sent what they held for the shard. */
+  private static final int BACKLOG_COMES_WITHIN_MS = 1000;
+
   /** What a slot needs from its host. */
   interface Landlord {
     Tenancy open(Shard shard, List<Outbox.Sender> senders);
@@ -52,6 +55,7 @@ final class Slot {
 
   private boolean wanted;
   private long expectedUntilMs = Long.MIN_VALUE;
+  private long backlogUntilMs = Long.MIN_VALUE;
   private boolean fencing;
 
   /** The current epoch, from its fence on; and what lives in it, from its opening on. */
@@ -74,6 +78,11 @@ final class Slot {
   /** The shard's contents, if it is taking calls. */
   @Nullable Tenancy serving() {
     return wanted && releases.isEmpty() ? tenancy : null;
+  }
+
+  /** Whether a call that comes now may be one of many that have waited for this shard. */
+  boolean awaitsBacklog(long nowMs) {
+    return tenancy == null || nowMs < backlogUntilMs;
   }
 
   /** Runs a turn on the shard: now, once it is open, or with null if it is not this host's. */
@@ -185,6 +194,7 @@ final class Slot {
       return;
     }
     site.stats().add(Stats.Event.SHARD_OPENED);
+    backlogUntilMs = site.loop().millis() + BACKLOG_COMES_WITHIN_MS;
     tenancy = landlord.open(opened, senders);
     while (serving() != null && !early.isEmpty()) {
       enter(early.remove().turn());

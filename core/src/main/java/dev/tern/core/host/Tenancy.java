@@ -32,6 +32,7 @@ import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.sight.Dossier;
 import dev.tern.core.watch.Topics;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -123,7 +124,9 @@ final class Tenancy {
         && !copies.inMemory(call.actor())) {
       attempt.answer(trouble);
     } else {
-      visitCopy(call.actor(), copy -> copy.call(attempt));
+      Copy copy =
+          copies.activate(Objects.requireNonNull(catalog.type(call.actor().type())), call.actor());
+      copy.submit(attempt.place(), () -> copy.call(attempt));
     }
   }
 

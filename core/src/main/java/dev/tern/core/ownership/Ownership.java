@@ -80,7 +80,7 @@ public final class Ownership {
     // Only the catalog's own type has the services that its constructor takes.
     ActorId actor = attempt.call().actor();
     Home home = homes.activate(Objects.requireNonNull(catalog.type(actor.type())), actor);
-    home.submit(() -> home.call(attempt));
+    home.submit(attempt.place(), () -> home.call(attempt));
   }
 
   /** Tells the region that is believed to have the actor, or 0 if none is known. */

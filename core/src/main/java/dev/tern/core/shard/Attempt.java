@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * so whatever holds it checks {@link #answered} before acting on it.
  */
 public final class Attempt implements Runnable, Origin {
+  /** The {@link #place} of a call that is no part of a backlog. */
+  public static final int NO_PLACE = 0;
+
   private static final int OVERHEAD_BYTES = 300;
   private static final int LARGE_RESULT_BYTES = 1024;
 
@@ -35,6 +38,7 @@ public final class Attempt implements Runnable, Origin {
   private @Nullable Shard shard;
   private @Nullable Answer staged;
   private Meters.@Nullable Probe probe;
+  private int place = NO_PLACE;
   private boolean behindGate;
   private boolean exposed;
   private boolean exposedForGood;
@@ -79,6 +83,15 @@ public final class Attempt implements Runnable, Origin {
 
   public ActorMethod method() {
     return method;
+  }
+
+  /** Where the call stands in the backlog of a takeover, if its actor has to be loaded. */
+  public int place() {
+    return place;
+  }
+
+  public void queueAt(int placeInBacklog) {
+    place = placeInBacklog;
   }
 
   public Peer from() {

@@ -33,6 +33,7 @@ public final class Lane {
   private final Cadence cadence;
   private final ReadGate reads;
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
+  private final LoadQueue loads = new LoadQueue();
   private final Output packed = new Output();
 
   /** The shards with something for the next commit, and what waits for it. */
@@ -79,6 +80,10 @@ public final class Lane {
   /** Counts the commits sealed so far, and so names the one now open. */
   long openCommit() {
     return sealed;
+  }
+
+  LoadQueue loads() {
+    return loads;
   }
 
   void touch(Shard shard) {

@@ -269,16 +269,19 @@ public final class Shard {
 
   /** Reads what is confirmed, trying for as long as the shard is held. */
   public void read(byte[] key, Consumer<Optional<byte[]>> then) {
+    read(key, Attempt.NO_PLACE, then);
+  }
+
+  /** The same, for a call that may have to {@linkplain Attempt#place wait its turn}. */
+  public void read(byte[] key, int place, Consumer<Optional<byte[]>> then) {
     long slowFromNanos = site.loop().nanos() + SLOW_READ_NANOS;
     site.reads().began();
-    site.store()
-        .read(
-            mark(),
-            key,
-            result -> {
-              site.stats().add(Stats.Event.READ_SLOW, site.loop().nanos() > slowFromNanos ? 1 : 0);
-              site.reads().ended(() -> resume(result, then, () -> read(key, then)));
-            });
+    Consumer<Result<Optional<byte[]>>> done =
+        result -> {
+          site.stats().add(Stats.Event.READ_SLOW, site.loop().nanos() > slowFromNanos ? 1 : 0);
+          site.reads().ended(() -> resume(result, then, () -> read(key, then)));
+        };
+    lane.loads().add(place, answer -> site.store().read(mark(), key, answer), done);
   }
 
   /** Scans what is confirmed in {@code [from, to)}, trying for as long as the shard is held. */

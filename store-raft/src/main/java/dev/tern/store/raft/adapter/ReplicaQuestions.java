@@ -28,7 +28,7 @@ final class ReplicaQuestions {
   private static final int MAX_IN_FLIGHT = 2048;
 
   /** Small enough that a burst spreads over a replica's reader threads. */
-  private static final int PACK_WEIGHT = 256;
+  private static final int PACK_WEIGHT = 64;
 
   static final int READ_WEIGHT = 1;
 

@@ -78,11 +78,11 @@ class GroupClientTest {
 
   @Test
   void packsATurnsReadsForItsOwnProcess() {
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 60; i++) {
       read();
     }
 
-    assertThat(after(1)).hasSize(100).containsOnly("node 0");
+    assertThat(after(1)).hasSize(60).containsOnly("node 0");
     assertThat(group.readMessages).isEqualTo(1);
   }
 

@@ -41,6 +41,14 @@ class RecentWritesTest {
   }
 
   @Test
+  void theActorsOfAShardThatWasJustTakenAreReadFromTheNearestReplica() {
+    recent.add(SHARD, 0);
+    assertThat(need(2, 0, 7, 1)).isEqualTo(new RecentWrites.Need(new Mark(SHARD, 2, 0), false));
+    commit(2, 1, 8, 2);
+    assertThat(need(2, 1, 7, 3)).isEqualTo(new RecentWrites.Need(new Mark(SHARD, 2, 0), false));
+  }
+
+  @Test
   void aReadAsksForAllIfAnyBatchWasWrittenElsewhere() {
     commit(1, 1, 7, 0);
     assertThat(need(1, 2, 7, 1000).mark().sequence()).isEqualTo(2);
