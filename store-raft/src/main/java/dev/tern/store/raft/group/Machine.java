@@ -9,7 +9,7 @@ import java.util.List;
  * The state that a group replicates. It need not fsync as it applies: after a crash, the log is
  * replayed from whatever {@link #appliedIndex} survived.
  *
- * <p>All methods but {@link #save}, {@link #files} and {@link #verify} are called one at a time,
+ * <p>All methods but {@link #save}, {@link #files}, {@link #verify} and {@link #hurry} are called one at a time,
  * off the loop. A method that throws {@link Corrupt} has the machine rebuilt from a sound copy.
  * After any other exception, such as a full disk, the machine is closed and opened again.
  */
@@ -61,6 +61,9 @@ public interface Machine extends AutoCloseable {
    * machine's own checksums.
    */
   default void verify(Path file) throws IOException {}
+
+  /** Says that it is about to be closed, so that a {@link #save} should not take its time. */
+  default void hurry() {}
 
   @Override
   void close();

@@ -12,6 +12,7 @@ import dev.tern.store.raft.group.guard.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -354,6 +355,8 @@ final class Run {
     member = null;
     if (last != null) {
       last.close();
+      // JRaft stops only once a snapshot under way is done, and the group has no slack till then.
+      then(() -> Objects.requireNonNull(diskToClose).machine.hurry());
       then(last.engine::stop);
     }
     if (upkeep != null) {

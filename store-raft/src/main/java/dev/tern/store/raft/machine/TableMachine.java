@@ -124,6 +124,13 @@ public final class TableMachine implements Machine {
   }
 
   @Override
+  public void hurry() {
+    if (tables instanceof Tables open) {
+      open.hurry();
+    }
+  }
+
+  @Override
   public void close() {
     inUse.writeLock().lock();
     try {

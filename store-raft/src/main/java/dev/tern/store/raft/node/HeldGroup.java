@@ -11,6 +11,7 @@ import dev.tern.store.raft.machine.Rules;
 import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.StoreMessage.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,6 +25,7 @@ final class HeldGroup {
   private static final Logger LOG = LoggerFactory.getLogger(HeldGroup.class);
   private static final long HAND_OVER_AGAIN_MS = 60_000;
 
+  final LeaderSeekers seekers = new LeaderSeekers();
   private final int group;
   private final Address self;
   private final Rules rules;
@@ -77,6 +79,14 @@ final class HeldGroup {
 
   boolean changingMembers() {
     return changingFrom != null;
+  }
+
+  /** Tells those who have just asked for the leader, if this replica has come to be it. */
+  void announceIfLeading(long nowMs) {
+    if (replica.leads() && servingMachine() != null) {
+      GroupView view = view();
+      seekers.answerAll(nowMs, askedAtMs -> new Status(self, view, true, askedAtMs));
+    }
   }
 
   GroupView view() {

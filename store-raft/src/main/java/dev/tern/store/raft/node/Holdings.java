@@ -387,6 +387,7 @@ public final class Holdings implements ReplicaOwner {
     HeldGroup opened = new HeldGroup(group, self, rules, memory.storage(group), replicas, paced);
     held.put(group, opened);
     onDisk.add(group);
+    opened.replica().onChange(() -> opened.announceIfLeading(loop.millis()));
     opened
         .replica()
         .onChange(

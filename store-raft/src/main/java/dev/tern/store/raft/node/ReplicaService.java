@@ -42,6 +42,9 @@ public final class ReplicaService {
     boolean serves = group != null && group.servingMachine() != null;
     GroupView view = group != null && serves ? group.view() : lastKnown(where.group(), group);
     from.send(new Status(self, view, serves, where.askedAtMs()));
+    if (group != null && !group.replica().leads()) {
+      group.seekers.asked(from, where.askedAtMs(), loop.millis());
+    }
   }
 
   /** A replica's log may be all that knows where its group went just before this node crashed. */

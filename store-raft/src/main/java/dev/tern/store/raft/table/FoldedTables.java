@@ -71,6 +71,8 @@ public final class FoldedTables implements Tables {
   /** Whether someone will soon be waiting for the fold under way. */
   private volatile boolean foldUrgent;
 
+  private volatile boolean closing;
+
   /** The latest fold, which completes with its failure if it has one. */
   private volatile CompletableFuture<@Nullable IOException> fold =
       CompletableFuture.completedFuture(null);
@@ -244,8 +246,13 @@ public final class FoldedTables implements Tables {
   }
 
   @Override
+  public void hurry() {
+    closing = true;
+  }
+
+  @Override
   public void close() {
-    foldUrgent = true;
+    hurry();
     fold.join();
     database.release(layers.base());
     database.close();
@@ -286,7 +293,7 @@ public final class FoldedTables implements Tables {
     List<Entry> progressRows = frozenProgress;
     fold =
         CompletableFuture.supplyAsync(
-            () -> fold(from, progressRows, new Trickle(spanNanos, () -> foldUrgent), again),
+            () -> fold(from, progressRows, new Trickle(spanNanos, () -> foldUrgent || closing), again),
             task -> Thread.ofPlatform().daemon().name("tern-store-fold").start(task));
   }
 

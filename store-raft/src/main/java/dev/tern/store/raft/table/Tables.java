@@ -54,6 +54,9 @@ public interface Tables extends AutoCloseable {
   /** Checks one of {@link #files}, or a file of a checkpoint, against its own checksums. */
   void verify(Path file) throws IOException;
 
+  /** Stops pacing what it writes in the background, for good. Any thread may call it. */
+  default void hurry() {}
+
   @Override
   void close();
 }
