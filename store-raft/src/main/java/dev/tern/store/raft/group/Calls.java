@@ -61,6 +61,7 @@ final class Calls implements Courier {
       long round) {}
 
   final Laggards laggards;
+  final CatchUpPacer pacer;
   private final Wire wire;
   private final Disk disk;
   private final Patience patience;
@@ -86,21 +87,39 @@ final class Calls implements Courier {
     this.onFailure = onFailure;
     nextId = wire.freshId();
     laggards = new Laggards(wire.self());
+    pacer = new CatchUpPacer(wire.loop());
   }
 
   @Override
   public void call(Endpoint to, Message request, InvokeCallback callback) {
     wire.loop()
-        .execute(() -> dispatch(addresses.computeIfAbsent(to, Names::address), request, callback));
+        .execute(() -> pace(addresses.computeIfAbsent(to, Names::address), request, callback));
+  }
+
+  /** A call is opened only as it leaves, so its id, its round and its deadline date from then. */
+  private void pace(Address to, Message request, InvokeCallback callback) {
+    if (request instanceof AppendEntriesRequest append) {
+      pacer.submit(
+          to, isFarBehind(append), append.getData().size(), () -> dispatch(to, request, callback));
+    } else {
+      dispatch(to, request, callback);
+    }
+  }
+
+  private boolean isFarBehind(AppendEntriesRequest append) {
+    return append.getPrevLogIndex() < announcedCommit - FAR_BEHIND_ENTRIES;
   }
 
   private void dispatch(Address to, Message request, InvokeCallback callback) {
     Call call =
         switch (request) {
           case AppendEntriesRequest append -> {
-            announcedCommit = Math.max(announcedCommit, append.getCommittedIndex());
+            if (append.getCommittedIndex() > announcedCommit) {
+              announcedCommit = append.getCommittedIndex();
+              pacer.committed();
+            }
             appendedMs.put(to, wire.nowMs());
-            if (append.getPrevLogIndex() < announcedCommit - FAR_BEHIND_ENTRIES) {
+            if (isFarBehind(append)) {
               farBehind.add(to);
             } else {
               farBehind.remove(to);

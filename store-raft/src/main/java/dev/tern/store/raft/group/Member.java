@@ -97,6 +97,7 @@ final class Member {
   void propose(byte[] entry, long term, Consumer<Outcome> callback) {
     proposals.add(entry, term, callback);
     checkFitToLead();
+    calls.pacer.grew(entry.length);
     if (entry.length < LARGE_ENTRY_BYTES) {
       beat.request();
     } else {

@@ -34,8 +34,7 @@ final class LeaderSeekers {
    *     asker takes the rest for a round trip
    */
   void answerAll(long nowMs, LongFunction<Status> status) {
-    questions.forEach(
-        (to, it) -> to.send(status.apply(it.askedAtMs() + nowMs - it.cameAtMs())));
+    questions.forEach((to, it) -> to.send(status.apply(it.askedAtMs() + nowMs - it.cameAtMs())));
     questions.clear();
   }
 }

@@ -293,7 +293,9 @@ public final class FoldedTables implements Tables {
     List<Entry> progressRows = frozenProgress;
     fold =
         CompletableFuture.supplyAsync(
-            () -> fold(from, progressRows, new Trickle(spanNanos, () -> foldUrgent || closing), again),
+            () ->
+                fold(
+                    from, progressRows, new Trickle(spanNanos, () -> foldUrgent || closing), again),
             task -> Thread.ofPlatform().daemon().name("tern-store-fold").start(task));
   }
 
