@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class TernNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TernNode.class);
 
+  /** With the other steps of a stop, this takes under 30 s unless one of them is cut short too. */
+  private static final long SPARED_WITHIN_S = 20;
+
   private final NodeConfig config;
   private final NodeOperations operations;
   private final Parts parts;
@@ -74,6 +77,12 @@ public final class TernNode implements AutoCloseable {
       parts = Parts.start(config, transport, catalog, folder.store(), backing, build, stalls);
       if (parts.store() != null) {
         stops.push(() -> await("close the replicas", parts.store().stop(), 15));
+        stops.push(
+            () ->
+                await(
+                    "wait for the other replicas",
+                    parts.store().awaitSpared(1000 * SPARED_WITHIN_S),
+                    SPARED_WITHIN_S + 1));
       }
       if (config.sight().collector() instanceof URI collector) {
         Spans spans = new Spans(config, collector);
@@ -201,8 +210,9 @@ public final class TernNode implements AutoCloseable {
   }
 
   /**
-   * Hands the shards to other hosts, answers the open HTTP requests, hands over Raft leadership,
-   * and stops. A step that takes too long is cut short, which costs no more than a crash would.
+   * Hands the shards to other hosts, answers the open HTTP requests, waits until the store can do
+   * without it, hands over Raft leadership, and stops. A step that takes too long is cut short,
+   * which costs no more than a crash would.
    */
   @Override
   public synchronized void close() {

@@ -215,6 +215,20 @@ public final class StoreNode {
     return CompletableFuture.supplyAsync(identity::otherRegions, loop::execute);
   }
 
+  /**
+   * Completes once each of the region's groups that is being written to would go on without this
+   * node, or when the time is up.
+   */
+  public CompletableFuture<Void> awaitSpared(long limitMs) {
+    return CompletableFuture.supplyAsync(
+            () ->
+                running instanceof Running now
+                    ? now.holdings().awaitSpared(limitMs)
+                    : CompletableFuture.<Void>completedFuture(null),
+            loop::execute)
+        .thenCompose(Function.identity());
+  }
+
   /** Hands over leadership and closes the replicas. The loop must run until it completes. */
   public CompletableFuture<Void> stop() {
     return CompletableFuture.supplyAsync(

@@ -290,6 +290,27 @@ final class GuardedReplica implements Replica, Run.Owner {
   }
 
   @Override
+  public CompletableFuture<Void> awaitSpared(long limitMs) {
+    CompletableFuture<Void> spared = new CompletableFuture<>();
+    checkSpared(spared, wire.nowMs() + limitMs);
+    return spared;
+  }
+
+  private void checkSpared(CompletableFuture<Void> spared, long untilMs) {
+    if (run == null
+        || !(run.member() instanceof Member member)
+        || !member.spareCheck.stillNeeded(run.roster())) {
+      spared.complete(null);
+    } else if (wire.nowMs() >= untilMs) {
+      LOG.warn(
+          "Group {} has no majority without this node, which is stopping", wire.settings().name());
+      spared.complete(null);
+    } else {
+      wire.loop().scheduleMs(wire.tickMs(), () -> checkSpared(spared, untilMs));
+    }
+  }
+
+  @Override
   public CompletableFuture<Void> stop() {
     if (!stopping) {
       stopping = true;

@@ -23,6 +23,9 @@ final class Leadership {
   private static final int SLOW_SYNC_MS = 100;
   private static final int SLOW_TICKS_BEFORE_HANDOVER = 40;
 
+  /** Members note what they have applied once a second, in which a busy group writes far fewer. */
+  private static final int APPLIED_SOON_ENTRIES = 4096;
+
   private final Wire wire;
   private final Disk disk;
   private final Engine engine;
@@ -134,11 +137,19 @@ final class Leadership {
     }
   }
 
+  /**
+   * A new leader serves only once it has applied its log, which one that has returned may not have.
+   */
   private void choose() {
+    long appliedIndex = engine.appliedIndex();
+    Comparator<Standing> fitness =
+        Comparator.<Standing, Boolean>comparing(
+                it -> it.committed().index() >= appliedIndex - APPLIED_SOON_ENTRIES)
+            .thenComparing(Standing::log);
     successors.answers().entrySet().stream()
         .filter(it -> it.getValue().role() == Standing.Role.VOTING)
         .filter(it -> it.getValue().syncMs() <= syncLimitMs)
-        .max(Comparator.comparing(it -> it.getValue().log()))
+        .max(Map.Entry.comparingByValue(fitness))
         .map(Map.Entry::getKey)
         .ifPresent(this::handOverTo);
     successors.close();

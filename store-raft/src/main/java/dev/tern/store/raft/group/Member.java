@@ -27,6 +27,7 @@ final class Member {
   final Engine engine;
   final Elections elections;
   final Leadership leadership;
+  final SpareCheck spareCheck;
   private final Proposals proposals;
   private final Beat beat;
   private final Patience patience;
@@ -75,6 +76,7 @@ final class Member {
         };
     callee = new Callee(wire, disk, engine.node, admission, elections, this::outdate, onDiverged);
     leadership = new Leadership(wire, disk, engine);
+    spareCheck = new SpareCheck(wire, disk);
     proposals = new Proposals(wire.loop(), engine.node, elections::leader);
     barriers =
         new Barriers(
@@ -186,6 +188,7 @@ final class Member {
       case ANSWER -> {
         elections.take(envelope);
         leadership.take(envelope);
+        spareCheck.take(envelope);
       }
       case QUESTION, SALVAGE, SALVAGED, NEEDED -> {} // These do not concern JRaft.
     }

@@ -84,6 +84,12 @@ public interface Replica {
   /** Stops the replica, until its node restarts, because a check failed while it was in use. */
   void halt(Check.Failed broken);
 
+  /**
+   * Completes once the group would go on without this replica, or is not being written to, or the
+   * time is up. It is for a replica that is about to {@link #stop}.
+   */
+  CompletableFuture<Void> awaitSpared(long limitMs);
+
   /** Hands over leadership if it leads, then closes the machine. The loop must run until then. */
   CompletableFuture<Void> stop();
 }

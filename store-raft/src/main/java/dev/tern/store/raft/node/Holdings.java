@@ -261,6 +261,14 @@ public final class Holdings implements ReplicaOwner {
     return known.keySet().stream().filter(it -> GroupView.nameOf(it).equals(group)).findFirst();
   }
 
+  public CompletableFuture<Void> awaitSpared(long limitMs) {
+    return CompletableFuture.allOf(
+        held.entrySet().stream()
+            .filter(it -> it.getKey() != DIRECTORY)
+            .map(it -> it.getValue().replica().awaitSpared(limitMs))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   public CompletableFuture<Void> stop() {
     stopped = true;
     return replicas.stop().thenRun(memory::close);

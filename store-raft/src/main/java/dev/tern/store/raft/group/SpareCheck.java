@@ -1,0 +1,60 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.guard.Roster;
+import dev.tern.store.raft.group.guard.Standing;
+import java.util.Map;
+
+/**
+ * Finds out whether a replica could stop without stopping its group. In a rolling restart, the
+ * member that stopped before it may still be starting, or catching up.
+ */
+final class SpareCheck {
+  /** A member that lacks no more has them in a moment. */
+  private static final int ABREAST_ENTRIES = 256;
+
+  /** A group that writes nothing for this long is idle, is stopping too, or has no majority. */
+  private static final long IDLE_MS = 500;
+
+  private final Wire wire;
+  private final Disk disk;
+  private final Poll poll;
+  private long askedAtIndex = -1;
+  private long grewAtMs;
+
+  SpareCheck(Wire wire, Disk disk) {
+    this.wire = wire;
+    this.disk = disk;
+    poll = new Poll(wire);
+  }
+
+  /** Whether the other members make a majority that is abreast of an index. */
+  static boolean othersSuffice(Roster roster, Map<Address, Standing> answers, long index) {
+    return roster.hasMajority(
+        member ->
+            answers.get(member) instanceof Standing standing
+                && standing.role() != Standing.Role.RETURNING
+                && standing.log().index() >= index - ABREAST_ENTRIES);
+  }
+
+  /** Returns whether to wait, by the answers since the last call. If so, it asks again. */
+  boolean stillNeeded(Roster roster) {
+    if (disk.end().index() != askedAtIndex) {
+      grewAtMs = wire.nowMs();
+    }
+    boolean needed =
+        wire.nowMs() - grewAtMs < IDLE_MS
+            && roster.hasMajority(member -> !member.equals(wire.self()))
+            && !othersSuffice(roster, poll.answers(), askedAtIndex);
+    poll.close();
+    if (needed) {
+      askedAtIndex = disk.end().index();
+      poll.ask(roster.everyone());
+    }
+    return needed;
+  }
+
+  void take(Envelope answer) {
+    poll.take(answer);
+  }
+}
