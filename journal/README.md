@@ -49,6 +49,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [What `/readyz` means](readiness.md)
 - [Failover under load: which misses were real](failover.md)
 - [Moving shards without making calls late](moving-shards.md)
+- [A node that returns, and a rolling restart](returning-nodes.md)
 - [What a failover waits for](failover-waits.md)
 - [Two seconds: why answers were late](two-seconds.md)
 - [Runs on many machines](scale.md)

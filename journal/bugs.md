@@ -223,6 +223,8 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | a review of promise 3 | After three updates of a method were stopped in rebases, a ban kept **its innocent updates out of the tentative view** too. | That kind of ban is gone. | `StoppedRunTest` |
 | a review of the heap | An `OutOfMemoryError` just outside the guard, or wrapped by a future, was taken for the actor's bug, so **a sound update or task could be rejected for good**. A node also ended without naming a run that it had stopped for memory. | [The error is never an ordinary verdict](heap.md), and such a run is condemned first. | `WrappedMemoryErrorTest`, `TaskReplayTest`, `FullHeapTest` |
 | reading `Calls` | One lost append, or one lost answer, **stalled a follower's feed for 15 s** while its heartbeats succeeded. | After each heartbeat the follower names the oldest append that it has yet to answer. | `ReplicaTest` |
+| a kill after loading, on separate machines | The log was dropped under a slow follower, which then refused a heartbeat. JRaft threw, and sent it no more, so it was **never given its snapshot**. The next kill stopped the region until that node was back. | [The refusal starts no probe](returning-nodes.md), and any answer counts as a sign of life. | `CallsTest`, which covers the rule and does not bring about the race |
+| a rolling restart, on separate machines | A node stopped while the one before it was still catching up, so **its group had no majority** and calls failed. A stop also waited up to 15 s for a paced snapshot. | [A stopping node stays until it can be spared](returning-nodes.md), and hurries the snapshot. | `SpareCheckTest` |
 | a timeline of a failover | A new coordinator placed its predecessor's shards by their number, and so **gave them all to the host of a hot actor**. A node that had just returned inherited everything too. | [Hosts tell it their loads, and heirs share equally](failover-waits.md). | `BalanceTest` |
 | seed 17129529, on 59c08414 | The checker was wrong. The simulator's stalls add up on a connection, and one client's held its calls **until 8 s after the storm**. `CutOffRegionServes` took the region for healthy after 4 s. | The network records each stall inside a region, and a call that begins there during one is not judged by this check. No time is added for recovery. | `InvariantTest` |
 

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class TernNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TernNode.class);
 
-  /** With the other steps of a stop, this takes under 30 s unless one of them is cut short too. */
+  /** Leaves room for the other steps in the 45 s that operators are told to allow a stop. */
   private static final long SPARED_WITHIN_S = 20;
 
   private final NodeConfig config;

@@ -125,7 +125,8 @@ final class Calls implements Courier {
               farBehind.remove(to);
             }
             int timeoutMs = append.getEntriesCount() == 0 ? wire.timeoutMs() : DISK_TIMEOUT_MS;
-            yield open(to, Kind.APPEND, AppendEntriesResponse.parser(), callback, timeoutMs);
+            InvokeCallback taker = withoutProbe(append, callback);
+            yield open(to, Kind.APPEND, AppendEntriesResponse.parser(), taker, timeoutMs);
           }
           case RequestVoteRequest _ ->
               open(to, Kind.VOTE, RequestVoteResponse.parser(), callback, VOTE_LIFETIME_MS);
@@ -148,6 +149,23 @@ final class Calls implements Courier {
     } else {
       send(call, request);
     }
+  }
+
+  /**
+   * A heartbeat names no entry once its follower needs a snapshot. If it is refused with the end of
+   * the follower's log, JRaft probes, throws because that snapshot is on its way already, and never
+   * sends the follower another heartbeat.
+   */
+  static InvokeCallback withoutProbe(AppendEntriesRequest append, InvokeCallback callback) {
+    if (append.getEntriesCount() > 0 || append.getPrevLogIndex() > 0) {
+      return callback;
+    }
+    return (result, failure) ->
+        callback.complete(
+            result instanceof AppendEntriesResponse response && !response.getSuccess()
+                ? response.toBuilder().clearLastLogIndex().build()
+                : result,
+            failure);
   }
 
   private void send(Call call, Message request) {
@@ -235,6 +253,11 @@ final class Calls implements Courier {
   /** The followers that still answer, and are catching up from a snapshot. */
   List<Address> recovering() {
     return laggards.recovering(announcedCommit).stream().filter(this::answers).toList();
+  }
+
+  /** Notes a sign of life that is no answer to JRaft, whose heartbeats may have stopped. */
+  void heardFrom(Address member) {
+    heardMs.put(member, wire.nowMs());
   }
 
   private boolean answers(Address member) {

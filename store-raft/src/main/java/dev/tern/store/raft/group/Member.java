@@ -183,8 +183,10 @@ final class Member {
       case STILL_LEADING ->
           elections.stillLeads(
               envelope.sender(), envelope.body().readVarLong(), envelope.body().readVarInt());
-      case CONFIRMED ->
-          barriers.confirm(envelope.sender(), envelope.id(), envelope.body().readVarLong());
+      case CONFIRMED -> {
+        calls.heardFrom(envelope.sender());
+        barriers.confirm(envelope.sender(), envelope.id(), envelope.body().readVarLong());
+      }
       case ANSWER -> {
         elections.take(envelope);
         leadership.take(envelope);
