@@ -21,7 +21,15 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** Sizes a local cluster for a workload, and says whether it will fit. The estimates are rough. */
-final class Layout {
+public final class Layout {
+  /**
+   * As in production, the heap is claimed at the start, so that no call waits for a page fault.
+   * Without the last flag G1 gives most of it back after its first marking, and claims it again
+   * inside pauses.
+   */
+  public static final List<String> CLAIMED_HEAP =
+      List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch", "-XX:MaxHeapFreeRatio=100");
+
   private static final double MIB = 1 << 20;
   private static final double GIB = 1 << 30;
   private static final int REPLICAS = 3;
@@ -119,11 +127,8 @@ final class Layout {
         .build();
   }
 
-  /** As in production, the heap is claimed at the start, so that no call waits for a page fault. */
   private List<String> jvmOptions(World world) {
-    var all = new ArrayList<>(List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"));
-    // Or G1 gives most of it back after its first marking, and claims it again inside pauses.
-    all.add("-XX:MaxHeapFreeRatio=100");
+    var all = new ArrayList<>(CLAIMED_HEAP);
     if (options.defaults() && !options.jvmOptions().isEmpty()) {
       throw new BadWorkload("--defaults runs the recommended JVM; leave out it, or --jvm-option");
     }
@@ -244,7 +249,7 @@ final class Layout {
     }
   }
 
-  static String describe(List<RegionSpec> regions) {
+  public static String describe(List<RegionSpec> regions) {
     RegionSpec first = regions.getFirst();
     return "nodes by region "
         + regions.stream().map(RegionSpec::nodes).toList()

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
  * Every region's control, on the cluster's disk. It has a process of its own, so that neither the
  * generator's collections nor the servers' meter touch it.
  */
-final class LocalControl implements AutoCloseable {
+public final class LocalControl implements AutoCloseable {
   private static final int REPLICAS = 3;
   private static final int END_WITHIN_S = 20;
   private static final String PLAN = "control-plan.json";
@@ -35,11 +35,20 @@ final class LocalControl implements AutoCloseable {
   record Plan(long startNanos, int seconds, int regions, Spread addedSyncMs) {}
 
   LocalControl(Workload workload, RunClock clock, int seconds, Path folder) throws IOException {
-    this.folder = folder;
-    Json.write(
+    this(
         new Plan(
             clock.startNanos(), seconds, workload.regions().size(), workload.storage().syncMs()),
-        folder.resolve(PLAN));
+        folder);
+  }
+
+  /** For one region whose syncs are not delayed. */
+  public LocalControl(RunClock clock, int seconds, Path folder) throws IOException {
+    this(new Plan(clock.startNanos(), seconds, 1, Spread.exactly(0)), folder);
+  }
+
+  private LocalControl(Plan plan, Path folder) throws IOException {
+    this.folder = folder;
+    Json.write(plan, folder.resolve(PLAN));
     process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -59,7 +68,7 @@ final class LocalControl implements AutoCloseable {
   }
 
   /** Call it once the run is over. */
-  List<ControlWrites> await() throws IOException, InterruptedException {
+  public List<ControlWrites> await() throws IOException, InterruptedException {
     if (!process.waitFor(END_WITHIN_S, TimeUnit.SECONDS) || process.exitValue() != 0) {
       throw new IOException(Files.readString(folder.resolve("control.log")));
     }

@@ -31,6 +31,10 @@ final class CallWindow {
     failed += other.failed;
   }
 
+  long due() {
+    return due;
+  }
+
   boolean passed() {
     return due > 0 && onTime >= LEAST_SHARE_ON_TIME * due;
   }

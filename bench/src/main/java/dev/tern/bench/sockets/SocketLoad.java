@@ -1,5 +1,8 @@
 package dev.tern.bench.sockets;
 
+import dev.tern.bench.control.ControlWrites;
+import dev.tern.bench.load.RunClock;
+import dev.tern.bench.run.LocalControl;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -10,7 +13,10 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,14 +41,26 @@ public final class SocketLoad {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final SocketPlan plan;
+  private final List<URI> nodes;
+  private final @Nullable Path controlFolder;
+  private final NodeCpu cpu;
   private final Consumer<String> say;
   private final List<PlayerGroup> groups = new ArrayList<>();
   private final AtomicLong wrongAnswers = new AtomicLong();
   private final AtomicLong droppedSockets = new AtomicLong();
+  private List<ControlWrites> controls = List.of();
   private volatile @Nullable Throwable lastTrouble;
 
-  public SocketLoad(SocketPlan plan, Consumer<String> say) {
+  /**
+   * @param nodes their HTTP ports. The CPU of all is counted, also of those that take no players.
+   * @param controlFolder where the control is to sync, or null if the nodes' disk is not at hand
+   */
+  public SocketLoad(
+      SocketPlan plan, List<URI> nodes, @Nullable Path controlFolder, Consumer<String> say) {
     this.plan = plan;
+    this.nodes = nodes;
+    this.controlFolder = controlFolder;
+    this.cpu = new NodeCpu(nodes);
     this.say = say;
   }
 
@@ -49,7 +68,7 @@ public final class SocketLoad {
    * Passes if every answer is right, no node drops a socket, and 99% of each window's calls take at
    * most 20 ms. From the storm on, only the players who stayed must be on time.
    */
-  public boolean run() throws InterruptedException {
+  public boolean run() throws IOException, InterruptedException {
     EventLoopGroup threads =
         new MultiThreadIoEventLoopGroup(
             2 * plan.threads(),
@@ -82,10 +101,11 @@ public final class SocketLoad {
       if (i % JOINING_AT_ONCE == 0 && !await(() -> connected() >= joined - JOINING_AT_ONCE)) {
         return false;
       }
-      int turn = i / plan.nodes().size();
+      int turn = i / plan.gateways();
       PlayerGroup group = groups.get(turn % groups.size());
       var account = new PlayerAccount(run + "-" + i);
-      InetSocketAddress node = plan.nodes().get(i % plan.nodes().size());
+      URI gateway = nodes.get(i % plan.gateways());
+      var node = new InetSocketAddress(gateway.getHost(), gateway.getPort());
       var player = new PlayerSocket(group, account, dialer(group, turn / groups.size()), node);
       group.loop().execute(() -> group.join(player));
     }
@@ -106,27 +126,33 @@ public final class SocketLoad {
     return dialer;
   }
 
-  private boolean play() throws InterruptedException {
-    long startNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(plan.warmUpS());
+  private boolean play() throws IOException, InterruptedException {
+    var clock = new RunClock(System.nanoTime() + TimeUnit.SECONDS.toNanos(plan.warmUpS()));
     say.accept(
         "%d players are connected; measuring from %s"
             .formatted(plan.players(), Instant.now().plusSeconds(plan.warmUpS())));
-    groups.forEach(group -> group.loop().execute(() -> group.play(startNanos)));
-    boolean back = true;
-    if (plan.stormAtS() >= 0) {
-      sleepUntil(startNanos, plan.stormAtS());
-      long stormNanos = System.nanoTime();
-      leavers().stream()
-          .map(group -> group.loop().submit(group::reconnectAll))
-          .toList()
-          .forEach(closing -> closing.syncUninterruptibly());
-      back = await(() -> connected() == plan.players());
-      say.accept(
-          "%d players were connected %.1f s after the storm began"
-              .formatted(connected(), (System.nanoTime() - stormNanos) / 1e9));
+    groups.forEach(group -> group.loop().execute(() -> group.play(clock.startNanos())));
+    try (LocalControl control =
+        controlFolder == null ? null : new LocalControl(clock, plan.seconds(), controlFolder)) {
+      cpu.start(clock, plan.seconds());
+      boolean back = plan.stormAtS() < 0 || storm(clock);
+      clock.sleepUntil((plan.seconds() + 1) * 1000.0);
+      controls = control == null ? List.of() : control.await();
+      return await(() -> sum(PlayerGroup::openCalls) == 0) && back;
     }
-    sleepUntil(startNanos, plan.seconds() + 1);
-    return await(() -> sum(PlayerGroup::openCalls) == 0) && back;
+  }
+
+  private boolean storm(RunClock clock) throws InterruptedException {
+    clock.sleepUntil(plan.stormAtS() * 1000.0);
+    leavers().stream()
+        .map(group -> group.loop().submit(group::reconnectAll))
+        .toList()
+        .forEach(closing -> closing.syncUninterruptibly());
+    boolean back = await(() -> connected() == plan.players());
+    say.accept(
+        "%d players were connected %.1f s after the storm began"
+            .formatted(connected(), clock.nowMs() / 1000 - plan.stormAtS()));
+    return back;
   }
 
   private boolean readBack() throws InterruptedException {
@@ -158,8 +184,28 @@ public final class SocketLoad {
       if (stormed) {
         say.accept("       reconnected " + ofLeavers);
       }
+      reportBeside(fromS, judged.due() + (stormed ? ofLeavers.due() : 0));
     }
     return passed;
+  }
+
+  private void reportBeside(int fromS, long calls) {
+    int toS = Math.min(plan.seconds(), fromS + CallWindow.SECONDS);
+    for (ControlWrites control : controls) {
+      CallWindow writes = new CallWindow();
+      control
+          .microsIn(IntStream.range(fromS, toS).boxed().toList())
+          .forEach(
+              micros -> {
+                writes.fellDue();
+                writes.ended(micros, false);
+              });
+      say.accept("       control     " + writes + (writes.passed() ? "" : " MISSED"));
+    }
+    double cpuS = cpu.secondsBetween(fromS, toS);
+    say.accept(
+        "       servers     %.2f cores, %.1f us a call"
+            .formatted(cpuS / (toS - fromS), 1e6 * cpuS / calls));
   }
 
   private static CallWindow total(List<PlayerGroup> some, int fromS) {
@@ -197,10 +243,6 @@ public final class SocketLoad {
       Thread.sleep(10);
     }
     return true;
-  }
-
-  private static void sleepUntil(long startNanos, int seconds) throws InterruptedException {
-    TimeUnit.NANOSECONDS.sleep(startNanos + TimeUnit.SECONDS.toNanos(seconds) - System.nanoTime());
   }
 
   SocketPlan plan() {
