@@ -73,6 +73,7 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   private final Set<Connection> connections = new HashSet<>();
   private final Hoard hoard = new Hoard(HOARD_BYTES);
   private final Allowances allowances = new Allowances();
+  private final HangUps hangUps = new HangUps(this);
   private boolean sweeping;
   private volatile boolean closed;
 
@@ -80,7 +81,9 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     this.transport = transport;
     this.id = id;
     this.near = new Rounds(this, lingerNanos);
-    this.loop = new TurnLoop("tern-loop-" + id, transport.sockets(), this::endTurn);
+    this.loop =
+        new TurnLoop(
+            "tern-loop-" + id, hangUps.around(transport.sockets().ioHandlers()), this::endTurn);
   }
 
   public int id() {
@@ -224,6 +227,11 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
    */
   public long heardFromPlayer(long lastPeriod) {
     return loop.pace.heard(lastPeriod);
+  }
+
+  /** Says that this channel is a player's, whose hang-up may wait its turn among many. */
+  public void paceHangUp(Channel channel) {
+    hangUps.pace(channel);
   }
 
   public Allowances allowances() {

@@ -132,7 +132,7 @@ public final class Transport implements AutoCloseable {
    */
   public synchronized Channel accept(InetSocketAddress bind, Consumer<Channel> arrivals) {
     if (acceptor == null) {
-      acceptor = new TurnLoop("tern-accept", sockets, () -> {});
+      acceptor = new TurnLoop("tern-accept", sockets.ioHandlers(), () -> {});
     }
     ChannelFactory<ServerChannel> ports = sockets::newServerChannel;
     ChannelFuture bound =

@@ -1,5 +1,6 @@
 package dev.tern.transport;
 
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
@@ -19,11 +20,11 @@ final class TurnLoop extends SingleThreadIoEventLoop {
 
   private final Runnable turnEnded;
 
-  TurnLoop(String name, Sockets sockets, Runnable turnEnded) {
+  TurnLoop(String name, IoHandlerFactory ioHandlers, Runnable turnEnded) {
     super(
         null,
         daemon(name),
-        sockets.ioHandlers(),
+        ioHandlers,
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_SLICE_MS);

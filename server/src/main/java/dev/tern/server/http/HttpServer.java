@@ -3,6 +3,7 @@ package dev.tern.server.http;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.security.Access;
 import dev.tern.transport.Crowd;
+import dev.tern.transport.PacedQueue;
 import dev.tern.transport.Tls;
 import dev.tern.transport.Transport;
 import io.netty.channel.Channel;
@@ -72,7 +73,7 @@ Connection: close\r
                           budget,
                           new Fanout(gateway.endpoint()),
                           players,
-                          new UpgradeQueue(gateway.endpoint()));
+                          new PacedQueue(gateway.endpoint(), SocketDoor.UPGRADES_A_ROUND));
                   return new Router(
                       gateway, actors, operator, origins, new Clearance(access), sockets);
                 })

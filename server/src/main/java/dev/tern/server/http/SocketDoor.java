@@ -5,6 +5,7 @@ import dev.tern.transport.ClientThrottle;
 import dev.tern.transport.Crowd;
 import dev.tern.transport.Doorman;
 import dev.tern.transport.Hoard;
+import dev.tern.transport.PacedQueue;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -28,8 +29,11 @@ record SocketDoor(
     Budget budget,
     Fanout fanout,
     Crowd crowd,
-    UpgradeQueue upgrades) {
+    PacedQueue upgrades) {
   static final String PATH = "/v1/socket";
+
+  /** A thousand a second. Plain HTTP never waits among them. */
+  static final int UPGRADES_A_ROUND = 2;
 
   /** A message is read whole before its sender is known, so this is what a stranger can hold. */
   private static final int LARGEST_MESSAGE_BYTES = 64 << 10;
@@ -60,6 +64,7 @@ record SocketDoor(
             knock.headers(),
             EmptyHttpHeaders.INSTANCE);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+    gateway.endpoint().paceHangUp(channel);
     new WebSocketServerHandshaker13(PATH, null, false, LARGEST_MESSAGE_BYTES)
         .handshake(channel, whole);
     SocketThrottle reads = new SocketThrottle(channel, throttle);

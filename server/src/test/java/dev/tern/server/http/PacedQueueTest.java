@@ -2,6 +2,7 @@ package dev.tern.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.transport.PacedQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,11 +11,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
-class UpgradeQueueTest {
+class PacedQueueTest {
   @Test
   void aFewGoAtOnceAndTheRestInOrderUnlessWithdrawn() {
     try (ScriptedNode node = new ScriptedNode()) {
-      UpgradeQueue queue = new UpgradeQueue(node.loop);
+      PacedQueue queue = new PacedQueue(node.loop, 2);
       List<Integer> opened = new ArrayList<>();
       CompletableFuture<Void> done = new CompletableFuture<>();
       CompletableFuture<Integer> atOnce =
@@ -28,7 +29,7 @@ class UpgradeQueueTest {
                 return opened.size();
               });
 
-      assertThat(atOnce.join()).isEqualTo(UpgradeQueue.MOST_A_ROUND);
+      assertThat(atOnce.join()).isEqualTo(2);
       done.join();
       assertThat(opened).isEqualTo(IntStream.range(0, 20).boxed().toList());
     }
