@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
@@ -41,6 +42,10 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private static final int LARGE_ANSWER_BYTES = 16 << 10;
 
   private final Channel channel;
+
+  /** What is written here skips the handlers of frames. */
+  private final ChannelHandlerContext wire;
+
   private final Endpoint loop;
   private final Fanout fanout;
   private final Hoard.Share share;
@@ -63,6 +68,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       UnparsedBytes unparsed,
       Consumer<Pass> admitted) {
     this.channel = channel;
+    this.wire = channel.pipeline().context(WebSocketFrameEncoder.class);
     this.loop = door.gateway().endpoint();
     this.idle = new IdleTimer(loop, IDLE_MS, channel::close);
     this.fanout = door.fanout();
@@ -162,11 +168,22 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   private void write(long id, byte[] object) {
     if (!closing && channel.isOpen()) {
-      ByteBuf text = channel.alloc().buffer(object.length + 32);
-      text.writeCharSequence("{\"id\":" + id + ",", StandardCharsets.US_ASCII);
-      text.writeBytes(object, 1, object.length - 1);
-      channel.write(new TextWebSocketFrame(text), channel.voidPromise());
+      byte[] start = ("{\"id\":" + id + ",").getBytes(StandardCharsets.US_ASCII);
+      ByteBuf frame = textFrame(start.length + object.length - 1);
+      frame.writeBytes(start).writeBytes(object, 1, object.length - 1);
+      wire.write(frame, wire.voidPromise());
     }
+  }
+
+  /** The header of a frame of RFC 6455, with room for its text. Netty's encoder would copy that. */
+  private ByteBuf textFrame(int textBytes) {
+    ByteBuf frame = wire.alloc().ioBuffer(textBytes + 10).writeByte(0x81);
+    if (textBytes < 126) {
+      return frame.writeByte(textBytes);
+    }
+    return textBytes <= 0xFFFF
+        ? frame.writeByte(126).writeShort(textBytes)
+        : frame.writeByte(127).writeLong(textBytes);
   }
 
   private void flushSoon() {
@@ -178,7 +195,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   private void flush() {
     flushDue = false;
-    channel.flush();
+    wire.flush();
     share.grew();
   }
 
