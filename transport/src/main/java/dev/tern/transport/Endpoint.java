@@ -68,13 +68,6 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   private final Map<Address, RemotePeer> remotePeers = new ConcurrentHashMap<>();
   private final Map<Integer, LocalPeer> localPeers = new ConcurrentHashMap<>();
   private final Rounds near;
-  private static final long CALL_GAP_NANOS = 3_000_000;
-  final Rounds gathered = new Rounds(this, CALL_GAP_NANOS);
-
-  boolean gathersCalls() {
-    return loop.pace.busy;
-  }
-
   private final Rounds far = new Rounds(this, FAR_LINGER_NANOS);
   private final Rounds farAndPatient = new Rounds(this, PATIENT_LINGER_NANOS);
   private final Set<Connection> connections = new HashSet<>();
@@ -311,7 +304,6 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
 
   private void endTurn() {
     near.turnEnded();
-    gathered.turnEnded();
     far.turnEnded();
     farAndPatient.turnEnded();
   }

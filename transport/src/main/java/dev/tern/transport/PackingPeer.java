@@ -35,16 +35,7 @@ abstract sealed class PackingPeer implements Peer
     if (flushDue) {
       return true;
     }
-    if (!far
-        && !(this instanceof LocalPeer)
-        && message.protocol() == dev.tern.core.port.Protocol.CALL
-        && endpoint.gathersCalls()
-        && frames.size() <= MOST_PATIENT_BYTES) {
-      if (!leisurelyFlushDue) {
-        leisurelyFlushDue = true;
-        endpoint.gathered.add(this);
-      }
-    } else if (!far || !message.patient() || frames.size() > MOST_PATIENT_BYTES) {
+    if (!far || !message.patient() || frames.size() > MOST_PATIENT_BYTES) {
       flushDue = true;
       arrangeFlush();
     } else if (!leisurelyFlushDue) {

@@ -15,7 +15,7 @@ final class TurnPace {
   private long period = 1;
   private long periodEndsNanos;
   private int heard;
-  boolean busy;
+  private boolean busy;
   private long nextTurnNanos;
 
   TurnPace(long nowNanos) {
