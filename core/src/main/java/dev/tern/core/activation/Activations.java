@@ -28,26 +28,12 @@ public final class Activations<A extends Activation> {
   private final Factory<A> factory;
   private final Map<ActorId, A> active = new HashMap<>();
   private final RestingTable resting;
-  private @Nullable Preload preload;
-  private long evictions;
 
   public Activations(Shard shard, Keys.Role role, Factory<A> factory) {
     this.shard = shard;
     this.role = role;
     this.factory = factory;
     this.resting = new RestingTable(shard.site().resting(), shard.site().scratch());
-  }
-
-  /** Has cold calls bring other actors of the shard into memory too. */
-  public void preloadWith(Preloader preloader) {
-    preload = new Preload(this, preloader);
-  }
-
-  /** Notes that a call has found its actor not yet loaded. */
-  public void coldCall() {
-    if (preload != null) {
-      preload.coldCall();
-    }
   }
 
   /** The actor's activation. Follow with {@link Activation#submit}, which lets it rest again. */
@@ -95,15 +81,15 @@ public final class Activations<A extends Activation> {
       return false;
     }
     resting.evictOne();
-    evictions++;
     shard.site().stats().add(Stats.Event.ACTOR_EVICTED);
     return true;
   }
 
   public void evictIdle(long idleS) {
-    int evicted = resting.evictUnusedSince(shard.clockS() - idleS);
-    evictions += evicted;
-    shard.site().stats().add(Stats.Event.ACTOR_EVICTED, evicted);
+    shard
+        .site()
+        .stats()
+        .add(Stats.Event.ACTOR_EVICTED, resting.evictUnusedSince(shard.clockS() - idleS));
   }
 
   /** Gives back all memory, once the shard is closed. */
@@ -111,14 +97,6 @@ public final class Activations<A extends Activation> {
     active.values().forEach(Activation::discard);
     active.clear();
     resting.clear();
-  }
-
-  long evictions() {
-    return evictions;
-  }
-
-  void preloaded(ActorId actor, Image image, long usedAtS) {
-    resting.put(actor, image, usedAtS);
   }
 
   Shard shard() {

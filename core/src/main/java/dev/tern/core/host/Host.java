@@ -3,7 +3,6 @@ package dev.tern.core.host;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
-import dev.tern.core.activation.Preloader;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
@@ -60,7 +59,6 @@ public final class Host implements Tenant {
   private final Door door;
   private final Exodus exodus;
   private final StrainGauge strain;
-  private final Preloader preloader;
 
   public Host(
       Loop loop,
@@ -103,7 +101,6 @@ public final class Host implements Tenant {
             settings.thresholds());
     meters = new Meters(loop);
     strain = new StrainGauge(loop, stats);
-    preloader = new Preloader(loop, site.resting());
     Slumber slumber = new Slumber(loop);
     caller = new Caller(loop, network, cluster, CallerSettings.withinHost(), slumber);
     slots = new Slots(site, settings, new Landlord());
@@ -274,7 +271,6 @@ public final class Host implements Tenant {
     public Tenancy open(Shard shard, List<Outbox.Sender> senders) {
       Tenancy tenancy = new Tenancy(shard, catalog, caller, senders);
       site.reads().shardOpened();
-      tenancy.preloadWith(preloader);
       site.quarantine().shardOpened(shard);
       tenancy.departIfLeaving(exodus);
       return tenancy;

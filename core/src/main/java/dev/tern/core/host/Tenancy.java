@@ -8,7 +8,6 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.activation.Activations;
-import dev.tern.core.activation.Preloader;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
@@ -72,11 +71,6 @@ final class Tenancy {
     }
   }
 
-  void preloadWith(Preloader preloader) {
-    ownership.homes().preloadWith(preloader);
-    copies.preloadWith(preloader);
-  }
-
   Contents contents() {
     return new Contents(shard, ownership, copies);
   }
@@ -132,9 +126,6 @@ final class Tenancy {
     } else {
       Copy copy =
           copies.activate(Objects.requireNonNull(catalog.type(call.actor().type())), call.actor());
-      if (!copy.loaded()) {
-        copies.coldCall();
-      }
       copy.submit(attempt.place(), () -> copy.call(attempt));
     }
   }

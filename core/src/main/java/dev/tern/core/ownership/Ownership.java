@@ -80,9 +80,6 @@ public final class Ownership {
     // Only the catalog's own type has the services that its constructor takes.
     ActorId actor = attempt.call().actor();
     Home home = homes.activate(Objects.requireNonNull(catalog.type(actor.type())), actor);
-    if (!home.loaded()) {
-      homes.coldCall();
-    }
     home.submit(attempt.place(), () -> home.call(attempt));
   }
 
