@@ -37,6 +37,11 @@ final class Cadence {
     return site.loop().nanos() - 2 * intervalNanos;
   }
 
+  /** Whether a time is past, or so near that only the jitter of timers sets it apart from now. */
+  boolean isThisBeat(long atNanos) {
+    return atNanos - site.loop().nanos() <= intervalNanos / 8;
+  }
+
   /** Notes what a request carried, and whether the lane had nothing else when it was answered. */
   void answered(int shards, int outputs, boolean laneIdle) {
     boolean lone = laneIdle && shards == 1 && outputs <= OUTPUTS_OF_ONE_CALL;

@@ -44,6 +44,7 @@ public final class Lane {
   private long sealed;
   private long lastSealNanos;
   private long typicalNanos;
+  private long sealAtNanos;
   private boolean sealScheduled;
   private boolean resendScheduled;
 
@@ -59,7 +60,7 @@ public final class Lane {
     this.site = site;
     this.group = group;
     this.cadence = new Cadence(site, intervalNanos);
-    this.reads = new ReadGate(site, group, cadence, this::idle);
+    this.reads = new ReadGate(site, group, cadence, this::idle, this::sealDue);
     this.lastSealNanos = cadence.longAgoNanos();
   }
 
@@ -122,8 +123,13 @@ public final class Lane {
       return;
     }
     sealScheduled = true;
-    site.loop()
-        .schedule(cadence.waitNanos(lastSealNanos, !flights.isEmpty(), typicalNanos), this::seal);
+    long waitNanos = cadence.waitNanos(lastSealNanos, !flights.isEmpty(), typicalNanos);
+    sealAtNanos = site.loop().nanos() + waitNanos;
+    site.loop().schedule(waitNanos, this::seal);
+  }
+
+  private boolean sealDue() {
+    return sealScheduled && cadence.isThisBeat(sealAtNanos);
   }
 
   private boolean idle() {
@@ -131,6 +137,7 @@ public final class Lane {
   }
 
   private void seal() {
+    reads.sealing(gate, flights.isEmpty());
     for (int i = 0; i < touched.size(); i++) {
       touched.get(i).finishBatch();
     }
@@ -252,6 +259,7 @@ public final class Lane {
         shard.run(() -> shard.confirmed(sequence, flight.sealedNanos));
       }
     }
+    reads.confirmed(flight.gate);
     flight.gate.open();
   }
 

@@ -13,6 +13,13 @@ final class OutputGate {
     outputs.add(output);
   }
 
+  /** Takes on another gate's outputs, after its own. */
+  OutputGate followedBy(OutputGate later) {
+    shards.addAll(later.shards);
+    outputs.addAll(later.outputs);
+    return this;
+  }
+
   int size() {
     return outputs.size();
   }

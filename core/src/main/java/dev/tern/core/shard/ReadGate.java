@@ -1,6 +1,7 @@
 package dev.tern.core.shard;
 
 import dev.tern.api.spi.Output;
+import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import java.util.ArrayList;
@@ -14,12 +15,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One check is in flight at a time. If it fails, or finds any epoch stale, its answers move to
  * the gate of the open commit, which retries, and ends epochs in the order of their commits.
+ *
+ * <p>A commit checks its epochs too. So answers that are due on the same beat as a commit ride on
+ * it, and save the messages of a check. If it is not confirmed by the next beat, they get a check
+ * of their own after all, so that a slow disk costs them no more than that beat.
  */
 final class ReadGate {
+  /** Answers that wait for the commit which has the given gate. */
+  private record Riders(OutputGate commit, List<Shard> shards, OutputGate held) {}
+
   private final Site site;
   private final int group;
   private final Cadence cadence;
   private final BooleanSupplier laneIdle;
+  private final BooleanSupplier sealDue;
   private final Output packed = new Output();
   private final Output noWrites = new Output();
 
@@ -28,11 +37,14 @@ final class ReadGate {
 
   private OutputGate gate = new OutputGate();
   private @Nullable OutputGate inFlight;
+  private @Nullable Riders riders;
   private long sent;
   private long lastSentNanos;
-  private boolean scheduled;
+  private Loop.@Nullable Timer timer;
 
-  ReadGate(Site site, int group, Cadence cadence, BooleanSupplier laneIdle) {
+  ReadGate(
+      Site site, int group, Cadence cadence, BooleanSupplier laneIdle, BooleanSupplier sealDue) {
+    this.sealDue = sealDue;
     this.site = site;
     this.group = group;
     this.cadence = cadence;
@@ -50,11 +62,11 @@ final class ReadGate {
 
   /** Whether the check that {@link Shard#joinCheck} was told of is still to be answered. */
   boolean awaits(long check) {
-    return check >= (inFlight == null ? sent : sent - 1);
+    return check >= (inFlight == null && riders == null ? sent : sent - 1);
   }
 
   boolean idle() {
-    return inFlight == null && shards.isEmpty();
+    return inFlight == null && riders == null && shards.isEmpty();
   }
 
   /** For how long the check in flight has gone unanswered, or 0. */
@@ -62,14 +74,67 @@ final class ReadGate {
     return inFlight == null ? 0 : site.loop().nanos() - lastSentNanos;
   }
 
-  private void schedule() {
-    if (!scheduled && inFlight == null && !shards.isEmpty()) {
-      scheduled = true;
-      site.loop().schedule(cadence.waitNanos(lastSentNanos, false, 0), this::send);
+  /**
+   * Call this just before a commit is sealed, while shards may still join it.
+   *
+   * @param prompt whether all earlier commits are confirmed
+   */
+  void sealing(OutputGate commit, boolean prompt) {
+    if (!due()) {
+      return;
+    }
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    if (!prompt || riders != null) {
+      send();
+      return;
+    }
+    shards.forEach(Shard::touch);
+    riders = new Riders(commit, shards, gate);
+    startNext();
+    schedule();
+  }
+
+  /** Call this once a commit is confirmed, and the shards that it found stale are closed. */
+  void confirmed(OutputGate commit) {
+    if (riders instanceof Riders arrived && arrived.commit() == commit) {
+      riders = null;
+      arrived.held().open();
     }
   }
 
+  private boolean due() {
+    return inFlight == null && (riders != null || !shards.isEmpty());
+  }
+
+  private void schedule() {
+    if (timer == null && due()) {
+      timer = site.loop().schedule(cadence.waitNanos(lastSentNanos, false, 0), this::beat);
+    }
+  }
+
+  private void beat() {
+    timer = null;
+    if (due() && !sealDue.getAsBoolean()) {
+      send();
+    }
+  }
+
+  private void startNext() {
+    shards = new ArrayList<>();
+    gate = new OutputGate();
+    sent++;
+    lastSentNanos = site.loop().nanos();
+  }
+
   private void send() {
+    if (riders instanceof Riders overdue) {
+      riders = null;
+      overdue.shards().stream().filter(shard -> shard.joinCheck(sent)).forEach(shards::add);
+      gate = overdue.held().followedBy(gate);
+    }
     packed.truncate(0);
     for (Shard shard : shards) {
       if (!shard.closed()) {
@@ -78,12 +143,8 @@ final class ReadGate {
     }
     int checked = shards.size();
     OutputGate held = gate;
-    shards = new ArrayList<>();
-    gate = new OutputGate();
     inFlight = held;
-    sent++;
-    lastSentNanos = site.loop().nanos();
-    scheduled = false;
+    startNext();
     site.stats().add(Stats.Event.READ_CHECK);
     site.store()
         .check(group, new Commit(packed.toBytes()), result -> answered(held, checked, result));

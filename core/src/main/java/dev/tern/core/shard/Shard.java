@@ -397,7 +397,8 @@ public final class Shard {
     onLost.accept(this);
   }
 
-  private void touch() {
+  /** Has the open commit check this epoch, even if it writes nothing here. */
+  void touch() {
     if (!touched) {
       touched = true;
       lane.touch(this);

@@ -3,6 +3,7 @@ package dev.tern.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Limits;
 import dev.tern.core.host.HostSettings;
@@ -25,7 +26,9 @@ final class ReadGateTest {
 
   private final List<Consumer<Result<int[]>>> withheldChecks = new ArrayList<>();
   private boolean withholding;
+  private boolean allCommitsStale;
   private int commits;
+  private int checks;
   private int nextEntry = 10;
   private final Scenario scenario = new Scenario(new Observed());
 
@@ -118,6 +121,44 @@ final class ReadGateTest {
     assertThat(commitsUnderLoad(30)).isBetween(29, 32);
   }
 
+  @Test
+  void queriesRideOnTheCommitsOfTheirBeat() {
+    queriesUnderLoad(10);
+    checks = 0;
+    List<Answer> answers = queriesUnderLoad(20);
+
+    assertThat(answers).hasSizeGreaterThan(180).allMatch(Answer.Confirmed.class::isInstance);
+    assertThat(checks).isZero();
+  }
+
+  @Test
+  void aQueryWhoseCommitIsOverdueGetsACheckOfItsOwn() {
+    queriesUnderLoad(10);
+    scenario.west.store().slowDown(10 * BEAT_MS);
+
+    assertThat(queriesUnderLoad(4)).hasSizeGreaterThan(25);
+  }
+
+  @Test
+  void aQueryThatRidesOnAStaleCommitIsNotAnswered() {
+    queriesUnderLoad(10);
+    allCommitsStale = true;
+    withholding = true;
+
+    assertThat(queriesUnderLoad(2)).noneMatch(Answer.Confirmed.class::isInstance);
+  }
+
+  /** Queries one actor beside updates of others, and returns the answers that came meanwhile. */
+  private List<Answer> queriesUnderLoad(int beats) {
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 10 * beats; i++) {
+      scenario.inWest.caller().call(Requests.append("k" + i % 40, nextEntry++, 0), _ -> {});
+      scenario.inWest.caller().call(Requests.look("a"), answers::add);
+      scenario.world.runForMs(BEAT_MS / 10);
+    }
+    return answers;
+  }
+
   private int commitsUnderLoad(int beats) {
     commits = 0;
     for (int i = 0; i < 10 * beats; i++) {
@@ -151,6 +192,16 @@ final class ReadGateTest {
     scenario.world.runForMs(BEAT_MS * 3 / 2);
   }
 
+  private static Result<int[]> allStale(Commit commit) {
+    IntStream.Builder shards = IntStream.builder();
+    for (Input in = new Input(commit.bytes()); in.remaining() > 0; in.readSlice()) {
+      shards.add(in.readVarInt());
+      in.readVarLong();
+      in.readVarLong();
+    }
+    return new Result.Ok<>(shards.build().toArray());
+  }
+
   private final class Observed implements Wiring {
     @Override
     public HostSettings settings(HostSettings defaults) {
@@ -163,11 +214,12 @@ final class ReadGateTest {
         @Override
         public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
           commits++;
-          super.commit(group, commit, done);
+          super.commit(group, commit, allCommitsStale ? _ -> done.accept(allStale(commit)) : done);
         }
 
         @Override
         public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
+          checks++;
           if (withholding) {
             withheldChecks.add(result -> loop.execute(() -> done.accept(result)));
           } else {
