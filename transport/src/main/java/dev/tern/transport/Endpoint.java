@@ -167,8 +167,16 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
+    return schedule(delayNanos, delayNanos < TimerSlack.LOOSE_FROM_NANOS, task);
+  }
+
+  Timer schedule(long delayNanos, boolean exact, Runnable task) {
+    Runnable guarded = () -> runGuarded(task);
     try {
-      Future<?> timer = loop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+      Future<?> timer =
+          exact
+              ? loop.scheduleExactly(guarded, delayNanos)
+              : loop.schedule(guarded, delayNanos, TimeUnit.NANOSECONDS);
       return () -> timer.cancel(false);
     } catch (RejectedExecutionException e) {
       return () -> {};

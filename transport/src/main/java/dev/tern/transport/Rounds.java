@@ -1,6 +1,5 @@
 package dev.tern.transport;
 
-import dev.tern.core.port.Loop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.slf4j.Logger;
@@ -13,13 +12,13 @@ import org.slf4j.LoggerFactory;
 final class Rounds {
   private static final Logger LOG = LoggerFactory.getLogger(Rounds.class);
 
-  private final Loop loop;
+  private final Endpoint loop;
   private final long gapNanos;
   private final Queue<PackingPeer> waiting = new ArrayDeque<>();
   private long nextNanos = System.nanoTime();
   private boolean resting;
 
-  Rounds(Loop loop, long gapNanos) {
+  Rounds(Endpoint loop, long gapNanos) {
     this.loop = loop;
     this.gapNanos = gapNanos;
   }
@@ -36,7 +35,8 @@ final class Rounds {
       long nowNanos = loop.nanos();
       if (nowNanos - nextNanos < 0) {
         resting = true;
-        loop.schedule(nextNanos - nowNanos, () -> resting = false);
+        loop.schedule(
+            nextNanos - nowNanos, gapNanos < TimerSlack.LOOSE_FROM_NANOS, () -> resting = false);
         return;
       }
       nextNanos = nowNanos + gapNanos;

@@ -15,9 +15,11 @@ final class TurnLoop extends SingleThreadIoEventLoop {
   private static final long TASK_SLICE_MS = 2;
 
   private static final long STOP_WITHIN_MS = 5000;
+  private static final long NO_TIMER = -1;
 
   final TurnPace pace = new TurnPace(System.nanoTime());
 
+  private final TimerSlack slack = new TimerSlack();
   private final Runnable turnEnded;
 
   TurnLoop(String name, IoHandlerFactory ioHandlers, Runnable turnEnded) {
@@ -59,6 +61,30 @@ final class TurnLoop extends SingleThreadIoEventLoop {
       runAllTasks(owedNanos);
     }
     return handled;
+  }
+
+  /** As {@link #schedule}, which may oversleep by {@link TimerSlack#SLACK_NANOS}, but does not. */
+  Future<?> scheduleExactly(Runnable task, long delayNanos) {
+    long dueNanos = ticker().nanoTime() + delayNanos;
+    Future<?> timer = schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    if (inEventLoop()) {
+      slack.keepExact(dueNanos, timer);
+    } else {
+      execute(() -> slack.keepExact(dueNanos, timer));
+    }
+    return timer;
+  }
+
+  @Override
+  protected long deadlineNanos() {
+    long dueNanos = super.deadlineNanos();
+    return dueNanos == NO_TIMER ? NO_TIMER : dueNanos + slack.afterNanos(dueNanos);
+  }
+
+  @Override
+  protected long delayNanos(long nowNanos) {
+    long delayNanos = super.delayNanos(nowNanos);
+    return delayNanos == 0 ? 0 : delayNanos + slack.afterNanos(super.deadlineNanos());
   }
 
   @Override
