@@ -58,6 +58,16 @@ public final class Activations<A extends Activation> {
     activate(type, actor).resumeLater();
   }
 
+  /** Reads what finding the actor will read first. The result means nothing. */
+  public int prefetch(ActorId actor) {
+    return resting.prefetch(actor) + shard.number() + (active.containsKey(actor) ? 1 : 0);
+  }
+
+  /** The item on the shelf that has the actor's hash, if any has. */
+  public int likelyItem(ActorId actor) {
+    return resting.likelyItem(actor);
+  }
+
   /** Whether the actor can be served without reading the store. */
   public boolean inMemory(ActorId actor) {
     return active.containsKey(actor) || resting.contains(actor);

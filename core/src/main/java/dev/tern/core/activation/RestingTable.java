@@ -41,6 +41,18 @@ final class RestingTable {
     return item(find(actor)) != Shelf.NONE;
   }
 
+  int prefetch(ActorId actor) {
+    return item(start(actor.hashCode()));
+  }
+
+  int likelyItem(ActorId actor) {
+    int slot = start(actor.hashCode());
+    while (item(slot) != Shelf.NONE && table[slot * STRIDE + HASH] != actor.hashCode()) {
+      slot = (slot + 1) & mask;
+    }
+    return item(slot);
+  }
+
   @Nullable Image get(ActorId actor, long nowS) {
     int slot = find(actor);
     if (item(slot) == Shelf.NONE) {

@@ -123,8 +123,13 @@ final class Prefix {
   }
 
   private List<Step> stepsOf(Push push) {
-    return push.steps().stream()
-        .dropWhile(step -> step.baseVersion() != version && step.baseVersion() != Step.NO_BASE)
-        .toList();
+    List<Step> steps = push.steps();
+    for (int first = 0; first < steps.size(); first++) {
+      long base = steps.get(first).baseVersion();
+      if (base == version || base == Step.NO_BASE) {
+        return steps.subList(first, steps.size());
+      }
+    }
+    return List.of();
   }
 }

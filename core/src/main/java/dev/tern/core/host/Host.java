@@ -107,7 +107,9 @@ public final class Host implements Tenant {
     Budget unanswered = new Budget(LEAST_WORKING_BYTES);
     Budget watched = new Budget(Math.max(memory / 16, LEAST_WORKING_BYTES));
     door = new Door(site, catalog, slots, caller, meters, slumber, unanswered, watched);
-    network.listen(Protocol.CALL, (from, message) -> door.receive(from, CallMessage.read(message)));
+    CallPrefetch calls = new CallPrefetch(loop, slots, site.resting(), door::receive);
+    network.listen(
+        Protocol.CALL, (from, message) -> calls.receive(from, CallMessage.read(message)));
     network.listen(Protocol.SHARD, (from, message) -> door.receive(from, Envelope.read(message)));
     Desk desk =
         new Desk(

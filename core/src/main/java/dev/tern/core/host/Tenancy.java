@@ -83,6 +83,14 @@ final class Tenancy {
     return shard;
   }
 
+  /** Where most calls of the actor will look for it. */
+  Activations<?> calledIn(ActorId actor) {
+    return catalog.type(actor.type()) instanceof ActorType<?> it
+            && it.instances() == Instances.MULTI
+        ? copies
+        : ownership.homes();
+  }
+
   void call(Attempt attempt) {
     CallMessage.Call call = attempt.call();
     ActorType<?> type = attempt.method().type();

@@ -446,8 +446,8 @@ public final class Sequencer {
    * A search that fails takes milliseconds a megabyte, and under the same load would fail again.
    */
   private byte @Nullable [] changeTo(byte[] state) {
-    long orderedBytes = unsaved.stream().mapToLong(each -> each.batch.bytes().length).sum();
-    if (searchesToSkip > 0 && orderedBytes >= COSTLY_SEARCH_BYTES) {
+    if (searchesToSkip > 0
+        && unsaved.stream().mapToLong(it -> it.batch.bytes().length).sum() >= COSTLY_SEARCH_BYTES) {
       searchesToSkip--;
       return null;
     }

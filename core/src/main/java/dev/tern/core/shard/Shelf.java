@@ -34,6 +34,8 @@ public final class Shelf {
   private static final int LEAST_STEP_BITS = 4;
   private static final int SIZES_A_DOUBLING_BITS = 4;
   private static final int PAGE_BYTES = 32 << 10;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int PREFETCHED_LINES = 6;
 
   /** What the tables that find an item spend on it, at their usual fullness. */
   private static final int INDEX_BYTES = 32;
@@ -87,6 +89,26 @@ public final class Shelf {
     int cell = cellOf(item);
     return new Input(
         rack.page(cell), rack.offset(cell) + NUMBER_BYTES, rack.cellBytes - NUMBER_BYTES);
+  }
+
+  /** Brings the start of some items into the processor's cache. The result means nothing. */
+  public int prefetch(int[] items, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += cellOf(items[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      if (items[i] != NONE) {
+        Rack rack = rackOf(items[i]);
+        byte[] page = rack.page(cellOf(items[i]));
+        int first = rack.offset(cellOf(items[i]));
+        int last = first + rack.cellBytes - 1;
+        for (int line = 0; line < PREFETCHED_LINES; line++) {
+          sum += page[Math.min(first + line * CACHE_LINE_BYTES, last)];
+        }
+      }
+    }
+    return sum;
   }
 
   public void remove(int item) {

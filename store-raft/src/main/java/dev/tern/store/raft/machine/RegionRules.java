@@ -59,6 +59,7 @@ public record RegionRules(int group, int groups) implements Rules {
 
   private static byte[] commit(Input commit, long leastEpoch, Tables tables, Tables.Writer writer) {
     Application application = new Application(leastEpoch, tables, writer);
+    writer.prefetch(commit);
     Commit.accept(commit, application);
     return writeStale(application.stale, new Output(16).writeBoolean(application.tooEarly));
   }

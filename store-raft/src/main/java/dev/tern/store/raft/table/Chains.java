@@ -125,6 +125,11 @@ final class Chains {
     return true;
   }
 
+  /** Brings a block into the processor's cache. The result means nothing. */
+  int prefetch(int block) {
+    return next(block) + slab(block).get(JAVA_BYTE, offset(block) + BLOCK_BYTES - 1);
+  }
+
   long bytes() {
     return (long) firstUnused * BLOCK_BYTES;
   }

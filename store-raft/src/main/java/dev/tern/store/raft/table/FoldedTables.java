@@ -1,5 +1,6 @@
 package dev.tern.store.raft.table;
 
+import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
 import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store.Entry;
@@ -51,6 +52,8 @@ public final class FoldedTables implements Tables {
   private final Census.Demand demand = new Census.Demand();
   private final Slabs slabs = new Slabs();
   private final Overlay empty = new Overlay(slabs);
+
+  private final OverlayPrefetch prefetch = new OverlayPrefetch(empty);
 
   /** Held for an entry, so that overlays are frozen between entries. */
   private final Lock writing = new ReentrantLock();
@@ -335,6 +338,7 @@ public final class FoldedTables implements Tables {
     long written = 0;
     for (int part = 0; part < Database.PARTS; part++) {
       for (int shard = part; shard < Progress.SHARDS; shard += Database.PARTS) {
+        prefetch.touched = frozen.prefetch(shard);
         for (byte[] key : frozen.keys(shard, LOWEST_KEY, null)) {
           if (++written % KEYS_A_STEP == 0) {
             trickle.reach((double) written / keys);
@@ -378,6 +382,11 @@ public final class FoldedTables implements Tables {
 
     OverlayWriter(Overlay overlay) {
       this.overlay = overlay;
+    }
+
+    @Override
+    public void prefetch(Input commit) {
+      prefetch.prefetch(overlay, commit);
     }
 
     @Override

@@ -87,6 +87,39 @@ final class Overlay {
     table[slot + SIZE] = kept + added;
   }
 
+  /** Reads the slots and chains that keys with these hashes have. The result means nothing. */
+  int prefetch(int[] shards, int[] hashes, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int[] table = tables[shards[i]];
+      sum += table[home(table, hashes[i]) + KEY_PREFIX] + table[home(table, hashes[i]) + HASH];
+    }
+    for (int i = 0; i < count; i++) {
+      int[] table = tables[shards[i]];
+      int slot = home(table, hashes[i]);
+      while (table[slot + HASH] != VACANT && table[slot + HASH] != hashes[i]) {
+        slot = after(table, slot);
+      }
+      sum += prefetch(table, slot);
+    }
+    return sum;
+  }
+
+  /** The same, for all the keys of a shard. */
+  int prefetch(int shard) {
+    int sum = 0;
+    for (int slot = 0; slot < tables[shard].length; slot += STRIDE) {
+      sum += prefetch(tables[shard], slot);
+    }
+    return sum;
+  }
+
+  private int prefetch(int[] table, int slot) {
+    return table[slot + HASH] == VACANT
+        ? 0
+        : chains.prefetch(table[slot + HEAD]) + chains.prefetch(table[slot + LAST]);
+  }
+
   /** Drops a key's change, as if it had never been written. */
   void forget(int shard, byte[] key) {
     int[] table = tables[shard];
@@ -207,7 +240,7 @@ final class Overlay {
     return prefix ^ Integer.MIN_VALUE;
   }
 
-  private int hash(byte[] bytes, int at, int length) {
+  int hash(byte[] bytes, int at, int length) {
     long hash = seed + length;
     int i = 0;
     for (; i + Long.BYTES <= length; i += Long.BYTES) {
