@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the answers of a lane that show only what is already durable. Each leaves once a fence
- * check that began after it was held has found its epoch current. No such check waits for a sync.
+ * check that began after it was held has found its epoch current.
  *
  * <p>One check is in flight at a time. If it fails, or finds any epoch stale, its answers move to
  * the gate of the open commit, which retries, and ends epochs in the order of their commits.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.host.HostSettings;
 import dev.tern.core.port.Loop;
@@ -25,6 +26,7 @@ final class ReadGateTest {
   private static final long BEAT_MS = 100;
 
   private final List<Consumer<Result<int[]>>> withheldChecks = new ArrayList<>();
+  private final List<Integer> staleShards = new ArrayList<>();
   private boolean withholding;
   private boolean allCommitsStale;
   private int commits;
@@ -146,6 +148,8 @@ final class ReadGateTest {
     withholding = true;
 
     assertThat(queriesUnderLoad(2)).noneMatch(Answer.Confirmed.class::isInstance);
+    assertThat(staleShards)
+        .contains(ActorId.of(Requests.look("a").method().type().id(), "a").shard());
   }
 
   /** Queries one actor beside updates of others, and returns the answers that came meanwhile. */
@@ -192,14 +196,13 @@ final class ReadGateTest {
     scenario.world.runForMs(BEAT_MS * 3 / 2);
   }
 
-  private static Result<int[]> allStale(Commit commit) {
-    IntStream.Builder shards = IntStream.builder();
+  private Result<int[]> allStale(Commit commit) {
     for (Input in = new Input(commit.bytes()); in.remaining() > 0; in.readSlice()) {
-      shards.add(in.readVarInt());
+      staleShards.add(in.readVarInt());
       in.readVarLong();
       in.readVarLong();
     }
-    return new Result.Ok<>(shards.build().toArray());
+    return new Result.Ok<>(staleShards.stream().mapToInt(it -> it).toArray());
   }
 
   private final class Observed implements Wiring {
