@@ -95,7 +95,7 @@ public final class TernNode implements AutoCloseable {
       operations = new NodeOperations(config, parts, catalog, reporter, transport);
       HttpServer http = new HttpServer(config, transport, parts.gateways(), access, operations);
       stops.push(() -> await("finish the HTTP requests", http.finish(), 3));
-      stops.push(() -> await("hand over the shards", operations.drainHosts(), 10));
+      stops.push(() -> await("hand over the shards", operations.drainHosts(), 12));
       refusal =
           identity
               .mismatch()

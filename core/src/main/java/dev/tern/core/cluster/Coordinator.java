@@ -349,7 +349,7 @@ final class Coordinator {
       for (Roll.Entry entry : roll.entries()) {
         if (entry.draining && !entry.stalled && !roll.benched(entry)) {
           drainPacer.holdBack(
-              layout, entry.member, clock.since(entry.drainingSinceMs), balancer::workPerS);
+              layout, entry.member, clock.since(entry.drainingSinceMs), takers, balancer::workPerS);
         }
       }
     }

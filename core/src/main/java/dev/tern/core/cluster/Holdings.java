@@ -90,6 +90,10 @@ final class Holdings {
     return Arrays.stream(states).allMatch(State.NONE::equals);
   }
 
+  long held() {
+    return Arrays.stream(states).filter(State.HELD::equals).count();
+  }
+
   boolean servesAll() {
     return IntStream.range(0, Limits.SHARDS)
         .allMatch(shard -> !wanted(shard) || tenant.serves(shard));

@@ -192,8 +192,28 @@ final class BalanceTest {
     }
   }
 
-  private Node restartOneOfThree(Headroom headroom) {
+  @Test
+  void besideANodeThatHasJustReturnedItTakesLonger() {
     List<Node> nodes = world.serving("a", 3, 1);
+    restartSecond(nodes, Headroom.NONE);
+    world.run(5000);
+    Node node = nodes.getLast();
+    int had = node.shards().size();
+    long fences = store.fences();
+
+    node.terminate();
+    world.throughout(2000, () -> node.shards().size() > had / 2);
+    world.within(7000, node::dead);
+
+    assertThat(store.fences() - fences).isEqualTo(had);
+    assertThat(node.hosts).allMatch(host -> host.cutShort == 0);
+  }
+
+  private Node restartOneOfThree(Headroom headroom) {
+    return restartSecond(world.serving("a", 3, 1), headroom);
+  }
+
+  private Node restartSecond(List<Node> nodes, Headroom headroom) {
     hosts(nodes).forEach(host -> host.workPerS = _ -> 30);
     world.run(5000);
     Node node = nodes.get(1);
