@@ -11,6 +11,7 @@ import dev.tern.server.guard.OutOfMemoryExit;
 import dev.tern.server.guard.Watchdog;
 import dev.tern.server.security.Access;
 import dev.tern.server.sight.JsonLogs;
+import dev.tern.store.raft.group.ElectionRehearsal;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,6 +72,9 @@ public final class NodeMain {
       Runtime.getRuntime().addShutdownHook(hook);
       OptimizingCompiler.yieldToCalls();
       Thread.ofPlatform().name("tern-seeds").daemon().start(() -> followSeeds(configFile, node));
+      if (config.is(NodeConfig.Role.STORE)) {
+        Thread.ofPlatform().daemon().start(ElectionRehearsal::run);
+      }
       String reason = awaitRefusal(node, init);
       Runtime.getRuntime().removeShutdownHook(hook);
       node.close();
