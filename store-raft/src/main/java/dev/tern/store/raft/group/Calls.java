@@ -255,6 +255,11 @@ final class Calls implements Courier {
     return laggards.recovering(announcedCommit).stream().filter(this::answers).toList();
   }
 
+  /** The followers that still answer. */
+  List<Address> following() {
+    return heardMs.keySet().stream().filter(this::answers).toList();
+  }
+
   /** Notes a sign of life that is no answer to JRaft, whose heartbeats may have stopped. */
   void heardFrom(Address member) {
     heardMs.put(member, wire.nowMs());

@@ -9,10 +9,10 @@ import java.util.List;
  * The state that a group replicates. It need not fsync as it applies: after a crash, the log is
  * replayed from whatever {@link #appliedIndex} survived.
  *
- * <p>All methods but {@link #save}, {@link #files}, {@link #verify} and {@link #hurry} are called
- * one at a time, off the loop. A method that throws {@link Corrupt} has the machine rebuilt from a
- * sound copy. After any other exception, such as a full disk, the machine is closed and opened
- * again.
+ * <p>All methods but {@link #save}, {@link #files}, {@link #sizeBytes}, {@link #verify} and {@link
+ * #hurry} are called one at a time, off the loop. A method that throws {@link Corrupt} has the
+ * machine rebuilt from a sound copy. After any other exception, such as a full disk, the machine is
+ * closed and opened again.
  */
 public interface Machine extends AutoCloseable {
   /** Opens the machine kept in a folder, or an empty one if the folder is empty. */
@@ -62,6 +62,11 @@ public interface Machine extends AutoCloseable {
    * machine's own checksums.
    */
   default void verify(Path file) throws IOException {}
+
+  /** About the size of a snapshot taken now, or 0 if that is not known. It is asked on the loop. */
+  default long sizeBytes() {
+    return 0;
+  }
 
   /** Says that it is about to be closed, so that a {@link #save} should not take its time. */
   default void hurry() {}

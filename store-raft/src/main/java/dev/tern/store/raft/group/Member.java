@@ -237,7 +237,8 @@ final class Member {
   /**
    * The next snapshot drops the log up to this one. It waits for a member that is behind that, for
    * as long as the log is the shorter way to catch up, and for one that has just had to fetch a
-   * snapshot.
+   * snapshot. One that answers, and is only slow, is waited for longer: while data is being loaded,
+   * the log is as large as the data, and a snapshot would have the member start again from nothing.
    */
   private boolean logStillNeeded() {
     Snapshot last = disk.snapshot();
@@ -248,6 +249,8 @@ final class Member {
     boolean wanted =
         calls.isSendingSnapshot()
             || calls.laggards.need(last.position().index(), calls.recovering())
+            || (logBytes < 2 * Math.max(last.bytes(), disk.machine.sizeBytes())
+                && calls.laggards.need(last.position().index(), calls.following()))
             || (logBytes < last.bytes() / 2
                 && calls.laggards.need(last.position().index(), leadership.roster().everyone()));
     return wanted && logBytes < Folders.usableBytes(disk.snapshots) / FREE_DISK_PARTS;

@@ -124,6 +124,11 @@ public final class TableMachine implements Machine {
   }
 
   @Override
+  public long sizeBytes() {
+    return tables instanceof Tables open ? open.sizeBytes() : 0;
+  }
+
+  @Override
   public void hurry() {
     if (tables instanceof Tables open) {
       open.hurry();

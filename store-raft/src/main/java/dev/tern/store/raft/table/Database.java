@@ -88,6 +88,7 @@ final class Database implements AutoCloseable {
   private final boolean byParts;
   private final Options options;
   private final RocksDB rocks;
+  private volatile long dataBytes;
   private int unmergedFiles;
   private long lastFoldNanos = System.nanoTime();
 
@@ -242,8 +243,8 @@ final class Database implements AutoCloseable {
 
   /** Sets when to merge and how fast, from the fold that has just been added. */
   private void steerMerging(long foldedBytes, int foldedFiles) throws RocksDBException {
+    dataBytes = rocks.getLongProperty("rocksdb.live-sst-files-size");
     if (byParts) {
-      long dataBytes = rocks.getLongProperty("rocksdb.live-sst-files-size");
       int runs = Math.clamp(dataBytes / UNMERGED_PARTS / foldedBytes, FEWEST_RUNS, MOST_RUNS);
       if (runs * foldedFiles != unmergedFiles) {
         unmergedFiles = runs * foldedFiles;
@@ -263,6 +264,11 @@ final class Database implements AutoCloseable {
     long usual =
         Math.max(MERGE_BYTES_A_SECOND, MERGED_A_FOLDED_BYTE * foldedBytes * 1000 / sinceMs);
     merging.setBytesPerSecond(usual << Math.clamp(stepsBehind, 0, 6));
+  }
+
+  /** As of the last run that was added since it opened, or 0. */
+  long dataBytes() {
+    return dataBytes;
   }
 
   List<Path> files() {

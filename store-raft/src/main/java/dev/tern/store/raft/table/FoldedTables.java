@@ -249,6 +249,11 @@ public final class FoldedTables implements Tables {
   }
 
   @Override
+  public long sizeBytes() {
+    return database.dataBytes();
+  }
+
+  @Override
   public void hurry() {
     closing = true;
   }

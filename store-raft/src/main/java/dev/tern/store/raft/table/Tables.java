@@ -58,6 +58,11 @@ public interface Tables extends AutoCloseable {
   /** Checks one of {@link #files}, or a file of a checkpoint, against its own checksums. */
   void verify(Path file) throws IOException;
 
+  /** About how much it holds, or 0 if that is not known. It does not block. */
+  default long sizeBytes() {
+    return 0;
+  }
+
   /** Stops pacing what it writes in the background, for good. Any thread may call it. */
   default void hurry() {}
 
