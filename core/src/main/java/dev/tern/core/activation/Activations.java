@@ -24,7 +24,7 @@ public final class Activations<A extends Activation> {
   }
 
   /** For this long after a shard opens, or evicts for want of room, it may lack actors in use. */
-  private static final long WARMS_IN_MS = 60_000;
+  private static final long WARMS_IN_MS = 180_000;
 
   private final Shard shard;
   private final Keys.Role role;

@@ -37,6 +37,11 @@ final class Cadence {
     return site.loop().nanos() - 2 * intervalNanos;
   }
 
+  /** Whether a commit is likely to be confirmed before the next beat. */
+  boolean confirmsInTime() {
+    return meanCommitNanos < intervalNanos * 5 / 6;
+  }
+
   /** Whether a time is past, or so near that only the jitter of timers sets it apart from now. */
   boolean isThisBeat(long atNanos) {
     return atNanos - site.loop().nanos() <= intervalNanos / 8;

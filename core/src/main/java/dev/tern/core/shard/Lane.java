@@ -137,7 +137,7 @@ public final class Lane {
   }
 
   private void seal() {
-    reads.sealing(gate, flights.isEmpty());
+    reads.sealing(gate, flights.isEmpty() && cadence.confirmsInTime());
     for (int i = 0; i < touched.size(); i++) {
       touched.get(i).finishBatch();
     }

@@ -77,7 +77,7 @@ final class ReadGate {
   /**
    * Call this just before a commit is sealed, while shards may still join it.
    *
-   * @param prompt whether all earlier commits are confirmed
+   * @param prompt whether it is likely to be confirmed before the next beat
    */
   void sealing(OutputGate commit, boolean prompt) {
     if (!due()) {
