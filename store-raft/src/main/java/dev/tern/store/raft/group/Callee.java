@@ -30,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class Callee {
   static final int SNAPSHOT_CHUNK_BYTES = 4 << 20;
 
+  /**
+   * One chunk is fetched in each round trip, so only distant members gain by large ones. Those are
+   * too large for the young generation and for the pools of buffers.
+   */
+  private static final int NEAR_CHUNK_BYTES = 768 << 10;
+
   /** Holds an install to 500 MB a second, which leaves a disk room for its logs. */
   private static final int SNAPSHOT_NANOS_A_BYTE = 2;
 
@@ -261,8 +267,9 @@ final class Callee {
 
   void getFile(Envelope envelope) {
     GetFileRequest asked = Protobufs.parse(GetFileRequest.parser(), envelope.body());
+    int mostBytes = wire.settings().isWideArea() ? SNAPSHOT_CHUNK_BYTES : NEAR_CHUNK_BYTES;
     GetFileRequest request =
-        asked.toBuilder().setCount(Math.min(asked.getCount(), SNAPSHOT_CHUNK_BYTES)).build();
+        asked.toBuilder().setCount(Math.min(asked.getCount(), mostBytes)).build();
     Runnable read = job(new Reply(wire, envelope), done -> readChunk(request, done));
     long waitNanos = Math.max(0, nextChunkNanos - wire.loop().nanos());
     wire.loop().schedule(waitNanos, () -> wire.background().execute(read));

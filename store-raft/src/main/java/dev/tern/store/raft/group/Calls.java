@@ -48,6 +48,11 @@ final class Calls implements Courier {
   private static final int INSTALL_TIMEOUT_MS = 3_600_000;
   private static final int VERIFY_GAP_MS = 10_000;
 
+  /**
+   * How many election timeouts the log is kept for a follower after its last need of a snapshot.
+   */
+  private static final int WANTED_TIMEOUTS = 4;
+
   /** Half of the entries that the log keeps in memory. */
   private static final int FAR_BEHIND_ENTRIES = 256;
 
@@ -76,6 +81,8 @@ final class Calls implements Courier {
   private long nextId;
   private long announcedCommit;
   private long verifiedUntilMs = Long.MIN_VALUE;
+  private long wantedUntilMs = Long.MIN_VALUE;
+  private boolean snapshotting;
   private boolean closed;
 
   Calls(
@@ -181,6 +188,12 @@ final class Calls implements Courier {
       failAll(it -> it.id() == call.id(), "does not answer heartbeats");
       return;
     }
+    noteWanted();
+    if (snapshotting) {
+      // When that one is done, the log no longer joins on to this one. JRaft soon offers again.
+      failAll(it -> it.id() == call.id(), "must wait for the snapshot that is being taken");
+      return;
+    }
     if (wire.nowMs() < verifiedUntilMs) {
       repeat(call, install);
       return;
@@ -216,8 +229,20 @@ final class Calls implements Courier {
           wire.loop().scheduleMs(wire.timeoutMs(), () -> repeat(call, install));
           long snapshotIndex = install.getMeta().getLastIncludedIndex();
           laggards.fetching(call.to(), snapshotIndex, announcedCommit);
+          if (answers(call.to())) {
+            noteWanted();
+          }
           send(call, install);
         });
+  }
+
+  private void noteWanted() {
+    wantedUntilMs = wire.nowMs() + (long) WANTED_TIMEOUTS * wire.timeoutMs();
+  }
+
+  /** Says whether this replica is taking a snapshot. */
+  void snapshotting(boolean underWay) {
+    snapshotting = underWay;
   }
 
   private void ifPending(Call call, Runnable action) {
@@ -240,9 +265,10 @@ final class Calls implements Courier {
         .toList();
   }
 
-  /** Whether a follower that still answers is fetching the snapshot. */
+  /** Whether a follower that still answers is fetching the snapshot, or is about to. */
   boolean isSendingSnapshot() {
-    return heardMs.keySet().stream().anyMatch(it -> isInstalling(it) && answers(it));
+    return wire.nowMs() < wantedUntilMs
+        || heardMs.keySet().stream().anyMatch(it -> isInstalling(it) && answers(it));
   }
 
   private boolean isInstalling(Address member) {

@@ -75,6 +75,10 @@ public record GroupSettings(
     return withElectionTimeoutMs(WIDE_AREA_ELECTION_TIMEOUT_MS);
   }
 
+  boolean isWideArea() {
+    return electionTimeoutMs >= WIDE_AREA_ELECTION_TIMEOUT_MS;
+  }
+
   public GroupSettings withElectionTimeoutMs(int timeoutMs) {
     return new GroupSettings(
         name, folder, contacts, founding, timeoutMs, snapshotLogBytes, batchGapUs, scrub);

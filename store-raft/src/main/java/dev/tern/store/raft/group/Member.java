@@ -271,6 +271,7 @@ final class Member {
    */
   private void snapshot() {
     snapshotNotBeforeMs = Long.MAX_VALUE;
+    calls.snapshotting(true);
     long writtenBytes = disk.log.writtenBytes();
     wire.background()
         .execute(
@@ -288,6 +289,7 @@ final class Member {
   }
 
   private void endSnapshot(Status status, long writtenBytes) {
+    calls.snapshotting(false);
     boolean saved = status.isOk();
     if (saved) {
       schedule.taken(writtenBytes, wire.nowMs());

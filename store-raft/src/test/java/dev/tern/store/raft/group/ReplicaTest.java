@@ -179,6 +179,39 @@ class ReplicaTest {
   }
 
   @Test
+  void aFollowerIsNotSentASnapshotThatTheLeaderIsAboutToReplace() {
+    CompletableFuture<Boolean> saving = new CompletableFuture<>();
+    CompletableFuture<Boolean> maySave = new CompletableFuture<>();
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      group.tuning = settings -> settings.wideArea().withSnapshotLogBytes(64 << 10);
+      Node leader = group.start();
+      Node follower = group.others(leader).getFirst();
+      follower.vanish();
+      for (int round = 0; round < 5; round++) {
+        group.write(600);
+        Await.ms(300);
+      }
+      leader.ledger.beforeSave =
+          () -> {
+            saving.complete(true);
+            maySave.join();
+          };
+      try {
+        while (!saving.isDone()) {
+          group.write(200);
+        }
+        follower.start();
+        Await.ms(3000);
+        assertThat(follower.ledger.loads()).isZero();
+      } finally {
+        maySave.complete(true);
+      }
+      group.assertNothingLost(group.nodes);
+      assertThat(follower.ledger.loads()).isOne();
+    }
+  }
+
+  @Test
   void aFollowerSkipsASnapshotFromBeforeWhatItHasApplied() {
     try (LocalGroup group = new LocalGroup(root, 3)) {
       group.start();
