@@ -9,6 +9,9 @@ package dev.tern.core.shard;
 final class Cadence {
   private static final long LONGEST_BEAT_NANOS = 50_000_000;
 
+  /** Within one machine a fence check takes half of this, and between machines up to twice it. */
+  private static final long DISTANT_NANOS = 3_000_000;
+
   /** One update holds up to three outputs: its save, its key's record and its answer. */
   private static final int OUTPUTS_OF_ONE_CALL = 4;
 
@@ -25,7 +28,9 @@ final class Cadence {
   private final long intervalNanos;
   private int points = MOST_POINTS;
   private long meanCommitNanos;
+  private long meanCheckNanos;
   private boolean slow;
+  private boolean distant;
 
   Cadence(Site site, long intervalNanos) {
     this.site = site;
@@ -61,6 +66,30 @@ final class Cadence {
   void committed(long tookNanos) {
     meanCommitNanos += (Math.min(tookNanos, 4 * intervalNanos) - meanCommitNanos) / 64;
     slow = meanCommitNanos > (slow ? intervalNanos * 5 / 4 : intervalNanos * 3 / 2);
+    judgeDistance();
+  }
+
+  /**
+   * Notes how long a fence check took. It needs no sync, so if it takes milliseconds, the replicas
+   * are distant. A longer beat would then shorten no queue, and calls have less time to spare, so
+   * the beat is halved. Far longer checks mean overload, which that would make worse.
+   */
+  void checked(long tookNanos) {
+    meanCheckNanos += (Math.min(tookNanos, 6 * DISTANT_NANOS) - meanCheckNanos) / 64;
+    judgeDistance();
+  }
+
+  /** Commits count too, since checks may be rare, and made only when a commit was overdue. */
+  private void judgeDistance() {
+    distant =
+        Math.min(meanCheckNanos, meanCommitNanos * 2 / 3) > DISTANT_NANOS * (distant ? 5 : 6) / 6
+            && meanCheckNanos < DISTANT_NANOS * (distant ? 5 : 4);
+  }
+
+  /** How long the next fence check waits. One that has missed its beat behind the last does not. */
+  long checkWaitNanos(long lastNanos) {
+    boolean overdue = distant && site.loop().nanos() - lastNanos > beatNanos() * 9 / 8;
+    return overdue ? 0 : waitNanos(lastNanos, false, 0);
   }
 
   /**
@@ -77,7 +106,7 @@ final class Cadence {
     }
     long sinceNanos = site.loop().nanos() - lastNanos;
     long stretchedNanos = Math.min(typicalNanos / 4, LONGEST_BEAT_NANOS);
-    long beatNanos = slow ? intervalNanos * 3 / 2 : intervalNanos;
+    long beatNanos = beatNanos();
     if (stretchedNanos > beatNanos || sinceNanos >= 2 * beatNanos) {
       return Math.max(0, stretchedNanos - sinceNanos);
     }
@@ -85,5 +114,12 @@ final class Cadence {
     long phaseNanos = site.loop().wallMicros() * 1000 + site.cluster().region() * intervalNanos / 5;
     long untilNanos = beatNanos - Math.floorMod(phaseNanos, beatNanos);
     return sinceNanos + untilNanos < beatNanos / 4 ? untilNanos + beatNanos : untilNanos;
+  }
+
+  private long beatNanos() {
+    if (distant) {
+      return Math.max(intervalNanos / 2, Math.min(intervalNanos, DISTANT_NANOS));
+    }
+    return slow ? intervalNanos * 3 / 2 : intervalNanos;
   }
 }

@@ -111,7 +111,7 @@ final class ReadGate {
 
   private void schedule() {
     if (timer == null && due()) {
-      timer = site.loop().schedule(cadence.waitNanos(lastSentNanos, false, 0), this::beat);
+      timer = site.loop().schedule(cadence.checkWaitNanos(lastSentNanos), this::beat);
     }
   }
 
@@ -151,6 +151,7 @@ final class ReadGate {
   }
 
   private void answered(OutputGate held, int checked, Result<int[]> result) {
+    cadence.checked(unansweredNanos());
     inFlight = null;
     cadence.answered(checked, held.size(), laneIdle.getAsBoolean());
     if (result instanceof Result.Ok<int[]>(int[] stale) && stale.length == 0) {

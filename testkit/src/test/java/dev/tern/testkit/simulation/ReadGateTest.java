@@ -31,6 +31,7 @@ final class ReadGateTest {
   private boolean allCommitsStale;
   private int commits;
   private int checks;
+  private long checkDelayMs;
   private int nextEntry = 10;
   private final Scenario scenario = new Scenario(new Observed());
 
@@ -124,6 +125,20 @@ final class ReadGateTest {
   }
 
   @Test
+  void theBeatIsHalvedWhileEvenChecksTakeMilliseconds() {
+    scenario.west.store().slowDown(8);
+    commitsUnderLoad(200);
+    checksInTurn(0);
+    assertThat(commitsUnderLoad(30)).isBetween(29, 32);
+
+    checksInTurn(4);
+    assertThat(commitsUnderLoad(30)).isBetween(59, 66);
+
+    checksInTurn(50);
+    assertThat(commitsUnderLoad(30)).isBetween(29, 36);
+  }
+
+  @Test
   void queriesRideOnTheCommitsOfTheirBeat() {
     queriesUnderLoad(10);
     checks = 0;
@@ -170,6 +185,13 @@ final class ReadGateTest {
       scenario.world.runForMs(BEAT_MS / 10);
     }
     return commits;
+  }
+
+  private void checksInTurn(long delayMs) {
+    checkDelayMs = delayMs;
+    for (int i = 0; i < 200; i++) {
+      begin(Requests.look("a"));
+    }
   }
 
   private void callInTurn(int firstEntry) {
@@ -225,6 +247,8 @@ final class ReadGateTest {
           checks++;
           if (withholding) {
             withheldChecks.add(result -> loop.execute(() -> done.accept(result)));
+          } else if (checkDelayMs > 0) {
+            loop.scheduleMs(checkDelayMs, () -> super.check(group, commit, done));
           } else {
             super.check(group, commit, done);
           }
