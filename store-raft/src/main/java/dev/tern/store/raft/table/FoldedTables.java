@@ -64,6 +64,7 @@ public final class FoldedTables implements Tables {
   /** Shared by readers, and taken whole to let go of a frozen overlay and its base. */
   private final ReadWriteLock reading = new ReentrantReadWriteLock();
 
+  private final Standby standby;
   private volatile Layers layers;
   private long openedNanos = System.nanoTime();
   private List<Entry> frozenProgress = List.of();
@@ -87,12 +88,14 @@ public final class FoldedTables implements Tables {
     overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.4, 0.5));
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
     layers = new Layers(new Overlay(slabs), empty, database.pin(), Census.NONE);
+    standby = new Standby(this, writing, shardLocks, memoryBytes);
     try {
       progress = new Progress(database);
     } catch (IOException e) {
       close();
       throw e;
     }
+    standby.start();
   }
 
   @Override
@@ -111,6 +114,7 @@ public final class FoldedTables implements Tables {
       } else if (layers.open().bytes() >= overlayBytes * 2 / 3 && !foldUrgent) {
         foldUrgent = true;
       }
+      standby.makeRoom();
       OverlayWriter writer = new OverlayWriter(layers.open());
       try {
         T result = changes.make(writer);
@@ -140,7 +144,8 @@ public final class FoldedTables implements Tables {
       Change newer;
       shardLocks[shard].lock();
       try {
-        newer = seen.open().get(shard, key);
+        newer =
+            standby.get(shard, key) instanceof Change whole ? whole : seen.open().get(shard, key);
       } finally {
         shardLocks[shard].unlock();
       }
@@ -260,6 +265,7 @@ public final class FoldedTables implements Tables {
 
   @Override
   public void close() {
+    standby.close();
     hurry();
     fold.join();
     database.release(layers.base());
@@ -412,6 +418,7 @@ public final class FoldedTables implements Tables {
     @Override
     public void write(
         Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+      standby.follow(shard, operation, bytes, keyAt, keyLength, valueAt, valueLength);
       if (operation == Operation.DELETE) {
         // A key that comes and goes between two folds leaves no tombstone for scans to step over.
         byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
