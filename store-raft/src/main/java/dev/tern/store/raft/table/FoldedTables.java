@@ -64,7 +64,6 @@ public final class FoldedTables implements Tables {
   /** Shared by readers, and taken whole to let go of a frozen overlay and its base. */
   private final ReadWriteLock reading = new ReentrantReadWriteLock();
 
-  private final Standby standby;
   private volatile Layers layers;
   private long openedNanos = System.nanoTime();
   private List<Entry> frozenProgress = List.of();
@@ -88,14 +87,12 @@ public final class FoldedTables implements Tables {
     overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.4, 0.5));
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
     layers = new Layers(new Overlay(slabs), empty, database.pin(), Census.NONE);
-    standby = new Standby(this, writing, shardLocks, memoryBytes);
     try {
       progress = new Progress(database);
     } catch (IOException e) {
       close();
       throw e;
     }
-    standby.start();
   }
 
   @Override
@@ -114,7 +111,6 @@ public final class FoldedTables implements Tables {
       } else if (layers.open().bytes() >= overlayBytes * 2 / 3 && !foldUrgent) {
         foldUrgent = true;
       }
-      standby.makeRoom();
       OverlayWriter writer = new OverlayWriter(layers.open());
       try {
         T result = changes.make(writer);
@@ -144,8 +140,7 @@ public final class FoldedTables implements Tables {
       Change newer;
       shardLocks[shard].lock();
       try {
-        newer =
-            standby.get(shard, key) instanceof Change whole ? whole : seen.open().get(shard, key);
+        newer = seen.open().get(shard, key);
       } finally {
         shardLocks[shard].unlock();
       }
@@ -265,7 +260,6 @@ public final class FoldedTables implements Tables {
 
   @Override
   public void close() {
-    standby.close();
     hurry();
     fold.join();
     database.release(layers.base());
@@ -418,7 +412,6 @@ public final class FoldedTables implements Tables {
     @Override
     public void write(
         Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
-      standby.follow(shard, operation, bytes, keyAt, keyLength, valueAt, valueLength);
       if (operation == Operation.DELETE) {
         // A key that comes and goes between two folds leaves no tombstone for scans to step over.
         byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
