@@ -22,9 +22,6 @@ public final class Memories {
   private static final int SWEEP_EVERY_MS = 10 * 60_000;
   private static final int SWEEP_PAGE_BYTES = 64 << 10;
 
-  /** A scan costs the store as much as twenty loads, for which a takeover's calls are waiting. */
-  private static final int FIRST_SWEEP_MS = 400;
-
   /** Shards that were opened together sweep this far apart, within five seconds. */
   private static final int STAGGER_MS = 20;
 
@@ -53,7 +50,7 @@ public final class Memories {
   void open(boolean anyStored) {
     if (anyStored) {
       sweeping = true;
-      shard.schedule(FIRST_SWEEP_MS + shard.number() % FIRST_SWEEP_MS, () -> new Sweep().start());
+      new Sweep().start();
     } else {
       filter = newFilter();
     }
