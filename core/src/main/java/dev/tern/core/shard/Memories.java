@@ -288,10 +288,14 @@ public final class Memories {
       }
     }
 
-    /** Until the first sweep ends new keys cost a read, so that one does not pause. */
+    /**
+     * Until the first sweep ends new keys cost a read, so that one goes as fast as calls can bear.
+     */
     private void scanOnAfter(int keysOfPage) {
       if (filter == null) {
-        scan(next);
+        Site site = shard.site();
+        shard.schedule(
+            site.firstSweeps().pauseMs(site.loop().nanos(), keysOfPage), () -> scan(next));
       } else {
         long pauseMs = SWEEP_SPREAD_MS * keysOfPage / Math.max(1, keysBefore);
         shard.site().stats().add(Stats.Event.SWEEP_PAUSED);

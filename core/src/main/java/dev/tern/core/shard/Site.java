@@ -39,6 +39,7 @@ public record Site(
     Quarantine quarantine,
     Shelf resting,
     Budget keyFilters,
+    SweepPace firstSweeps,
     Budget lingering,
     Budget queued,
     Budget unconfirmed,
