@@ -23,12 +23,15 @@ public final class Memories {
   private static final int SWEEP_PAGE_BYTES = 64 << 10;
 
   /** Shards that were opened together sweep this far apart, within five seconds. */
-  private static final int STAGGER_MS = 20;
+  private static final long STAGGER_MS = 20;
 
-  /** A sweep that no call waits for takes about this long, however many keys there are. */
-  private static final long SWEEP_SPREAD_MS = 60_000;
+  /**
+   * A sweep that no call waits for takes up to about this long. Deleting a key costs about as much
+   * as a call, so many keys must go at the rate at which they came.
+   */
+  private static final long SWEEP_SPREAD_MS = 9 * 60_000;
 
-  private static final long LONGEST_PAUSE_MS = 500;
+  private static final long LONGEST_PAUSE_MS = 5000;
 
   private final Shard shard;
   private final Map<Name, Memory> unconfirmed = new HashMap<>();
@@ -119,13 +122,14 @@ public final class Memories {
     }
     if (!sweeping) {
       sweeping = true;
-      scheduleSweep();
+      scheduleSweep(0);
     }
     storedKeys++;
   }
 
-  private void scheduleSweep() {
-    shard.schedule(SWEEP_EVERY_MS + shard.number() % 256 * STAGGER_MS, () -> new Sweep().start());
+  private void scheduleSweep(long sinceLastBeganMs) {
+    long restMs = Math.max(0, SWEEP_EVERY_MS - sinceLastBeganMs);
+    shard.schedule(restMs + shard.number() % 256 * STAGGER_MS, () -> new Sweep().start());
   }
 
   /**
@@ -229,6 +233,7 @@ public final class Memories {
     private final Set<Name> spared = new HashSet<>();
 
     private final long keysBefore = storedKeys;
+    private final long beganMs = shard.site().loop().millis();
 
     /** Every stored key below this one is among the survivors. */
     private byte[] next = Keys.memories();
@@ -259,6 +264,7 @@ public final class Memories {
     }
 
     private void sift(Store.Page page) {
+      long keptBefore = storedKeys;
       for (Store.Entry entry : page.entries()) {
         // A sealed shard keeps everything, so that its heir can tell what it would have known.
         if (!shard.sealed()
@@ -273,7 +279,8 @@ public final class Memories {
       if (page.more()) {
         next = Keys.after(page.entries().getLast().key());
         int keysOfPage = page.entries().size();
-        shard.afterCommit(() -> scanOnAfter(keysOfPage));
+        int deleted = keysOfPage - (int) (storedKeys - keptBefore);
+        shard.afterCommit(() -> scanOnAfter(keysOfPage, deleted));
         return;
       }
       if (filter != null) {
@@ -284,20 +291,21 @@ public final class Memories {
       sweep = null;
       sweeping = !survivors.isEmpty();
       if (sweeping) {
-        scheduleSweep();
+        scheduleSweep(shard.site().loop().millis() - beganMs);
       }
     }
 
     /**
      * Until the first sweep ends new keys cost a read, so that one goes as fast as calls can bear.
      */
-    private void scanOnAfter(int keysOfPage) {
+    private void scanOnAfter(int keysOfPage, int deleted) {
       if (filter == null) {
         Site site = shard.site();
         shard.schedule(
-            site.firstSweeps().pauseMs(site.loop().nanos(), keysOfPage), () -> scan(next));
+            site.firstSweeps().pauseMs(site.loop().nanos(), keysOfPage, deleted), () -> scan(next));
       } else {
-        long pauseMs = SWEEP_SPREAD_MS * keysOfPage / Math.max(1, keysBefore);
+        // A shard that has grown hot since the sweep began must not outrun it.
+        long pauseMs = SWEEP_SPREAD_MS * keysOfPage / Math.max(1, Math.max(keysBefore, storedKeys));
         shard.site().stats().add(Stats.Event.SWEEP_PAUSED);
         shard.schedule(Math.min(pauseMs, LONGEST_PAUSE_MS), () -> scan(next));
       }

@@ -11,9 +11,10 @@ final class SweepPaceTest {
   @Test
   void pagesOfAllShardsWaitInOneLineAndIdleTimeIsNotSavedUp() {
     SweepPace pace = new SweepPace();
-    assertThat(pace.pauseMs(-5 * MS, 4 * KEYS_A_MS)).isEqualTo(4);
-    assertThat(pace.pauseMs(-5 * MS, 4 * KEYS_A_MS)).isEqualTo(8);
-    assertThat(pace.pauseMs(0, 4 * KEYS_A_MS)).isEqualTo(7);
-    assertThat(pace.pauseMs(60_000 * MS, 4 * KEYS_A_MS)).isEqualTo(4);
+    assertThat(pace.pauseMs(-5 * MS, 4 * KEYS_A_MS, 0)).isEqualTo(4);
+    assertThat(pace.pauseMs(-5 * MS, 4 * KEYS_A_MS, 0)).isEqualTo(8);
+    assertThat(pace.pauseMs(0, 4 * KEYS_A_MS, 0)).isEqualTo(7);
+    assertThat(pace.pauseMs(60_000 * MS, 4 * KEYS_A_MS, 0)).isEqualTo(4);
+    assertThat(pace.pauseMs(120_000 * MS, KEYS_A_MS, KEYS_A_MS)).isEqualTo(13);
   }
 }

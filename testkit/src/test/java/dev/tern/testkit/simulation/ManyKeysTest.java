@@ -43,7 +43,7 @@ final class ManyKeysTest {
     assertThat(scenario.cluster.count(Stats.Event.SWEEP_PAUSED)).isBetween(1L, KEYS / 2L);
 
     repeatsAreKnownAndNewKeysRun();
-    scenario.world.runForMs(2 * 60_000);
+    scenario.world.runForMs(9 * 60_000);
 
     assertThat(scenario.cluster.count(Stats.Event.SWEEP_PAUSED)).isGreaterThanOrEqualTo(KEYS - 1);
     for (int key = 0; key < KEYS; key++) {
