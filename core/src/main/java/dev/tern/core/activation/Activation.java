@@ -15,7 +15,6 @@ import dev.tern.core.state.Image;
 import dev.tern.core.store.Commit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -217,22 +216,20 @@ public abstract class Activation implements Chores.Chore {
     }
     phase = Phase.LOADING;
     site.stats().add(Stats.Event.ACTOR_LOADED);
-    if (among.warm()) {
-      shard.readDormant(Keys.image(among.role(), id), this::restoreStored);
-    } else {
-      shard.read(Keys.image(among.role(), id), place, this::restoreStored);
-    }
-  }
-
-  private void restoreStored(Optional<byte[]> stored) {
-    image = stored.map(Image::load).orElse(Image.ABSENT);
-    imageChanged = true;
-    restore(image);
-    if (hasOutbox) {
-      Outbox.read(shard, new Outbox.Sender(among.role(), id), this::restoreEntry, this::ready);
-    } else {
-      ready();
-    }
+    shard.read(
+        Keys.image(among.role(), id),
+        place,
+        stored -> {
+          image = stored.map(Image::load).orElse(Image.ABSENT);
+          imageChanged = true;
+          restore(image);
+          if (hasOutbox) {
+            Outbox.read(
+                shard, new Outbox.Sender(among.role(), id), this::restoreEntry, this::ready);
+          } else {
+            ready();
+          }
+        });
   }
 
   private void ready() {

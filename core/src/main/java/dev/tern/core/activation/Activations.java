@@ -23,22 +23,17 @@ public final class Activations<A extends Activation> {
     A create(Activations<?> among, ActorType<?> type, ActorId actor);
   }
 
-  /** For this long after a shard opens, or evicts for want of room, it may lack actors in use. */
-  private static final long WARMS_IN_MS = 180_000;
-
   private final Shard shard;
   private final Keys.Role role;
   private final Factory<A> factory;
   private final Map<ActorId, A> active = new HashMap<>();
   private final RestingTable resting;
-  private long warmAtMs;
 
   public Activations(Shard shard, Keys.Role role, Factory<A> factory) {
     this.shard = shard;
     this.role = role;
     this.factory = factory;
     this.resting = new RestingTable(shard.site().resting(), shard.site().scratch());
-    this.warmAtMs = shard.site().loop().millis() + WARMS_IN_MS;
   }
 
   /** The actor's activation. Follow with {@link Activation#submit}, which lets it rest again. */
@@ -96,7 +91,6 @@ public final class Activations<A extends Activation> {
       return false;
     }
     resting.evictOne();
-    warmAtMs = shard.site().loop().millis() + WARMS_IN_MS;
     shard.site().stats().add(Stats.Event.ACTOR_EVICTED);
     return true;
   }
@@ -113,11 +107,6 @@ public final class Activations<A extends Activation> {
     active.values().forEach(Activation::discard);
     active.clear();
     resting.clear();
-  }
-
-  /** Whether the actors that are in use should all be in memory by now. */
-  boolean warm() {
-    return shard.site().loop().millis() >= warmAtMs;
   }
 
   Shard shard() {

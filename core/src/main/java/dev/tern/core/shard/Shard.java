@@ -284,16 +284,6 @@ public final class Shard {
     lane.loads().add(place, answer -> site.store().read(mark(), key, answer), done);
   }
 
-  /** As {@link #read}, for an actor that nobody has called of late. It may wait for company. */
-  public void readDormant(byte[] key, Consumer<Optional<byte[]>> then) {
-    site.reads().began();
-    site.store()
-        .readPatiently(
-            mark(),
-            key,
-            result -> site.reads().ended(() -> resume(result, then, () -> read(key, then))));
-  }
-
   /** Scans what is confirmed in {@code [from, to)}, trying for as long as the shard is held. */
   public void scan(byte[] from, byte[] to, int maxBytes, Consumer<Store.Page> then) {
     site.store()

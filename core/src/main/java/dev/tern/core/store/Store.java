@@ -82,11 +82,6 @@ public interface Store {
   /** Reads a key at or after the mark. Fails if the view at hand is of a later epoch. */
   void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done);
 
-  /** As {@link #read}, for a read that may wait some ten milliseconds to share its messages. */
-  default void readPatiently(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
-    read(mark, key, done);
-  }
-
   /**
    * Reads the keys in {@code [from, to)}, as {@link #read} does, stopping at the latest after the
    * entry that takes the page to {@code maxBytes}. A page that says there is more is never empty.

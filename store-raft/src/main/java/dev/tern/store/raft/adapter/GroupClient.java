@@ -83,7 +83,7 @@ public final class GroupClient {
       return;
     }
     requests.add(action, body, result -> done.accept(decode(result, reader)));
-    questions.flushPrompt();
+    questions.flushSoon();
     used();
   }
 
@@ -92,11 +92,9 @@ public final class GroupClient {
       byte[] question,
       int weight,
       boolean leaderFirst,
-      ReplicaQuestions.Haste haste,
       Function<Input, T> reader,
       Consumer<Result<T>> done) {
-    questions.add(
-        question, weight, leaderFirst, haste, result -> done.accept(decode(result, reader)));
+    questions.add(question, weight, leaderFirst, result -> done.accept(decode(result, reader)));
     used();
   }
 

@@ -8,7 +8,6 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
-import dev.tern.store.raft.adapter.ReplicaQuestions.Haste;
 import dev.tern.store.raft.machine.DirectoryRequests;
 import dev.tern.store.raft.wire.StoreMessage.Action;
 import java.util.List;
@@ -35,12 +34,7 @@ public final class RaftDirectory implements Directory {
   @Override
   public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
     group.ask(
-        DirectoryRequests.lookUp(actor),
-        ReplicaQuestions.READ_WEIGHT,
-        false,
-        Haste.PATIENT,
-        Location::read,
-        done);
+        DirectoryRequests.lookUp(actor), ReplicaQuestions.READ_WEIGHT, false, Location::read, done);
   }
 
   @Override
@@ -51,12 +45,7 @@ public final class RaftDirectory implements Directory {
   @Override
   public void topology(Consumer<Result<Topology>> done) {
     group.ask(
-        DirectoryRequests.topology(),
-        ReplicaQuestions.READ_WEIGHT,
-        false,
-        Haste.PROMPT,
-        Topology::read,
-        done);
+        DirectoryRequests.topology(), ReplicaQuestions.READ_WEIGHT, false, Topology::read, done);
   }
 
   @Override

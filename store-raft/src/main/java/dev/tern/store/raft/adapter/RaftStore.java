@@ -6,7 +6,6 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
-import dev.tern.store.raft.adapter.ReplicaQuestions.Haste;
 import dev.tern.store.raft.machine.RegionRequests;
 import dev.tern.store.raft.wire.StoreMessage.Action;
 import java.util.List;
@@ -72,21 +71,11 @@ public final class RaftStore implements Store {
 
   @Override
   public void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
-    read(mark, key, Haste.PROMPT, done);
-  }
-
-  @Override
-  public void readPatiently(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done) {
-    read(mark, key, Haste.PATIENT, done);
-  }
-
-  private void read(Mark mark, byte[] key, Haste haste, Consumer<Result<Optional<byte[]>>> done) {
     RecentWrites.Need need = recentWrites.ofKey(mark, key, loop.millis());
     ask(
         need,
         RegionRequests.read(need.mark(), key),
         ReplicaQuestions.READ_WEIGHT,
-        haste,
         RegionRequests::readValue,
         done);
   }
@@ -98,7 +87,6 @@ public final class RaftStore implements Store {
         need,
         RegionRequests.scan(mark, from, to, maxBytes),
         ReplicaQuestions.SCAN_WEIGHT,
-        Haste.PROMPT,
         RegionRequests::readPage,
         done);
   }
@@ -107,12 +95,11 @@ public final class RaftStore implements Store {
       RecentWrites.Need need,
       byte[] question,
       int weight,
-      Haste haste,
       Function<Input, T> reader,
       Consumer<Result<T>> done) {
 
     groups
         .get(Store.groupOf(need.mark().shard(), groups()))
-        .ask(question, weight, need.recent(), haste, reader, done);
+        .ask(question, weight, need.recent(), reader, done);
   }
 }

@@ -20,12 +20,6 @@ import org.jspecify.annotations.Nullable;
  * finds it behind goes on to the leader, and one whose replica is lost goes to the next nearest.
  */
 final class ReplicaQuestions {
-  /** Whether a question may wait for company. It does only while questions overlap. */
-  enum Haste {
-    PROMPT,
-    PATIENT
-  }
-
   private record Asked(byte[] body, int weight, long sinceMs, Consumer<Result<Input>> done) {}
 
   private record Sent(Asked asked, Contact to, long atMs) {}
@@ -49,14 +43,6 @@ final class ReplicaQuestions {
    */
   private static final long LINGER_NANOS = 1_000_000;
 
-  private static final long PATIENT_LINGER_NANOS = 10_000_000;
-
-  /**
-   * A caller who asks in turn gains nothing by waiting, so patience lasts this long after an
-   * overlap.
-   */
-  private static final long CROWDED_FOR_MS = 1000;
-
   private static final int WORTH_A_MESSAGE = 32;
 
   private static final long WAITING_TIMEOUT_MS = 1500;
@@ -75,15 +61,13 @@ final class ReplicaQuestions {
   private long nextId;
   private boolean flushDue;
   private Loop.@Nullable Timer lingering;
-  private boolean promptWaits;
-  private long flushedNanos;
-  private long crowdedUntilMs = Long.MIN_VALUE;
+  private long lingerUntilNanos;
 
   ReplicaQuestions(Loop loop, int group, Finder finder) {
     this.loop = loop;
     this.group = group;
     this.finder = finder;
-    flushedNanos = loop.nanos() - LINGER_NANOS;
+    lingerUntilNanos = loop.nanos();
   }
 
   boolean idle() {
@@ -94,43 +78,26 @@ final class ReplicaQuestions {
     return forNearest.size() + forLeader.size() + resting.size() + sent.size();
   }
 
-  void add(
-      byte[] body, int weight, boolean leaderFirst, Haste haste, Consumer<Result<Input>> done) {
+  void add(byte[] body, int weight, boolean leaderFirst, Consumer<Result<Input>> done) {
     if (count() >= MAX_QUESTIONS) {
       GroupClient.failSoon(loop, "too many reads are waiting for the store", done);
       return;
     }
-    long nowMs = loop.millis();
-    crowdedUntilMs = idle() ? crowdedUntilMs : nowMs + CROWDED_FOR_MS;
-    boolean prompt = haste == Haste.PROMPT || nowMs >= crowdedUntilMs;
-    (leaderFirst ? forLeader : forNearest).add(new Asked(body, weight, nowMs, done));
-    long waitNanos = flushedNanos - loop.nanos() + (prompt ? LINGER_NANOS : PATIENT_LINGER_NANOS);
+    (leaderFirst ? forLeader : forNearest).add(new Asked(body, weight, loop.millis(), done));
+    long waitNanos = lingerUntilNanos - loop.nanos();
     if (flushDue || waitNanos <= 0 || forNearest.size() + forLeader.size() >= WORTH_A_MESSAGE) {
       flushSoon();
-    } else if (lingering == null || (prompt && !promptWaits)) {
-      stopLingering();
-      promptWaits = prompt;
-      lingering = loop.schedule(prompt ? waitNanos : PATIENT_LINGER_NANOS, this::flushSoon);
-    }
-  }
-
-  /** As {@link #flushSoon}, unless all that waits is patient. */
-  void flushPrompt() {
-    if (lingering == null || promptWaits) {
-      flushSoon();
-    }
-  }
-
-  private void stopLingering() {
-    if (lingering != null) {
-      lingering.cancel();
-      lingering = null;
+    } else if (lingering == null) {
+      lingering = loop.schedule(waitNanos, this::flushSoon);
     }
   }
 
   /** Has what waits leave in this turn, with whatever else does. */
   void flushSoon() {
-    stopLingering();
+    if (lingering != null) {
+      lingering.cancel();
+      lingering = null;
+    }
     if (!flushDue && !(forNearest.isEmpty() && forLeader.isEmpty())) {
       flushDue = true;
       loop.execute(this::flush);
@@ -139,7 +106,7 @@ final class ReplicaQuestions {
 
   private void flush() {
     flushDue = false;
-    flushedNanos = loop.nanos();
+    lingerUntilNanos = loop.nanos() + LINGER_NANOS;
     if (finder.leader() == null) {
       forNearest.addAll(forLeader);
       forLeader.clear();
@@ -221,7 +188,7 @@ final class ReplicaQuestions {
     Predicate<Asked> expire = asked -> now - asked.sinceMs() > timeoutMs && giveUp(asked);
     forNearest.removeIf(expire);
     forLeader.removeIf(expire);
-    flushPrompt();
+    flushSoon();
   }
 
   private boolean giveUp(Asked asked) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Input;
 import dev.tern.core.port.Result;
-import dev.tern.store.raft.adapter.ReplicaQuestions.Haste;
 import dev.tern.store.raft.wire.StoreMessage.Action;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,38 +108,12 @@ class GroupClientTest {
     assertThat(group.quiet()).isTrue();
   }
 
-  @Test
-  void patientReadsWaitForCompanyOnlyOnceReadsOverlapAndLeaveWithAPromptOne() {
-    read();
-    assertThat(after(2000)).hasSize(1);
-    for (int i = 0; i < 3; i++) {
-      read(Haste.PATIENT);
-      assertThat(after(5)).hasSize(1);
-    }
-
-    read();
-    read();
-    assertThat(after(5)).hasSize(2);
-    read(Haste.PATIENT);
-    assertThat(after(5)).isEmpty();
-    assertThat(after(10)).hasSize(1);
-
-    read(Haste.PATIENT);
-    read();
-    assertThat(after(5)).hasSize(2);
-  }
-
   private void propose() {
     group.client.request(Action.PROPOSE, new byte[1], Input::readByte, this::note);
   }
 
   private void read() {
-    read(Haste.PROMPT);
-  }
-
-  private void read(Haste haste) {
-    group.client.ask(
-        new byte[1], ReplicaQuestions.READ_WEIGHT, false, haste, Input::readByte, this::note);
+    group.client.ask(new byte[1], ReplicaQuestions.READ_WEIGHT, false, Input::readByte, this::note);
   }
 
   private void note(Result<Integer> result) {
