@@ -9,6 +9,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [The shard: one commit a loop, and actors that rest as bytes](shard.md)
 - [Reads: a fence check for each, or a lease](reads.md)
 - [Reads that wait for no sync, and a beat that follows the load](beat.md)
+- [Fewer wake-ups and packets a call](wake-ups.md)
 - [Ownership: the record is the authority, and the highest generation wins](ownership.md)
 - [Sequencing: copies follow by state deltas, not by replaying updates](sequencing.md)
 - [Stopped runs: only the owner or the sequencer decides](stopped-runs.md)

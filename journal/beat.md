@@ -1,5 +1,7 @@
 # Reads that wait for no sync, and a beat that follows the load
 
+The beat has since become 6 ms, and reads ride on commits that are prompt: see [wake-ups.md](wake-ups.md).
+
 ## The problem
 
 Every call waited for its loop's next commit, and a loop that had committed in the last 12 ms committed only on a beat of 6 ms.
