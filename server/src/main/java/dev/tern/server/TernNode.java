@@ -13,7 +13,6 @@ import dev.tern.server.http.Operations.Progress;
 import dev.tern.server.security.Access;
 import dev.tern.server.sight.Spans;
 import dev.tern.server.sight.StallWatch;
-import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
@@ -45,8 +44,6 @@ public final class TernNode implements AutoCloseable {
 
   /** How to stop each thing that has started, the latest first. */
   private final Deque<Runnable> stops = new ArrayDeque<>();
-
-  private long waitedToBeSparedMs;
 
   /**
    * Starts a node with the actors on the class path and in {@code host.apps}. It returns once the
@@ -80,7 +77,12 @@ public final class TernNode implements AutoCloseable {
       parts = Parts.start(config, transport, catalog, folder.store(), backing, build, stalls);
       if (parts.store() != null) {
         stops.push(() -> await("close the replicas", parts.store().stop(), 15));
-        stops.push(() -> awaitSpared(parts.store()));
+        stops.push(
+            () ->
+                await(
+                    "wait for the other replicas",
+                    parts.store().awaitSpared(1000 * SPARED_WITHIN_S),
+                    SPARED_WITHIN_S + 1));
       }
       if (config.sight().collector() instanceof URI collector) {
         Spans spans = new Spans(config, collector);
@@ -94,9 +96,6 @@ public final class TernNode implements AutoCloseable {
       HttpServer http = new HttpServer(config, transport, parts.gateways(), access, operations);
       stops.push(() -> await("finish the HTTP requests", http.finish(), 3));
       stops.push(() -> await("hand over the shards", operations.drainHosts(), 12));
-      if (parts.store() instanceof StoreNode store) {
-        stops.push(() -> handOverEarly(store));
-      }
       refusal =
           identity
               .mismatch()
@@ -222,21 +221,6 @@ public final class TernNode implements AutoCloseable {
       stopAll();
       LOG.info("{} has stopped", config.name());
     }
-  }
-
-  /**
-   * A new leader is slow at first, so it should not begin just as its node inherits cold shards.
-   */
-  private void handOverEarly(StoreNode store) {
-    awaitSpared(store);
-    store.handOver();
-  }
-
-  private void awaitSpared(StoreNode store) {
-    long startNanos = System.nanoTime();
-    long limitMs = Math.max(1000, 1000 * SPARED_WITHIN_S - waitedToBeSparedMs);
-    await("wait for the other replicas", store.awaitSpared(limitMs), SPARED_WITHIN_S + 1);
-    waitedToBeSparedMs += (System.nanoTime() - startNanos) / 1_000_000;
   }
 
   private void stopAll() {

@@ -229,16 +229,6 @@ public final class StoreNode {
         .thenCompose(Function.identity());
   }
 
-  /** Starts to hand over each group that this node leads. Its replicas carry on as followers. */
-  public void handOver() {
-    loop.execute(
-        () -> {
-          if (running instanceof Running now) {
-            now.holdings().handOver();
-          }
-        });
-  }
-
   /** Hands over leadership and closes the replicas. The loop must run until it completes. */
   public CompletableFuture<Void> stop() {
     return CompletableFuture.supplyAsync(

@@ -269,10 +269,6 @@ public final class Holdings implements ReplicaOwner {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  public void handOver() {
-    held.values().forEach(group -> group.replica().transferLeadership(null));
-  }
-
   public CompletableFuture<Void> stop() {
     stopped = true;
     return replicas.stop().thenRun(memory::close);
