@@ -32,7 +32,6 @@ import dev.tern.core.shard.Shelf;
 import dev.tern.core.shard.Silence;
 import dev.tern.core.shard.Site;
 import dev.tern.core.shard.Stats;
-import dev.tern.core.shard.SweepPace;
 import dev.tern.core.sight.Dossier;
 import dev.tern.core.sight.Meters;
 import dev.tern.core.state.ActorFailures;
@@ -94,7 +93,6 @@ public final class Host implements Tenant {
             new Quarantine(loop, network, cluster, catalog, stats),
             new Shelf(memory * 3 / 4),
             new Budget(memory / 4),
-            new SweepPace(),
             new Budget(Math.min(memory / 16, MOST_LINGERING_BYTES)),
             new Budget(memory / 16),
             new Budget(working),

@@ -264,7 +264,6 @@ public final class Memories {
     }
 
     private void sift(Store.Page page) {
-      long keptBefore = storedKeys;
       for (Store.Entry entry : page.entries()) {
         // A sealed shard keeps everything, so that its heir can tell what it would have known.
         if (!shard.sealed()
@@ -279,8 +278,7 @@ public final class Memories {
       if (page.more()) {
         next = Keys.after(page.entries().getLast().key());
         int keysOfPage = page.entries().size();
-        int deleted = keysOfPage - (int) (storedKeys - keptBefore);
-        shard.afterCommit(() -> scanOnAfter(keysOfPage, deleted));
+        shard.afterCommit(() -> scanOnAfter(keysOfPage));
         return;
       }
       if (filter != null) {
@@ -295,14 +293,10 @@ public final class Memories {
       }
     }
 
-    /**
-     * Until the first sweep ends new keys cost a read, so that one goes as fast as calls can bear.
-     */
-    private void scanOnAfter(int keysOfPage, int deleted) {
+    /** Until the first sweep ends new keys cost a read, so that one does not pause. */
+    private void scanOnAfter(int keysOfPage) {
       if (filter == null) {
-        Site site = shard.site();
-        shard.schedule(
-            site.firstSweeps().pauseMs(site.loop().nanos(), keysOfPage, deleted), () -> scan(next));
+        scan(next);
       } else {
         // A shard that has grown hot since the sweep began must not outrun it.
         long pauseMs = SWEEP_SPREAD_MS * keysOfPage / Math.max(1, Math.max(keysBefore, storedKeys));

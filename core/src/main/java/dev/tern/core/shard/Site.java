@@ -39,7 +39,6 @@ public record Site(
     Quarantine quarantine,
     Shelf resting,
     Budget keyFilters,
-    SweepPace firstSweeps,
     Budget lingering,
     Budget queued,
     Budget unconfirmed,
