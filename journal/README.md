@@ -69,6 +69,8 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Security: judged at the door, and what TLS costs](security.md)
 - [Fair shares: limits that come before the work](fair-shares.md)
 - [Many sockets, and many keys](many-sockets.md)
+- [What a player's socket costs](sockets-again.md)
+- [Keys at a region's scale](key-sweeps.md)
 - [Sight: sampling on the host, gathering on demand](sight.md)
 - [Quarantine: whom to ban when runs keep being stopped](quarantine.md)
 - [The launcher and the build](build.md)

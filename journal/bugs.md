@@ -227,6 +227,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | a rolling restart, on separate machines | A node stopped while the one before it was still catching up, so **its group had no majority** and calls failed. A stop also waited up to 15 s for a paced snapshot. | [A stopping node stays until it can be spared](returning-nodes.md), and hurries the snapshot. | `SpareCheckTest` |
 | a timeline of a failover | A new coordinator placed its predecessor's shards by their number, and so **gave them all to the host of a hot actor**. A node that had just returned inherited everything too. | [Hosts tell it their loads, and heirs share equally](failover-waits.md). | `BalanceTest` |
 | seed 17129529, on 59c08414 | The checker was wrong. The simulator's stalls add up on a connection, and one client's held its calls **until 8 s after the storm**. `CutOffRegionServes` took the region for healthy after 4 s. | The network records each stall inside a region, and a call that begins there during one is not judged by this check. No time is added for recovery. | `InvariantTest` |
+| a run of 36 minutes with 100,000 keys a shard | Ten minutes of expired idempotency keys were deleted in one, and nearly every call was late for 100 s. | [A sweep is spread over nine minutes](key-sweeps.md). | none: it is a matter of speed |
 
 ## Known, and not fixed
 

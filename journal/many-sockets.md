@@ -4,6 +4,8 @@ Players come over WebSocket, and each of their updates has an idempotency key. T
 on each node at 50 µs a call, and that half of the players may reconnect at once without making the rest late.
 **The first was never run, the second is missed by half, and the third holds only when the machine has CPU to spare.**
 
+This page is the first attempt. Later figures and changes are in [What a player's socket costs](sockets-again.md) and [Keys at a region's scale](key-sweeps.md).
+
 ## How it was measured
 
 [`tern bench-sockets`](../docs/bench.md#players-over-websocket) checks every answer. It found no wrong one in any run that reported.
@@ -46,7 +48,7 @@ for each newcomer. It now keeps them by their count.
 ## The storm
 
 - **Pacing the port's accepts** worked, and was dropped. A plain HTTP call on a new connection would wait in the same backlog for seconds, against promise 2.
-- **Pacing only the upgrade** (`UpgradeQueue`) did as well, and HTTP never waits in it. A connection that waits counts among the 8,192 of HTTP, so in a storm
+- **Pacing only the upgrade** (now `PacedQueue`) did as well, and HTTP never waits in it. A connection that waits counts among the 8,192 of HTTP, so in a storm
   larger than that some are closed and must try again. No storm that large was run.
 - **Closing is not paced,** and G1 paused for 15 to 34 ms in the storm's window, probably to copy the new sockets. Both should grow with the storm.
 - **ZGC** was tried in three runs with the nodes held to five cores. It passed no window there, and G1 hardly any, so they decide nothing.
