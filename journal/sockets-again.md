@@ -35,8 +35,8 @@ All on one machine. "Before" and "after" took turns; the runs of `db48508` came 
 | before these changes | 67 and 69; 79 and 81; 68 and 72 | 99.24%, 97.78%, 99.37% | 96.2%, 96.4%, 97.0% | 82, 57, 78 |
 | after | 62 and 66; 70 and 66; 66 and 68 | 99.72%, 99.64%, 99.14% | 98.4%, 97.8%, 97.1% | 23, 32, 29 |
 | after, twice more, when the machine was at its fastest | 58 and 56; 54 and 59 | 99.90%, 99.70% | 99.3%, 99.5% | 18, 16 |
-| with the longer beat (`df00e27b` and just before it) | 73 and 71; 67 and 69; 64 and 74; 69 and 70 | 98.24%, 98.85%, 96.53%, 98.04% | 98.1%, 96.7%, 96.0%, 97.4% | 25, 35, 43, 34 |
-| "after" once more, straight after the last of those | 75 and 77 | 99.62% | 98.9% | 21 |
+| with the longer beat (`df00e27b` and just before it) | 73 and 71; 67 and 69; 64 and 74; 69 and 70; 68 and 69 | 98.24%, 98.85%, 96.53%, 98.04%, 98.21% | 98.1%, 96.7%, 96.0%, 97.4%, 98.2% | 25, 35, 43, 34, 26 |
+| "after" once more, between the last two of those | 75 and 77 | 99.62% | 98.9% | 21 |
 
 The fifth row has a beat of 6 ms where the others have 4, and its reads ride on commits. Those changes were made for Java clients, among others of the same hour. Here the median rose from 6 or 7 ms to 9 or 10,
 and a socket's call, which also waits for several turns of 1 ms, no longer has slack. We did not try the changes apart.
@@ -91,7 +91,7 @@ A count of late calls for each fifth of a second showed that the storm begins wi
 so 3,250 of them held a loop for over 100 ms. A fifth of that was in Netty's table of sockets, where a removal walks all the neighbours with higher numbers.
 
 - **Pacing hang-ups** (`HangUps`) stands between epoll and the channels, and lets a loop hear of 2,000 a second. Only WebSockets wait: a peer's hang-up, or that of plain HTTP, is passed on at once.
-  It is twice the pace of upgrades, so dead sockets leave faster than their successors come. Their files stay open meanwhile, within `network.max_sockets`. It cut the p99 of those who stayed to about a third, and was kept.
+  It is twice the pace of upgrades, so dead sockets leave faster than their successors come. Their files stay open meanwhile, within `network.max_sockets`. It cut the p99 of those who stayed by over half, and was kept.
 - **ZGC**, with paced hang-ups, kept 99.2% on time against G1's 99.3%, for 60 and 64 µs against 58 and 56. It was not kept.
 
 Two causes are left. G1 pauses each node twice for 10 to 20 ms, to copy the new sockets, and for up to 40 ms on a slow machine. And the first hang-up that a node ever sees probably sends compiled code back to the compiler,
