@@ -149,11 +149,15 @@ public abstract class Activation implements Chores.Chore {
     imageChanged = true;
     boolean whole = image.tailLength() == 0;
     site.stats().add(whole ? Stats.Event.SNAPSHOT_WRITTEN : Stats.Event.DELTA_WRITTEN);
-    shard.write(
-        whole ? Commit.Operation.PUT : Commit.Operation.APPEND,
-        Keys.image(among.role(), id),
-        value.array(),
-        value.size());
+    byte[] key = Keys.image(among.role(), id);
+    if (whole && shard.staged().holds(state)) {
+      // A snapshot ends in its state.
+      shard.write(Commit.Operation.PUT_STAGED, key, value.array(), value.size() - state.length);
+      site.stats().add(Stats.Event.SNAPSHOT_STAGED);
+    } else {
+      shard.write(
+          whole ? Commit.Operation.PUT : Commit.Operation.APPEND, key, value.array(), value.size());
+    }
     // Only what is confirmed may rest, because what rests may be evicted and read again.
     pins++;
     unconfirmedSaves++;

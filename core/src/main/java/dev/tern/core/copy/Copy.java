@@ -72,7 +72,7 @@ public final class Copy extends Activation {
             batch -> subscription.send(new Submit(id, subscription.number(), batch.bytes())));
     view = new TentativeView(shard, this, journal, shown::instantiate);
     deliveries = new Deliveries(shard, id);
-    saves = new Saves(shard, this, deliveries, this::persist, () -> prefix.state().length);
+    saves = new Saves(shard, this, deliveries, this::persist, prefix);
     numbered = new Bookkeeper(shard, id, this, journal.ids(), deliveries, saves);
     receipts = new Receipts(shard, id, this, numbered, deliveries);
     queues = new StreamQueues(shard);

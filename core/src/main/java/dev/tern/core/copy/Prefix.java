@@ -60,6 +60,11 @@ final class Prefix {
     return state;
   }
 
+  /** Whether so much has changed since the last save that the next is likely to be a snapshot. */
+  boolean replaced() {
+    return changedBytes > state.length;
+  }
+
   /** The instance that queries share. */
   LiveState live() {
     if (live == null || live.stop() != null) {

@@ -16,7 +16,7 @@ import java.util.function.IntSupplier;
  */
 final class Saves {
   /** After a save of heavy news of a large state, or of a header that has very many clients. */
-  private static final int LONGEST_PAUSE_MS = 400;
+  private static final int LONGEST_PAUSE_MS = 300;
 
   /** Verdicts wait out the pause after heavy news, so it is no longer than the state calls for. */
   private static final int LEAST_HEAVY_PAUSE_MS = 200;
@@ -33,26 +33,25 @@ final class Saves {
   private final Shard shard;
   private final Deliveries deliveries;
   private final IntSupplier write;
-  private final IntSupplier stateBytes;
+  private final Activation activation;
+  private final Prefix prefix;
   private final Pace pace;
   private final List<Runnable> waiting = new ArrayList<>(1);
   private boolean dirty;
   private boolean heavy;
+  private boolean staging;
   private int headerBytes;
   private long deadlineMs = NO_DEADLINE;
 
   /** {@code write} adds the copy as it stands to the open batch, and gives its header's size. */
   Saves(
-      Shard shard,
-      Activation activation,
-      Deliveries deliveries,
-      IntSupplier write,
-      IntSupplier stateBytes) {
+      Shard shard, Activation activation, Deliveries deliveries, IntSupplier write, Prefix prefix) {
     this.shard = shard;
     this.deliveries = deliveries;
     this.write = write;
-    this.stateBytes = stateBytes;
-    this.pace = new Pace(activation, this::paced);
+    this.activation = activation;
+    this.prefix = prefix;
+    this.pace = new Pace(activation, this::stageOrSave);
   }
 
   /** Whether all that has changed is in the open batch or an earlier one. */
@@ -98,14 +97,32 @@ final class Saves {
     }
   }
 
-  private int paced() {
+  private int stageOrSave() {
+    if (dirty && prefix.replaced() && shard.staged().suits(prefix.state().length)) {
+      staging = true;
+      shard.staged().write(prefix.state(), activation.pinned(this::staged));
+    }
+    return staging ? 0 : saveIfDirty();
+  }
+
+  private void staged() {
+    staging = false;
+    if (shard.batchFull()) {
+      pace.request();
+    } else {
+      pace.putOff(shard.site().loop().millis() + saveIfDirty());
+    }
+  }
+
+  /** Returns the pause that should follow. */
+  private int saveIfDirty() {
     boolean wasHeavy = heavy;
     if (dirty) {
       now();
     }
     int forStateMs =
         wasHeavy
-            ? Math.max(LEAST_HEAVY_PAUSE_MS, stateBytes.getAsInt() / HEAVY_STATE_BYTES_A_MS)
+            ? Math.max(LEAST_HEAVY_PAUSE_MS, prefix.state().length / HEAVY_STATE_BYTES_A_MS)
             : 0;
     return Math.min(Math.max(forStateMs, headerBytes / HEADER_BYTES_A_MS), LONGEST_PAUSE_MS);
   }

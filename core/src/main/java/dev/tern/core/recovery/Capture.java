@@ -111,7 +111,7 @@ final class Capture extends Session implements Commit.Visitor {
       case PUT ->
           record(key, Optional.of(Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength)));
       case DELETE -> record(key, Optional.empty());
-      case APPEND -> appended(key);
+      case APPEND, PUT_STAGED -> appended(key);
     }
   }
 

@@ -70,7 +70,8 @@ public final class Sequencer {
   /** However little has changed, a save encodes the whole state, and every copy decodes it. */
   private static final int ENCODED_BYTES_A_MS = 8 << 10;
 
-  private static final int LONGEST_PAUSE_MS = 250;
+  /** No shorter than a copy's, which would otherwise keep each push waiting, and skip some. */
+  private static final int LONGEST_PAUSE_MS = 350;
 
   /** After a search for a delta has failed, so many saves of many updates skip it. */
   private static final int SAVES_WITHOUT_SEARCH = 15;
@@ -100,6 +101,10 @@ public final class Sequencer {
   private int nextFollower;
   private int searchesToSkip;
   private boolean retired;
+  private boolean savedWhole;
+
+  /** While the state is written ahead of its save, nothing is ordered. */
+  private boolean staging;
 
   /** While there is one, it has the running state. */
   private @Nullable Stint stint;
@@ -112,7 +117,7 @@ public final class Sequencer {
     this.id = id;
     this.activation = activation;
     this.seat = seat;
-    this.pace = new Pace(activation, this::publish);
+    this.pace = new Pace(activation, this::stageOrPublish);
     this.feed = new Feed(shard, id, seat, pace);
     this.sharedKeys = new SharedKeys(shard, seat);
     this.suspects = new Suspects(shard, id);
@@ -199,7 +204,7 @@ public final class Sequencer {
 
   /** Orders a batch from each region in turn, then lets the loop's other actors run. */
   private void slice() {
-    if (retired || paused || stint != null) {
+    if (retired || paused || staging || stint != null) {
       return;
     }
     if (seat.live().unwritable() != null) {
@@ -297,7 +302,7 @@ public final class Sequencer {
       keep(ruled.ruling(), ruled == ended.done().getLast() && seat.live().stop() != null);
     }
     if (publishAfterStint && !shard.batchFull()) {
-      pace.putOff(nowMs + publish());
+      pace.putOff(nowMs + stageOrPublish());
     } else {
       requestSave();
     }
@@ -318,13 +323,15 @@ public final class Sequencer {
   }
 
   private void requestSave() {
-    for (Follower follower : feed.followers()) {
-      if (saveIsDue(follower)) {
-        pace.hurry();
-        return;
-      }
+    if (anySaveIsDue()) {
+      pace.hurry();
+    } else {
+      pace.request();
     }
-    pace.request();
+  }
+
+  private boolean anySaveIsDue() {
+    return feed.followers().stream().anyMatch(Sequencer::saveIsDue);
   }
 
   /**
@@ -400,6 +407,30 @@ public final class Sequencer {
     }
   }
 
+  /** A sequencer that is catching up has no time to write its state ahead. */
+  private int stageOrPublish() {
+    if (savedWhole
+        && !retired
+        && stint == null
+        && !unsaved.isEmpty()
+        && shard.staged().suits(seat.savedState().length)
+        && !anySaveIsDue()
+        && seat.live().encode() instanceof byte[] state) {
+      staging = true;
+      shard.staged().write(state, activation.pinned(this::staged));
+    }
+    return staging ? 0 : publish();
+  }
+
+  private void staged() {
+    staging = false;
+    if (shard.batchFull()) {
+      pace.request();
+    } else {
+      pace.putOff(shard.site().loop().millis() + publish());
+    }
+  }
+
   /**
    * Saves what has been ordered, and holds at the gate a push for each copy that lacks something.
    */
@@ -439,6 +470,7 @@ public final class Sequencer {
     feed.saved(versionBefore, change);
     unsaved.clear();
 
+    savedWhole = change == null;
     return change == null ? state.length : change.length;
   }
 

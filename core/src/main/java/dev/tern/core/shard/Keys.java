@@ -6,7 +6,10 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import java.util.Arrays;
 
-/** The layout of a shard's keys in the store. The first byte says what a key holds. */
+/**
+ * The layout of a shard's keys in the store. The first byte says what a key holds. One more is
+ * {@link dev.tern.core.store.Commit#stagingKey}.
+ */
 public final class Keys {
   /** The two things that a region may hold of an actor. */
   public enum Role {

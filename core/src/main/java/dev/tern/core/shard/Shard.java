@@ -39,6 +39,7 @@ public final class Shard {
   private final ShardClock clock;
   private final ShardMeta meta;
   private final Memories memories = new Memories(this);
+  private final StagedValue staged = new StagedValue(this);
   private final List<Runnable> beforeCommit = new ArrayList<>();
   private Output writes = new Output();
   private boolean touched;
@@ -106,6 +107,10 @@ public final class Shard {
 
   public Memories memories() {
     return memories;
+  }
+
+  public StagedValue staged() {
+    return staged;
   }
 
   public Tenure tenure() {

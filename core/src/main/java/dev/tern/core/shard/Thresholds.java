@@ -11,8 +11,15 @@ package dev.tern.core.shard;
  * @param pushBytes verdicts beyond this go ahead of their push, in messages of about this size
  * @param offloadedUpdates a sequencer with so many waiting orders them beside the loop. Fewer take
  *     less time than handing them over and back.
+ * @param stagedPieceBytes a multi-instance state of more than twice this is written ahead of its
+ *     save, in pieces of this size
  */
 public record Thresholds(
-    int commitBytes, int verdictPageBytes, int pushBytes, int offloadedUpdates) {
-  public static final Thresholds DEFAULTS = new Thresholds(4 << 20, 32 << 10, 60 << 10, 512);
+    int commitBytes,
+    int verdictPageBytes,
+    int pushBytes,
+    int offloadedUpdates,
+    int stagedPieceBytes) {
+  public static final Thresholds DEFAULTS =
+      new Thresholds(4 << 20, 32 << 10, 60 << 10, 512, 128 << 10);
 }

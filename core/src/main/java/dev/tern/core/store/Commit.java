@@ -14,7 +14,17 @@ public record Commit(byte[] bytes) {
     PUT,
     /** Adds to the end of the value; a missing value counts as empty. */
     APPEND,
-    DELETE
+    DELETE,
+    /**
+     * Puts the value, followed by what the shard held under {@link #stagingKey} before this batch.
+     * Only for a store that {@linkplain Store#takesStagedValues takes it}.
+     */
+    PUT_STAGED
+  }
+
+  /** Where a shard gathers the end of a large value, over several batches. */
+  public static byte[] stagingKey() {
+    return new byte[] {'s'};
   }
 
   private static final Operation[] OPERATIONS = Operation.values();

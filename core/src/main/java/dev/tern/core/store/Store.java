@@ -54,6 +54,14 @@ public interface Store {
   /** How many independently replicated groups there are. Fixed for the life of the region. */
   int groups();
 
+  /**
+   * Whether it carries out {@link Commit.Operation#PUT_STAGED}. That is of use where commits share
+   * one log, so that a large one delays all that follow it.
+   */
+  default boolean takesStagedValues() {
+    return false;
+  }
+
   /** Each group holds one run of consecutive shards. */
   static int groupOf(int shard, int groups) {
     return shard == SYSTEM_SHARD ? 0 : shard * groups / Limits.SHARDS;

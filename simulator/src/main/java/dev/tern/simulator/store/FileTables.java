@@ -189,6 +189,8 @@ final class FileTables implements Tables {
                     case APPEND ->
                         old == null ? value : new Output().writeRaw(old).writeRaw(value).toBytes();
                     case DELETE -> null;
+                    case PUT_STAGED ->
+                        throw new IllegalArgumentException("tables take no staged values");
                   });
     }
   }

@@ -1,5 +1,6 @@
 package dev.tern.store.postgres;
 
+import dev.tern.core.Check;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Commit.Operation;
 import java.io.ByteArrayOutputStream;
@@ -87,6 +88,7 @@ final class Transaction {
           @Override
           public void write(
               Operation operation, byte[] in, int keyAt, int keyLength, int at, int length) {
+            Check.that(operation != Operation.PUT_STAGED, "a value was staged in PostgreSQL");
             writes
                 .compute(
                     Arrays.copyOfRange(in, keyAt, keyAt + keyLength),

@@ -47,6 +47,10 @@ public final class Batch {
     return add(Operation.APPEND, key, value);
   }
 
+  public Batch putStaged(String key, String start) {
+    return add(Operation.PUT_STAGED, key, start);
+  }
+
   public Batch delete(String key) {
     return add(Operation.DELETE, key, "");
   }

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tern.core.Limits;
 import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.core.store.Store.Page;
@@ -79,6 +80,30 @@ public abstract class StoreContract {
     assertEquals(Optional.of("12"), read(mark, "a"));
     assertEquals(Optional.empty(), read(mark, "b"));
     assertEquals(Optional.of(""), read(mark, "empty"));
+  }
+
+  @Test
+  public void endsAStagedPutInWhatEarlierBatchesOfItsShardStaged() {
+    CompletableFuture<Boolean> takes = new CompletableFuture<>();
+    drive(store -> takes.complete(store.takesStagedValues()), takes);
+    if (!takes.join()) {
+      return;
+    }
+    String staging = text(Commit.stagingKey());
+    fence(shard, 1);
+    fence(neighbour, 1);
+    ok(
+        commit(
+            new Batch(shard, 1, 1).put("k", "old").put(staging, "1"),
+            new Batch(neighbour, 1, 1).put(staging, "n")));
+    ok(commit(new Batch(shard, 1, 2).append(staging, "2")));
+    Batch save = new Batch(shard, 1, 3).put(staging, "next").putStaged("k", "0").append("k", "3");
+    ok(commit(save, new Batch(neighbour, 1, 2).putStaged("k", "").delete(staging)));
+    ok(commit(save));
+
+    assertEquals(
+        List.of("k=0123", staging + "=next"), rows(scan(new Mark(shard, 1, 3), "", "z", BIG_PAGE)));
+    assertEquals(List.of("k=n"), rows(scan(new Mark(neighbour, 1, 2), "", "z", BIG_PAGE)));
   }
 
   @Test

@@ -18,7 +18,8 @@ public final class SizeDraw {
             tinyOr(usual.commitBytes(), 4096, random),
             tinyOr(usual.verdictPageBytes(), 512, random),
             tinyOr(usual.pushBytes(), 512, random),
-            random.nextBoolean() ? random.nextInt(1, 4) : usual.offloadedUpdates()));
+            random.nextBoolean() ? random.nextInt(1, 4) : usual.offloadedUpdates(),
+            tinyOr(usual.stagedPieceBytes(), 32, random)));
     cluster
         .links()
         .setReadBehavior(

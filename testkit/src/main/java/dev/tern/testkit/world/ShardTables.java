@@ -102,6 +102,7 @@ final class ShardTables {
     final int group;
     final IntStream.Builder stale = IntStream.builder();
     Table table = tables[0];
+    byte[] staged = {};
     boolean early;
     boolean checking;
 
@@ -127,6 +128,7 @@ final class ShardTables {
         return false;
       }
       table.sequence = sequence;
+      staged = table.entries.getOrDefault(Commit.stagingKey(), new byte[0]);
       return true;
     }
 
@@ -145,6 +147,7 @@ final class ShardTables {
         case PUT -> table.entries.put(key, value);
         case APPEND -> table.entries.merge(key, value, Applier::concatenate);
         case DELETE -> table.entries.remove(key);
+        case PUT_STAGED -> table.entries.put(key, concatenate(value, staged));
       }
     }
 

@@ -92,6 +92,11 @@ public final class SimStore {
     }
 
     @Override
+    public boolean takesStagedValues() {
+      return true;
+    }
+
+    @Override
     public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
       writes.run(
           () -> "fence shard " + shard + " on " + assignment,

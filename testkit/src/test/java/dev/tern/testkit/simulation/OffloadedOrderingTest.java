@@ -26,7 +26,8 @@ final class OffloadedOrderingTest {
           new Wiring() {
             @Override
             public HostSettings settings(HostSettings defaults) {
-              return defaults.withThresholds(new Thresholds(4 << 20, 1, 1, 1));
+              return defaults.withThresholds(
+                  new Thresholds(4 << 20, 1, 1, 1, Thresholds.DEFAULTS.stagedPieceBytes()));
             }
           });
 

@@ -41,6 +41,11 @@ public final class RaftStore implements Store {
   }
 
   @Override
+  public boolean takesStagedValues() {
+    return true;
+  }
+
+  @Override
   public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
     recentWrites.add(shard, loop.millis());
     Consumer<Output> fence = entry -> RegionRequests.addFence(entry, shard, assignment);

@@ -45,7 +45,8 @@ public record RegionRules(int group, int groups) implements Rules {
   }
 
   @Override
-  public byte[] apply(long term, Input entry, Tables tables, Tables.Writer writer) {
+  public byte[] apply(long term, Input entry, Tables tables, Tables.Writer writer)
+      throws IOException {
     return switch (entry.readEnum(KINDS)) {
       case COMMIT -> commit(entry, leastEpoch(term), tables, writer);
       case FENCES -> fence(entry, leastEpoch(term), tables, writer);
@@ -57,8 +58,10 @@ public record RegionRules(int group, int groups) implements Rules {
     return Guard.lossesBefore(term) * Store.EPOCHS_BETWEEN_LOSSES;
   }
 
-  private static byte[] commit(Input commit, long leastEpoch, Tables tables, Tables.Writer writer) {
-    Application application = new Application(leastEpoch, tables, writer);
+  private static byte[] commit(Input commit, long leastEpoch, Tables tables, Tables.Writer writer)
+      throws IOException {
+    Application application =
+        new Application(leastEpoch, tables, writer, StagedValues.readFor(commit, tables));
     writer.prefetch(commit);
     Commit.accept(commit, application);
     return writeStale(application.stale, new Output(16).writeBoolean(application.tooEarly));
@@ -205,9 +208,12 @@ public record RegionRules(int group, int groups) implements Rules {
     private final Tables.Writer writer;
     private final IntList stale = new IntArrayList();
     private final long leastEpoch;
+    private final StagedValues staged;
     private boolean tooEarly;
+    private int shard;
 
-    Application(long leastEpoch, Tables tables, Tables.Writer writer) {
+    Application(long leastEpoch, Tables tables, Tables.Writer writer, StagedValues staged) {
+      this.staged = staged;
       this.leastEpoch = leastEpoch;
       this.tables = tables;
       this.writer = writer;
@@ -224,6 +230,7 @@ public record RegionRules(int group, int groups) implements Rules {
         tooEarly |= sequence > state.sequence();
         return false;
       }
+      this.shard = shard;
       writer.batch(shard, state.advanced());
       return true;
     }
@@ -231,7 +238,12 @@ public record RegionRules(int group, int groups) implements Rules {
     @Override
     public void write(
         Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
-      writer.write(operation, bytes, keyAt, keyLength, valueAt, valueLength);
+      if (operation == Operation.PUT_STAGED) {
+        writer.write(Operation.PUT, bytes, keyAt, keyLength, valueAt, valueLength);
+        staged.appendTo(writer, shard, bytes, keyAt, keyLength);
+      } else {
+        writer.write(operation, bytes, keyAt, keyLength, valueAt, valueLength);
+      }
     }
   }
 }

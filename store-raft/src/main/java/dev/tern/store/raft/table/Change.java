@@ -35,6 +35,7 @@ final class Change {
     return switch (change.operation) {
       case PUT -> change.value;
       case DELETE -> null;
+      case PUT_STAGED -> throw new IllegalArgumentException("tables take no staged values");
       case APPEND -> beneath == null ? change.value : concatenate(beneath, change.value);
     };
   }

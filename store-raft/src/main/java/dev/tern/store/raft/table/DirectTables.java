@@ -128,6 +128,7 @@ public final class DirectTables implements Tables {
           case PUT -> rows.put(key, value);
           case APPEND -> rows.merge(key, value);
           case DELETE -> rows.delete(key);
+          case PUT_STAGED -> throw new IllegalArgumentException("tables take no staged values");
         }
       } catch (RocksDBException e) {
         throw new UncheckedIOException(Database.failure(e));

@@ -46,6 +46,7 @@ final class RunFiles implements Database.Rows, AutoCloseable {
       case PUT -> file.put(rowKey, value);
       case APPEND -> file.merge(rowKey, value);
       case DELETE -> file.delete(rowKey);
+      case PUT_STAGED -> throw new IllegalArgumentException("tables take no staged values");
     }
   }
 

@@ -29,7 +29,10 @@ public interface Tables extends AutoCloseable {
     /** Ends any batch before it, and starts one after which the shard has the given state. */
     void batch(int shard, ShardState state);
 
-    /** Adds a write to the batch. Its key and value lie in {@code bytes}. */
+    /**
+     * Adds a write to the batch. Its key and value lie in {@code bytes}. It is never a {@code
+     * PUT_STAGED}, which the rules carry out by other writes.
+     */
     void write(
         Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength);
 

@@ -63,6 +63,7 @@ class TablesTest {
           case PUT -> model.put(write.key(), write.value());
           case APPEND -> model.merge(write.key(), write.value(), String::concat);
           case DELETE -> model.remove(write.key());
+          case PUT_STAGED -> throw new AssertionError("not drawn");
         }
         String key = key(random);
         assertThat(get(tables, key)).isEqualTo(model.get(key));
