@@ -97,7 +97,7 @@ public final class Sequencer {
   private final List<Ruling> unsaved = new ArrayList<>();
 
   private boolean sliceScheduled;
-  private boolean paused;
+  private int pauses;
   private int nextFollower;
   private int searchesToSkip;
   private boolean retired;
@@ -204,7 +204,7 @@ public final class Sequencer {
 
   /** Orders a batch from each region in turn, then lets the loop's other actors run. */
   private void slice() {
-    if (retired || paused || staging || stint != null) {
+    if (retired || pauses > 0 || staging || stint != null) {
       return;
     }
     if (seat.live().unwritable() != null) {
@@ -245,7 +245,7 @@ public final class Sequencer {
       next.stopped = suspects.of(follower);
       order(next, suspects.careful());
       keep(next, seat.live().stop() != null);
-      if (paused) {
+      if (pauses > 0) {
         return;
       }
       requestSave();
@@ -306,7 +306,22 @@ public final class Sequencer {
     } else {
       requestSave();
     }
+    long restMs = ended.restMs(shard.site().loop().nanos());
+    if (restMs > 0) {
+      pause(restMs);
+    }
     slice();
+  }
+
+  private void pause(long ms) {
+    pauses++;
+    shard.schedule(
+        ms,
+        activation.pinned(
+            () -> {
+              pauses--;
+              slice();
+            }));
   }
 
   private void keep(Ruling ruling, boolean stopped) {
@@ -381,14 +396,7 @@ public final class Sequencer {
     sharedKeys.close();
     unsaved.reversed().forEach(each -> each.from.inbox.addFirst(each.batch));
     unsaved.clear();
-    paused = true;
-    shard.schedule(
-        suspects.stopped(stop, in),
-        activation.pinned(
-            () -> {
-              paused = false;
-              slice();
-            }));
+    pause(suspects.stopped(stop, in));
     return true;
   }
 

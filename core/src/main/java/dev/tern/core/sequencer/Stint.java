@@ -26,19 +26,36 @@ final class Stint {
   /** A save waits for the stint under way, so one should take about this long. */
   private static final long AIMED_NANOS = 8_000_000;
 
+  /**
+   * Updates are ordered at the rate that would clear those waiting in this time, or else at the
+   * least rate. All at once, what gathers during a save would make one large commit of verdicts.
+   */
+  private static final long SPREAD_NANOS = 80_000_000;
+
+  private static final long LEAST_SPREAD_UPDATES = 20_000;
+
+  /** A stint takes no more than is due in this time, which is about that between two commits. */
+  private static final long SHARE_NANOS = 4_000_000;
+
   record Ruled(Ruling ruling, Verdicts.Builder page) {}
 
   private record Queue(Follower from, Iterator<Batch> batches) {}
 
   private final List<Ruling> planned = new ArrayList<>();
   private final List<Ruled> done = new ArrayList<>();
+  private final long spreadUpdates;
   private int plannedUpdates;
   private int verdictBytes;
   private long beganNanos;
   private @Nullable Throwable failure;
 
-  /** Takes a batch from each of these regions in turn, until it has so many updates. */
-  Stint(List<Follower> ready, int updates) {
+  /**
+   * Takes a batch from each of these regions in turn, until it has so many updates or its share.
+   */
+  Stint(List<Follower> ready, int mostUpdates) {
+    spreadUpdates =
+        Math.max(LEAST_SPREAD_UPDATES, ready.stream().mapToLong(Follower::waitingUpdates).sum());
+    long updates = Math.min(mostUpdates, spreadUpdates * SHARE_NANOS / SPREAD_NANOS);
     ArrayDeque<Queue> queues = new ArrayDeque<>();
     ready.forEach(follower -> queues.add(new Queue(follower, follower.inbox.iterator())));
     while (plannedUpdates < updates && !queues.isEmpty()) {
@@ -83,6 +100,12 @@ final class Stint {
       throw new IllegalStateException("ordering failed", failure);
     }
     return done;
+  }
+
+  /** How long the next stint should wait. One that has a long backlog to order never does. */
+  long restMs(long nowNanos) {
+    long dueNanos = beganNanos + plannedUpdates * SPREAD_NANOS / spreadUpdates;
+    return Math.max(0, dueNanos - nowNanos) / 1_000_000;
   }
 
   /** How many updates the next stint should take, by how long this one took. */
