@@ -110,8 +110,10 @@ final class StoreClient {
       fence();
     } else if (draw < 35) {
       check();
+    } else if (draw < 40) {
+      rewrite();
     } else {
-      commit(cluster.history.newWrite(), world.nanos(), 1);
+      append(new Output());
     }
   }
 
@@ -134,24 +136,47 @@ final class StoreClient {
         });
   }
 
-  private void commit(long write, long askedNanos, int attempt) {
-    Output changes = new Output();
+  /** Stages the whole history, and then puts it back under its key with one more write. */
+  private void rewrite() {
+    ByteBuffer history = ByteBuffer.allocate(writes.length * Long.BYTES);
+    history.asLongBuffer().put(writes);
+    Output stage = new Output();
+    Commit.addWrite(
+        stage, Commit.Operation.PUT, Commit.stagingKey(), history.array(), history.capacity());
+    Output join = new Output();
+    Commit.addWrite(join, Commit.Operation.PUT_STAGED, KEY, KEY, 0);
+    Commit.addWrite(join, Commit.Operation.DELETE, Commit.stagingKey(), KEY, 0);
+    commit(stage, 1, () -> later(() -> append(join)));
+  }
+
+  private void append(Output changes) {
+    long write = cluster.history.newWrite();
+    long askedNanos = world.nanos();
     byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(write).array();
     Commit.addWrite(changes, Commit.Operation.APPEND, KEY, value, value.length);
+    commit(
+        changes,
+        1,
+        () -> {
+          long[] longer = Arrays.copyOf(writes, writes.length + 1);
+          longer[writes.length] = write;
+          hold(longer, askedNanos);
+          cluster.confirmed(subject(), askedNanos);
+          later(loop.random().nextInt(4) == 0 ? () -> read(askedNanos) : this::act);
+        });
+  }
+
+  private void commit(Output changes, int attempt, Runnable confirmed) {
     store.commit(
         Store.groupOf(shard, store.groups()),
         batch(sequence + 1, changes),
         result -> {
           if (isCurrent(result)) {
             sequence++;
-            long[] longer = Arrays.copyOf(writes, writes.length + 1);
-            longer[writes.length] = write;
-            hold(longer, askedNanos);
-            cluster.confirmed(subject(), askedNanos);
-            later(loop.random().nextInt(4) == 0 ? () -> read(askedNanos) : this::act);
+            confirmed.run();
           } else if (result instanceof Result.Failed && attempt < MAX_ATTEMPTS) {
             world.count("store client: a commit was repeated");
-            later(() -> commit(write, askedNanos, attempt + 1));
+            later(() -> commit(changes, attempt + 1, confirmed));
           } else {
             yieldShard();
           }
