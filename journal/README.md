@@ -44,6 +44,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [The tail: why 5% of calls were late when the CPU was mostly idle](tail-latency.md)
 - [The peak: what a call costs when each node sees few](peak.md)
 - [The hot lobby, the hot player, and the size of an idle actor](hot-lobby.md)
+- [Large saves that do not hold up a group](staged-saves.md)
 - [The garbage collector: G1](collector.md)
 - [The transport](transport.md)
 - [Overload and slow storage](overload.md)
