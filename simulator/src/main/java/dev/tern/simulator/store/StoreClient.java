@@ -9,6 +9,7 @@ import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.StoreAdapters;
+import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.world.World;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ import java.util.Optional;
  */
 final class StoreClient {
   private static final byte[] KEY = {'k'};
+  private static final byte[] COPY_KEY = {'c'};
   private static final int LONGEST_GAP_MS = 250;
   private static final int LONGEST_IDLING_MS = 20_000;
   private static final int MAX_ATTEMPTS = 50;
@@ -111,9 +113,9 @@ final class StoreClient {
     } else if (draw < 35) {
       check();
     } else if (draw < 40) {
-      rewrite();
+      stageAndAppend();
     } else {
-      append(new Output());
+      append(new Output(), this::act);
     }
   }
 
@@ -136,20 +138,35 @@ final class StoreClient {
         });
   }
 
-  /** Stages the whole history, and then puts it back under its key with one more write. */
-  private void rewrite() {
+  /** Stages the history, and puts it under a key of its own in the batch of the next write. */
+  private void stageAndAppend() {
     ByteBuffer history = ByteBuffer.allocate(writes.length * Long.BYTES);
     history.asLongBuffer().put(writes);
+    byte[] staged = history.array();
     Output stage = new Output();
-    Commit.addWrite(
-        stage, Commit.Operation.PUT, Commit.stagingKey(), history.array(), history.capacity());
+    Commit.addWrite(stage, Commit.Operation.PUT, Commit.stagingKey(), staged, staged.length);
     Output join = new Output();
-    Commit.addWrite(join, Commit.Operation.PUT_STAGED, KEY, KEY, 0);
-    Commit.addWrite(join, Commit.Operation.DELETE, Commit.stagingKey(), KEY, 0);
-    commit(stage, 1, () -> later(() -> append(join)));
+    Commit.addWrite(join, Commit.Operation.PUT_STAGED, COPY_KEY, staged, 0);
+    Commit.addWrite(join, Commit.Operation.DELETE, Commit.stagingKey(), staged, 0);
+    commit(stage, 1, () -> later(() -> append(join, () -> expectCopy(staged))));
   }
 
-  private void append(Output changes) {
+  private void expectCopy(byte[] staged) {
+    store.read(
+        new Store.Mark(shard, epoch, sequence),
+        COPY_KEY,
+        result -> {
+          if (result instanceof Result.Ok<Optional<byte[]>>(Optional<byte[]> value)
+              && !Arrays.equals(value.orElse(null), staged)) {
+            throw new Violation(
+                "staged values are whole",
+                name + " reads other bytes than it staged in " + subject());
+          }
+          act();
+        });
+  }
+
+  private void append(Output changes, Runnable next) {
     long write = cluster.history.newWrite();
     long askedNanos = world.nanos();
     byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(write).array();
@@ -162,7 +179,7 @@ final class StoreClient {
           longer[writes.length] = write;
           hold(longer, askedNanos);
           cluster.confirmed(subject(), askedNanos);
-          later(loop.random().nextInt(4) == 0 ? () -> read(askedNanos) : this::act);
+          later(loop.random().nextInt(4) == 0 ? () -> read(askedNanos) : next);
         });
   }
 
