@@ -422,12 +422,18 @@ public final class Sequencer {
         && stint == null
         && !unsaved.isEmpty()
         && shard.staged().suits(seat.savedState().length)
-        && !anySaveIsDue()
+        && !catchingUp()
         && seat.live().encode() instanceof byte[] state) {
       staging = true;
       shard.staged().write(state, activation.pinned(this::staged));
     }
     return staging ? 0 : publish();
+  }
+
+  private boolean catchingUp() {
+    long waiting = feed.followers().stream().mapToLong(Follower::waitingUpdates).sum();
+    return anySaveIsDue()
+        || 2 * waiting > unsaved.stream().mapToLong(each -> each.batch.count()).sum();
   }
 
   private void staged() {
