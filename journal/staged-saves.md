@@ -52,6 +52,23 @@ waited for the copy. That pays for the time that staging and even ordering add t
 
 The new operation is in the log, so the wire and disk formats rose to 3. Each replica now walks a commit once more, to read what is staged before it writes. That cost was not measured.
 
+### Through faults, on machines that are too small
+
+The same two regions, with a slow disk, a kill and a partition, ran whole on single machines, with the read-back after a power cut. No run had a violation.
+All missed rules 7 and 8, mostly by the generator's lag, and most were void, so they compare only how the sequencer keeps up. The new builds also hold other changes of the same day.
+
+| machine, updates a second | build | confirmed p99, ms | resolved in time after each fault |
+| --- | --- | --- | --- |
+| A and B, 6 cores, 150,000 | old | 807; 823 | all |
+| the same | final | 668; 651 | all |
+| C and D, 6 cores, 150,000 | staging even beside a backlog | 786; **8,094** | all |
+| D | final | 1,032 | all |
+| E, 8 cores, 285,000 | staging even beside a backlog | 11,600 | 97.8% |
+| E | old | 13,304 | 89.8% |
+
+D was starved in its first run, where the control missed 15 windows of 16. But staging takes eight turns of the loop, which on a loop that is behind is a long time
+without ordering. So a state is no longer staged while the updates that wait are over half of those that the save would hold. The first table was not run again after that, nor with the beat of 6 ms that came meanwhile.
+
 ## Wrong guesses, and what was not built
 
 - **The apply thread.** The plan had the leader reply before it applies. But in a run of 70 s, the leader had 2 to 5 applies of over 2 ms, the longest 8 ms, against
