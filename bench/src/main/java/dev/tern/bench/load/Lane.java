@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
   private static final int FLUSH_EVERY_MS = 50;
 
-  /** A lane that is behind stops this often to read answers. */
-  private static final int MOST_MS_A_TURN = 10;
+  /**
+   * A lane that is behind stops this often to read answers. It is more than the longest turn of
+   * reading, or a lane that has many to read would never catch up.
+   */
+  private static final int MOST_MS_A_TURN = 50;
 
   /** Ids are a lane's number above a count of this many bits. */
   private static final int SERIAL_BITS = 40;

@@ -13,6 +13,8 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,9 @@ final class Courier {
   private static final int CALLS_PER_RETRY = 10;
   private static final int MAX_RETRY_CREDIT = 100 * CALLS_PER_RETRY;
 
+  /** An outage's backlog is sent in slices, so that new calls and answers get their turns. */
+  private static final int ATTEMPTS_A_SLICE = 1024;
+
   private static final Refused NO_OWNER =
       new Refused(
           Cause.NOT_OWNER, "no host in this region could be reached for the actor; try again");
@@ -45,7 +50,7 @@ final class Courier {
   static final class Link {
     final Address address;
     final Peer peer;
-    int inFlight;
+    final SentAttempts inFlight = new SentAttempts();
     int lastShard;
 
     /** When to suspect the route, unless the host is heard first. */
@@ -67,13 +72,16 @@ final class Courier {
   /** By serial, and so oldest first. */
   private final Long2ObjectLinkedOpenHashMap<Exchange> open = new Long2ObjectLinkedOpenHashMap<>();
 
-  /** Exchanges between attempts. Closed ones linger until the next tick. */
-  private List<Exchange> waiting = new ArrayList<>();
+  private final RetryQueue waiting = new RetryQueue();
+
+  /** Those that were open when the routes last changed, and may have a new owner. */
+  private Iterator<Exchange> unchecked = Collections.emptyIterator();
 
   private final SendOrder order = new SendOrder();
   private long lastSerial;
   private int retryCredit = MAX_RETRY_CREDIT;
   private boolean ticking;
+  private boolean sliceScheduled;
   private boolean abandoned;
 
   Courier(Loop loop, Network network, Routes routes, CallerSettings settings) {
@@ -170,8 +178,7 @@ final class Courier {
         && query.passesOver(answer, current, loop.millis() - exchange.openedMs)) {
       if (current) {
         land(exchange, answer);
-        exchange.dueMs = loop.millis() + CATCH_UP_POLL_MS;
-        waiting.add(exchange);
+        waiting.add(exchange, loop.millis() + CATCH_UP_POLL_MS);
       }
     } else if (!(answer instanceof Refused || answer instanceof Answer.InDoubt)) {
       // What an earlier attempt learned is as good: it was learned after the call began.
@@ -190,25 +197,8 @@ final class Courier {
 
   /** Sends at once whatever has a new owner, even if the old one may yet answer. */
   void routesChanged() {
-    long nanos = loop.nanos();
-    List<Exchange> moved = new ArrayList<>();
-    for (Exchange exchange : open.values()) {
-      Link link = route(exchange.actor.shard());
-      if (link != null && link != exchange.link) {
-        moved.add(exchange);
-      }
-    }
-    for (Exchange exchange : moved) {
-      exchange.reroutes = 0;
-      // One that was held may just have followed the one before it to the new owner.
-      if (exchange.inFlight && exchange.link != route(exchange.actor.shard())) {
-        land(exchange, null);
-        attempt(exchange, nanos);
-      } else {
-        exchange.dueMs = Long.MIN_VALUE;
-      }
-    }
-    resume(nanos);
+    unchecked = new ArrayList<>(open.values()).iterator();
+    resume();
   }
 
   void disconnected(Address address) {
@@ -216,25 +206,35 @@ final class Courier {
     if (link != null) {
       order.doubt(link);
     }
-    if (link == null || link.inFlight == 0) {
+    if (link == null || link.inFlight.isEmpty()) {
       return;
     }
     routes.doubt(link.lastShard);
-    for (Exchange exchange : open.values()) {
-      if (exchange.inFlight && exchange.link == link) {
-        land(exchange, null);
-        reroute(exchange);
-      }
+    while (link.inFlight.oldest() instanceof Exchange exchange) {
+      land(exchange, null);
+      reroute(exchange);
     }
-    resume(loop.nanos());
+    resume();
   }
 
-  /** Sends an exchange if its turn has come, and then those that were held behind it. */
-  private void attempt(Exchange first, long nanos) {
-    Exchange next = first;
-    while (next != null && !next.inFlight && dispatch(next, nanos)) {
-      next = order.release(next);
+  /**
+   * Sends an exchange if its turn has come, and then a slice of those that were held behind it.
+   * Returns how many left.
+   */
+  private int attempt(Exchange first, long nanos) {
+    int sent = 0;
+    for (Exchange next = first; next != null && !next.inFlight; next = order.release(next)) {
+      if (sent == ATTEMPTS_A_SLICE) {
+        waiting.add(next, toMs(nanos));
+        scheduleSlice();
+        break;
+      }
+      if (!dispatch(next, nanos)) {
+        break;
+      }
+      sent++;
     }
+    return sent;
   }
 
   /** Returns whether the exchange left. */
@@ -264,9 +264,10 @@ final class Courier {
     exchange.inFlight = true;
     exchange.sentNanos = nanos;
     link.lastShard = shard;
-    if (link.inFlight++ == 0) {
+    if (link.inFlight.isEmpty()) {
       link.doubtAtMs = toMs(nanos) + SILENCE_MS;
     }
+    link.inFlight.add(exchange);
     return true;
   }
 
@@ -277,7 +278,7 @@ final class Courier {
       return;
     }
     exchange.inFlight = false;
-    link.inFlight--;
+    link.inFlight.remove(exchange);
     if (answer == null) {
       exchange.doubtful = true;
       exchange.refusal = TIMED_OUT;
@@ -322,8 +323,8 @@ final class Courier {
   private void reroute(Exchange exchange) {
     order.doubt(exchange.actor.shard());
     int turn = Math.min(exchange.reroutes++, 8);
-    exchange.dueMs = loop.millis() + Math.min(MAX_REROUTE_PAUSE_MS, ((1L << turn) - 1) * TICK_MS);
-    waiting.add(exchange);
+    long pauseMs = Math.min(MAX_REROUTE_PAUSE_MS, ((1L << turn) - 1) * TICK_MS);
+    waiting.add(exchange, loop.millis() + pauseMs);
   }
 
   private void retry(Exchange exchange) {
@@ -332,12 +333,12 @@ final class Courier {
         retries.jitter()
             ? loop.random().nextLong((retries.backoffMs() << exchange.retries) + 1)
             : retries.backoffMs();
-    exchange.dueMs = loop.millis() + pauseMs;
+    long dueMs = loop.millis() + pauseMs;
     if (++exchange.retries > retries.count()
-        || exchange.dueMs >= exchange.openedMs + settings.deadlineMs()) {
+        || dueMs >= exchange.openedMs + settings.deadlineMs()) {
       giveUp(exchange);
     } else {
-      waiting.add(exchange);
+      waiting.add(exchange, dueMs);
     }
   }
 
@@ -352,10 +353,10 @@ final class Courier {
   private void tick() {
     long nanos = loop.nanos();
     expire(nanos);
-    resume(nanos);
+    resume();
     long nowMs = toMs(nanos);
     for (Link link : links.values()) {
-      if (link.inFlight > 0 && nowMs >= link.doubtAtMs) {
+      if (!link.inFlight.isEmpty() && nowMs >= link.doubtAtMs) {
         link.doubtAtMs = nowMs + DOUBT_EVERY_MS;
         routes.doubt(link.lastShard);
       }
@@ -369,44 +370,58 @@ final class Courier {
   }
 
   private void expire(long nanos) {
-    long nowMs = toMs(nanos);
-    long timeoutMs = settings.retries().timeoutMs();
-    List<Exchange> late = new ArrayList<>();
-    for (Exchange exchange : open.values()) {
-      long ageMs = nowMs - exchange.openedMs;
-      if (ageMs < Math.min(timeoutMs, settings.deadlineMs())) {
+    while (!open.isEmpty()) {
+      Exchange oldest = open.get(open.firstLongKey());
+      if (toMs(nanos) - oldest.openedMs < settings.deadlineMs()) {
         break;
       }
-      if (ageMs >= settings.deadlineMs()
-          || (exchange.inFlight && toMs(nanos - exchange.sentNanos) >= timeoutMs)) {
-        late.add(exchange);
-      }
+      giveUp(oldest);
     }
-    for (Exchange exchange : late) {
-      if (nowMs - exchange.openedMs >= settings.deadlineMs()) {
-        giveUp(exchange);
-      } else if (!exchange.closed) {
+    // An answer's listener may make a call, and so add a link.
+    for (Link link : List.copyOf(links.values())) {
+      while (link.inFlight.oldest() instanceof Exchange exchange
+          && toMs(nanos - exchange.sentNanos) >= settings.retries().timeoutMs()) {
         land(exchange, null);
         retry(exchange);
       }
     }
   }
 
-  private void resume(long nanos) {
-    if (waiting.isEmpty()) {
-      return;
-    }
-    List<Exchange> waited = waiting;
-    waiting = new ArrayList<>();
-    for (Exchange exchange : waited) {
-      if (exchange.closed) {
-        continue;
-      }
-      if (exchange.dueMs <= toMs(nanos)) {
-        attempt(exchange, nanos);
+  /** Makes a slice of the attempts that are due, first those that have a new owner. */
+  private void resume() {
+    long nanos = loop.nanos();
+    for (int made = 0; made < ATTEMPTS_A_SLICE; ) {
+      if (unchecked.hasNext()) {
+        made += Math.max(1, followRoute(unchecked.next(), nanos));
+      } else if (waiting.poll(toMs(nanos)) instanceof Exchange due) {
+        made += Math.max(1, attempt(due, nanos));
       } else {
-        waiting.add(exchange);
+        unchecked = Collections.emptyIterator();
+        return;
       }
+    }
+    scheduleSlice();
+  }
+
+  private int followRoute(Exchange exchange, long nanos) {
+    Link link = exchange.closed ? null : route(exchange.actor.shard());
+    if (link == null || link == exchange.link) {
+      return 0;
+    }
+    land(exchange, null);
+    exchange.reroutes = 0;
+    return attempt(exchange, nanos);
+  }
+
+  private void scheduleSlice() {
+    if (!sliceScheduled) {
+      sliceScheduled = true;
+      loop.scheduleMs(
+          1,
+          () -> {
+            sliceScheduled = false;
+            resume();
+          });
     }
   }
 

@@ -36,6 +36,11 @@ abstract class Exchange {
   boolean inFlight;
   long sentNanos;
 
+  /** While in flight: its neighbours among the link's {@link SentAttempts}. */
+  @Nullable Exchange sentBefore;
+
+  @Nullable Exchange sentAfter;
+
   /** While not in flight: when to try again. */
   long dueMs;
 

@@ -47,6 +47,22 @@ final class CallerTest {
   }
 
   @Test
+  void aLargeBacklogFollowsItsShardInSlicesAndInOrder() {
+    int backlog = 5000;
+    for (int i = 0; i < backlog; i++) {
+      stage.caller.call(UPDATE, _ -> {});
+    }
+    stage.world.runForMs(2);
+    stage.moveTo(stage.second);
+    assertThat(stage.second.calls()).hasSizeBetween(1, backlog - 1);
+
+    stage.world.runForMs(20);
+    assertThat(stage.second.calls().stream().map(it -> it.id()).toList())
+        .hasSize(backlog)
+        .isEqualTo(stage.first.calls().stream().map(it -> it.id()).toList());
+  }
+
+  @Test
   void anUpdateThatWasOnlyEverRefusedEndsRefused() {
     stage.first.alwaysAnswer(OVERLOADED);
     List<Answer> answers = stage.call(UPDATE);
