@@ -416,8 +416,8 @@ final class Courier {
   private void scheduleSlice() {
     if (!sliceScheduled) {
       sliceScheduled = true;
-      loop.scheduleMs(
-          1,
+      loop.schedule(
+          0,
           () -> {
             sliceScheduled = false;
             resume();

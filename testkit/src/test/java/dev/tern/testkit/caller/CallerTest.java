@@ -19,6 +19,7 @@ import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 final class CallerTest {
@@ -49,14 +50,18 @@ final class CallerTest {
   @Test
   void aLargeBacklogFollowsItsShardInSlicesAndInOrder() {
     int backlog = 5000;
+    AtomicInteger moved = new AtomicInteger();
+    stage =
+        new Stage(CallerSettings.defaults().withObserver((_, _, _, _) -> moved.incrementAndGet()));
     for (int i = 0; i < backlog; i++) {
       stage.caller.call(UPDATE, _ -> {});
     }
     stage.world.runForMs(2);
+    AtomicInteger movedByNextTurn = new AtomicInteger();
+    stage.client.newLoop().execute(() -> movedByNextTurn.set(moved.get()));
     stage.moveTo(stage.second);
-    assertThat(stage.second.calls()).hasSizeBetween(1, backlog - 1);
 
-    stage.world.runForMs(20);
+    assertThat(movedByNextTurn.get()).isBetween(1, backlog - 1);
     assertThat(stage.second.calls().stream().map(it -> it.id()).toList())
         .hasSize(backlog)
         .isEqualTo(stage.first.calls().stream().map(it -> it.id()).toList());
