@@ -31,3 +31,23 @@ has no verdict, and the receipt would read as confirmed. So `callOnce` always us
 Three retries turn twice the load into eight times. Retries of "overloaded" draw on a budget that earns one
 for every ten calls. In `CallerTest`, 5,000 calls to a host that refuses everything make at most 5,650
 attempts. Workload files prescribe their retries, so `withRetries` turns the budget off.
+
+## The backlog of an outage
+
+A workload of our own cut the power of a whole region for 15 s, and the run was void: the load generator fell up to 0.55 s behind. A profile showed that
+the cause was the client, and so would hurt a game server too. Every 25 ms it went through all its open calls, once for timeouts and once for retries, and when the
+region returned it sent them all again in one turn. With the workload's retries a call stays open for 11 s, so one client had 100,000 to 300,000 of them.
+
+The runs are of `peak.toml` cut to two regions, one each, on a machine that was also compiling. A run is void if under 99% of a window's calls leave within 50 ms.
+
+| the client | calls/s in the lost region | the generator's longest lag | void |
+| --- | --- | --- | --- |
+| as it was | 13,000 | 553 ms | yes, at 94.7% |
+| with attempts listed by host, retries queued by time, and both sent in slices | 13,000 | 67 ms | no |
+| the same | 33,000 | 228 ms, and 373 under a profiler | yes, at 98.3 and 92.5% |
+| with the search for moved calls in slices too, 1 ms apart | 33,000 | 57 ms | no |
+| the same with no pause between slices (kept) | 33,000 | 71 ms | no |
+
+The last two rows also let a generator that is behind make 50 ms of its calls in a turn, where it made 10. The pause between slices went because it slowed
+an ordinary burst of 20,000 updates, which a test noticed. Both of those runs still missed the latency target in the region's first ten seconds after its
+recovery, with 98.9% of guild calls on time, since every actor was cold.

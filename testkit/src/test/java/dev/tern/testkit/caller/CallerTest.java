@@ -9,6 +9,7 @@ import dev.tern.core.call.CallMessage.Call;
 import dev.tern.core.call.CallMessage.Inquiry;
 import dev.tern.core.call.CallMessage.Reply;
 import dev.tern.core.call.CallMessage.Track;
+import dev.tern.core.caller.AttemptObserver;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.caller.Slumber;
@@ -51,14 +52,18 @@ final class CallerTest {
   void aLargeBacklogFollowsItsShardInSlicesAndInOrder() {
     int backlog = 5000;
     AtomicInteger moved = new AtomicInteger();
-    stage =
-        new Stage(CallerSettings.defaults().withObserver((_, _, _, _) -> moved.incrementAndGet()));
+    AtomicInteger movedByNextTurn = new AtomicInteger();
+    AttemptObserver counter =
+        (_, _, _, _) -> {
+          if (moved.incrementAndGet() == 1) {
+            stage.client.newLoop().execute(() -> movedByNextTurn.set(moved.get()));
+          }
+        };
+    stage = new Stage(CallerSettings.defaults().withObserver(counter));
     for (int i = 0; i < backlog; i++) {
       stage.caller.call(UPDATE, _ -> {});
     }
     stage.world.runForMs(2);
-    AtomicInteger movedByNextTurn = new AtomicInteger();
-    stage.client.newLoop().execute(() -> movedByNextTurn.set(moved.get()));
     stage.moveTo(stage.second);
 
     assertThat(movedByNextTurn.get()).isBetween(1, backlog - 1);
