@@ -53,6 +53,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Moving shards without making calls late](moving-shards.md)
 - [A node that returns, and a rolling restart](returning-nodes.md)
 - [What a failover waits for](failover-waits.md)
+- [A shard that changes hosts warm: preloading, a standby, or neither](warm-takeover.md)
 - [Two seconds: why answers were late](two-seconds.md)
 - [Runs on many machines](scale.md)
 - [One region at full size: distant replicas, and a follower that falls behind](full-size.md)

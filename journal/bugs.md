@@ -265,7 +265,7 @@ These were found by reading.
 - **An accepted loss can give up more than it must** (store seed 8071913, on 7a708b64). If the emptied members hear from a node that the group has just left,
   while the survivor is silent, they go on from that node's shorter log. The survivor's replica is then set aside and kept, but the group does not use it.
 - **A second fault soon after a node's return may cost more than it did.** A busy shard now stays with its heir, so losing that heir can leave 400 shards to a node that is
-  seconds old. On one saturated machine such a fault failed 12,094 calls, against at most 41 before ([the runs](failover-waits.md)). The head start that the next coordinator has since been given has no test.
+  seconds old. On one saturated machine such a fault failed 12,094 calls, against at most 41 before ([the runs](failover-waits.md)). With CPU to spare, [a later run](warm-takeover.md) of such faults failed 30. The head start that the next coordinator has since been given has no test.
 - **An honest player's run can be stopped under a cut limit.** For 2 s after a stop, [runs like it get less time](runaway-code.md), down to 10 ms or twice the slowest that ended lately.
   A run that would have kept the full limit is then rejected as if it had run away. Nothing of it is applied.
 - A slow leak into a static field of an actor's code [ends a node](heap.md#what-is-left) each time that it has filled a heap, and no log names the actor.

@@ -2,7 +2,7 @@
 
 The aim is that calls to a lost node's actors succeed within 1 s of a kill, and within 1.2 s of a pause or a power loss. A pause of 600 ms
 must still move nothing, and a copy that is cut off must still fall silent before its successor speaks. **For silent faults the aim is not met, and for kills only on a machine with CPU to spare.**
-This page says where the time goes, what was removed, and what is left.
+This page says where the time goes, what was removed, and what is left. [A later page](warm-takeover.md) shortens the wait for the backlog, and has newer figures.
 
 We used `failover.toml` at its scale of 0.06, with its faults replaced by six, 18 s apart: a pause, a kill and a power loss, twice. A temporary patch
 logged each step and the slow calls. Each run had a virtual machine of 8 cores for six nodes and the generator. Machine A was nearly

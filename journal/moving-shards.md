@@ -65,7 +65,7 @@ It took 4 to 14% more CPU over a run, probably because a scan also loads the act
 more in three, mostly by less than like runs differ. Its first three runs passed where those without it did not, but in the restarts of the second round the runs without it passed twice and those with it once.
 That is too little for a second way in which state enters memory. It deserves another trial on separate machines, where a read of the store costs a call more.
 
-**A standby that follows the log was not built**, for lack of time, so the two designs have not been compared.
+A standby that follows the log was built later, and [compared with preloading](warm-takeover.md). Neither was kept.
 
 ## Still missed
 
