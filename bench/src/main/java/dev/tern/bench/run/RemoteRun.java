@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** One generator's steps in a run on servers that something else starts, and does the faults to. */
@@ -122,10 +123,15 @@ public final class RemoteRun {
     }
   }
 
-  public PartResult generate(Part part, int lanes, Instant start) throws InterruptedException {
+  /**
+   * The start is asked for once the generator is ready, which at full size takes a minute or so.
+   */
+  public PartResult generate(Part part, int lanes, Supplier<Instant> whenToStart)
+      throws InterruptedException {
     boolean alone = part.isWhole(world.workload().regions().size());
     try (Checker checker = Drive.checker(world.workload(), roll, alone);
         Drive drive = new Drive(world, roll, part, site, checker, say)) {
+      Instant start = whenToStart.get();
       RunClock clock = RunClock.startingAt(start);
       if (clock.nowMs() > -TIME_TO_CONNECT_MS) {
         throw new BadWorkload(

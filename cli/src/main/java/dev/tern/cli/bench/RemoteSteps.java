@@ -129,8 +129,12 @@ final class RemoteSteps {
       name = "generate",
       description = "Make one generator's part of the calls, and write what it saw.")
   static final class Generate extends OfPart {
-    @Option(names = "--start", required = true, paramLabel = "T", description = START)
-    long startS;
+    @Option(
+        names = "--start",
+        paramLabel = "T",
+        description =
+            START + " Left out, it is read from standard input once the generator is ready.")
+    @Nullable Long startS;
 
     @Option(
         names = "--result",
@@ -141,8 +145,21 @@ final class RemoteSteps {
 
     @Override
     boolean run() throws IOException, InterruptedException {
-      Json.write(remote().generate(part(), clients.lanes, Instant.ofEpochSecond(startS)), result);
+      Json.write(remote().generate(part(), clients.lanes, this::start), result);
       return true;
+    }
+
+    private Instant start() {
+      if (startS != null) {
+        return Instant.ofEpochSecond(startS);
+      }
+      say("ready; give the start, in seconds since 1970");
+      String line = IO.readln();
+      if (line == null || !line.strip().matches("[0-9]{1,12}")) {
+        throw new BadWorkload(
+            "give the start in seconds since 1970, as --start or on standard input");
+      }
+      return Instant.ofEpochSecond(Long.parseLong(line.strip()));
     }
   }
 
