@@ -81,6 +81,14 @@ final class Balancer {
         orphans.add(shard);
       }
     }
+    // In a stretch, a hot shard would fit no heir, and leave all that follow it to the last one.
+    for (int shard : orphans.stream().filter(scales::hot).toList()) {
+      // Not the lightest host, which may have just returned.
+      List<Integer> pool = scales.poolLightestFirst();
+      scales.lend(shard, pool.get((pool.size() - 1) / 2));
+      orphans.removeIf(it -> it == shard);
+      scales = new Scales(layout, hosts, estimatedWorkPerS(), setAside);
+    }
     if (!orphans.isEmpty()) {
       spread(scales, orphans);
     }

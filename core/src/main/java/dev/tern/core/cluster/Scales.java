@@ -73,10 +73,7 @@ final class Scales {
 
   private void pinIfHot(int shard, boolean wasSetAside) {
     int owner = owners[shard];
-    boolean hot =
-        wasSetAside
-            ? weight(shard) >= WARM_SHARE * mean()
-            : workPerS[shard] >= HOT_PER_S && weight(shard) >= HOT_SHARE * mean();
+    boolean hot = wasSetAside ? weight(shard) >= WARM_SHARE * mean() : hot(shard);
     if (!hot || setAside[owner]) {
       return; // Of two hot shards on one loop, the cooler is sent away with the rest.
     }
@@ -133,6 +130,11 @@ final class Scales {
   /** Whether so many calls would meet the shard's move that others should move in its place. */
   boolean busy(int shard) {
     return workPerS[shard] >= HOT_PER_S;
+  }
+
+  /** Whether the shard is worth a loop of its own. */
+  boolean hot(int shard) {
+    return busy(shard) && weight(shard) >= HOT_SHARE * mean();
   }
 
   boolean inPool(int host) {

@@ -96,6 +96,21 @@ final class BalanceTest {
   }
 
   @Test
+  void theShardsThatAreLostWithAHotOneAreStillSharedOut() {
+    List<Node> nodes = world.serving("a", 6, 3);
+    Node lost = World.without(nodes, World.coordinator(nodes)).getLast();
+    List<Node> heirs = World.without(nodes, lost);
+    int hot = lost.hosts.getFirst().shards().getFirst();
+    hosts(nodes).forEach(host -> host.workPerS = shard -> shard == hot ? 150_000 : 120);
+    world.run(30_000);
+
+    lost.kill();
+    world.within(500, () -> World.serveAll(heirs));
+
+    assertThat(hosts(heirs)).allMatch(host -> host.shards().size() < 100);
+  }
+
+  @Test
   void aHotShardThatFailedOverDoesNotMoveBack() {
     List<Node> nodes = world.start("a", 3, 2);
     hosts(nodes).forEach(host -> host.workPerS = shard -> shard == 400 ? 75_000 : 50);
