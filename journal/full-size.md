@@ -1,7 +1,7 @@
 # One region at full size, on separate machines
 
 **In short: the busiest region of the peak needs 10 cores, and is late all the same.** A round trip between these machines takes 1 to 2 ms, which
-leaves a call almost none of its 20 ms to spare. We found and mended two faults of Tern's that no smaller run had shown. No run passed.
+leaves a call almost none of its 20 ms to spare. We found and mended three faults of Tern's that no smaller run had shown. No run passed, and `db48508` was not run beside them.
 
 ## The load and the machines
 
@@ -21,7 +21,12 @@ It also made the power losses, by undoing unsynced writes, after which we emptie
 | 2 | `687bd790` | 3 | none | With the machines as they came, 92 to 98% of players' updates and reads were on time in each window, on 9.7 cores. |
 | 3 | with the mend to snapshots | 3 | the three | As run 1. A fifth of all calls failed for 33 s after the kill, and a sixth during the pause. |
 | 4 | the same, changing the beat every 20 s | 2 | none | [Below](#the-beat-across-machines). The control missed no window. |
-| 5 | `a6553e8b` and a first form of the shorter beat | 2 | the three | Three machines each lost 1.4 cores or more to their hypervisor, and only 62% of updates were on time before any fault. Void, with no violation. |
+| 5 | `a6553e8b` and a first form of the shorter beat | 2 | the three | Three machines each lost 1.4 cores or more to their hypervisor, and only 62% of updates were on time before any fault. Void, with no violation. The kill failed 9 calls, the pause 7 and the power loss 842,197; the longest waits were 2.1, 2.8 and 8.1 s. |
+| 6 | `00c73245` with both mends | 2 | rolling restart | No calls: the generators needed 38 s to get ready, and had 30. A generator can now be told its start once it is ready. |
+| 7 | the same | 3 | rolling restart | No violation, and 171,074 calls failed, [for one reason](#one-loop-inherited-243-shards). Before the restart 85 to 94% of updates were on time, and after it 84 to 89%. |
+
+Runs 6 and 7 had four new machines. In run 7 a commit took 9 ms and the control's median was 7.4 ms, against 7 and 5.3 in run 4, and two servers lost 0.4 to 0.8 cores to steal. The control missed no window, so those misses
+are not the machines' alone. **So the shorter beat is shown only by run 4,** since no later run had machines as good. The order of writes was verified for 99.98% of actors in run 5, and 99.95% in run 7.
 
 ## The beat across machines
 
@@ -52,6 +57,16 @@ The two figures of 99.0 were just under it. The last 40 s are left out: merges t
 A commit took 6.8 to 7.8 ms whatever the leader did, so we left the leader alone. **The beat is now halved, though not below 3 ms, while fence checks take 3 to 12 ms.** A check needs no sync,
 so it tells a long way from a slow disk. On one machine the beat stays at 6 ms, where it saves a tenth of the CPU. Longer checks mean overload, which more commits would make worse.
 
+## One loop inherited 243 shards
+
+In run 7 the first and third zones restarted with no call failed in the generator that we watched. The second held the hot lobby. Afterwards one loop had opened 243 shards, where a fair part was about 30, and it refused calls for 15 s.
+All the refusals for overload that the surviving nodes had counted were that loop's.
+
+`Balancer` deals a lost host's shards out in order, one stretch to each heir. The lobby's shard outweighed any stretch, so heir after heir took nothing, and the last got all that followed it. A hot shard is now placed first, and by itself.
+A unit test shows the fault and the mend. **The restart was not run again at this size.** The power loss in run 5 also hit the lobby's node, and may have failed its calls for the same reason; its heir also became leader and coordinator, on a machine that was short of a core.
+
+The restart would have missed 99% on time all the same. A zone's shards move in about 2 s and their actors are cold, so even the first zone's restart left 84 to 88% of all calls on time for 30 s. A minute after the last, the bench still blamed cold reads for four late calls in five.
+
 ## A follower that falls behind
 
 While loading, a leader sent 190 MB/s, which seems to be all that its tunnel carries. The group then goes at the pace of its faster follower. In runs 1, 3 and 4 the other fell so far behind that it needed a snapshot of up to 8 GB.
@@ -60,7 +75,7 @@ While loading, a leader sent 190 MB/s, which seems to be all that its tunnel car
   again, and in run 1 it never caught up. A leader now offers no snapshot while it is taking one, and takes none while one is wanted.
 - **Chunks of 4 MiB went at 60 MB/s,** and the receiver began a marking of its heap every 3 s. Within a region they are now 768 KiB, and went at about 110 MB/s.
 
-That was not enough in run 3, where the log outgrew its share of the free disk and was cut anyway. Since `00c73245` the log is kept longer for a follower that answers. From run 5 on we also stood ready to hold the loader back while a follower lagged.
+That was not enough in run 3, where the log outgrew its share of the free disk and was cut anyway. Since `00c73245` the log is kept longer for a follower that answers. From run 5 on we also held the loader back while a follower lagged, which was needed only in run 7, for 35 s.
 
 We did not make a leader slow down for its slowest follower. Under a load that does not wait for answers, one slow disk would then overload the whole group.
 
