@@ -69,6 +69,8 @@ A standby that follows the log was built later, and [compared with preloading](w
 
 ## Still missed
 
+This is how it stood then. [A later page](returning-nodes.md) has what has changed since.
+
 The region is 99% on time again within 5 s of a kill. It is **not** 99% on time throughout a return or a rolling restart.
 
 - About 8 s after a killed node is started, one or two seconds have 20 to 30% of their calls late. That is 2 to 3 s after its replica opens and before it has any shard to speak of.
