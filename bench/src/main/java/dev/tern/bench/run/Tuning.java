@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /** The settings that an operator who knew the workload's deadlines and disks would choose. */
 final class Tuning {
   private static final int LEAST_INTERVAL_US = 1000;
-  private static final int USUAL_INTERVAL_US = 6000;
+  private static final int USUAL_INTERVAL_US = 4000;
 
   /** Of what a slow sync leaves of the deadline. The rest is for the client, the hops and slack. */
   private static final double INTERVAL_SHARE = 0.4;

@@ -21,7 +21,7 @@ public record HostSettings(
     long leaveS,
     Thresholds thresholds) {
   public static HostSettings defaults(long memoryBytes) {
-    return new HostSettings(memoryBytes, 6_000_000, 30 * 60, 0, 30, Thresholds.DEFAULTS);
+    return new HostSettings(memoryBytes, 4_000_000, 30 * 60, 0, 30, Thresholds.DEFAULTS);
   }
 
   public HostSettings withCommitIntervalNanos(long nanos) {

@@ -28,7 +28,7 @@ public record HostConfig(
         settings.number("host.loops", loops, 1, 256),
         (long) settings.number("host.memory_mib", mostOfHeapMib, 16, 1 << 24) << 20,
         settings.list("host.apps", List.of(), path -> base.resolve(Values.text(path))),
-        settings.number("host.commit_interval_us", 6000, 0, 1_000_000) * 1000L,
+        settings.number("host.commit_interval_us", 4000, 0, 1_000_000) * 1000L,
         settings.number("host.linger_us", 0, 0, 100_000) * 1000L,
         settings.number("host.lease_ms", 0, 0, 1000),
         settings.number("host.leave_s", 30, 1, 86_400),
