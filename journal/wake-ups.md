@@ -23,7 +23,7 @@ We then counted what woke each loop, in the peak cut to two regions. These figur
 - **Reads ride on the commit of their beat** (`ReadGate`). A fence check of their own cost each beat two answers from followers, a reply to each host and a write to each
   client. A commit checks its epochs anyway. If it is not confirmed by the next beat, the reads get a check after all, and they do not ride while
   commits are slow. So a read again waits for other actors' syncs, which [it had ceased to do](beat.md), but for one beat at most.
-- **The beat is 6 ms again.** That is a third fewer rounds of replication than at 4 ms.
+- **A beat of 6 ms,** which is a third fewer rounds of replication than at 4 ms. [It did not stay](#the-beat-went-back-to-4-ms).
 - **A timer of 10 ms or more may be 2 ms late** (`TimerSlack`), so that on a busy loop it runs in some message's turn.
 - **Cache misses overlap.** `CallPrefetch` finds the idle actors of up to 32 calls a step at a time before any of them runs. `OverlayPrefetch` does the same for a commit's writes.
 
@@ -87,3 +87,17 @@ pairs explain, so the machine may also have been faster. `players.toml` at 4 is 
 
 The watchdog and the stall watch take 2.5% of the CPU at this load, in 300 wake-ups a second on each node. Slowing the first would stop runaway code less surely, and slowing the second
 would hide short stalls. They could share one thread. Each sync wakes the log's thread five times, of which one is the bench's added delay, and one is for the inode on a file system with no journal.
+
+## The beat went back to 4 ms
+
+With the longer beat, [players over WebSocket](sockets-again.md) missed the latency target in five runs of five, where they had mostly met it, and rolling restarts were no better.
+So we ran `players.toml` at 4 with each beat in turn, on 32 cores that were also compiling now and then. Every run passed.
+
+| beat | calls a CPU-second | p99, ms |
+| --- | --- | --- |
+| 4 ms | 136,664; 121,708 | 8.7; 9.3 |
+| 5 ms | 123,119 | 11.0 |
+| 6 ms | 142,710; 119,455 | 11.4; 13.7 |
+
+At this load the longer beat saves less than like runs differ, and takes 3 or 4 of the 20 ms that a call has. At the peak it saves a tenth of the CPU, but there it is stalls that fail
+a run, and not the CPU. **The default is therefore 4 ms.** The figures above this section that are marked *all* were taken at 6.
