@@ -31,6 +31,9 @@ final class Ledger implements Machine {
   /** Runs once a snapshot has its index, while entries are still applied. */
   volatile Runnable beforeSave = () -> {};
 
+  /** How much data it claims to hold. */
+  volatile long sizeBytes;
+
   /** Files that stand for tables which are in no snapshot yet. */
   final List<Path> tables = new CopyOnWriteArrayList<>();
 
@@ -84,6 +87,11 @@ final class Ledger implements Machine {
       nextSaveRots = false;
       Folder.flipBit(target.resolve(FILE), 20);
     }
+  }
+
+  @Override
+  public long sizeBytes() {
+    return sizeBytes;
   }
 
   @Override
