@@ -1,6 +1,6 @@
 # Reads that wait for no sync, and a beat that follows the load
 
-The beat has since become 6 ms, and reads ride on commits that are prompt: see [wake-ups.md](wake-ups.md).
+Reads have since come to ride on commits that are prompt, and a beat of 6 ms was tried again and dropped: see [wake-ups.md](wake-ups.md).
 
 ## The problem
 

@@ -193,7 +193,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `Estate` | A region that had joined again **called a key lost that its heir had applied**, and a key that was sent to both was **applied twice**. | [The sequencer decides](receipts.md#a-key-that-two-regions-hold) the keys of heirs and namesakes. | `RejoinTest` |
 | review | A keyed update without arguments that was conditional on version 2⁶³ − 1 passed for a withdrawal. At an heir it was called lost, and not rejected for its version. | A caller's condition is never that number. | `RejoinTest` |
 | seed 14027051, on ae463ec8 | An heir **had no verdict for a confirmed update**. The leaver had bequeathed everything when a shard's next owner moved verdicts from a header to the archive. It bequeathed the shorter header, and the region was deleted before the pages followed. A late page from the first owner could likewise make a declined update seem lost. | Once its journal has drained, a sealed copy moves nothing to the archive, so any mixture of bequests is whole. | `RepeatedBequestTest` for the late page; only that seed for the deletion |
-| seed 15004306, on a288cf6e | A region of one node **refused tentative calls for 3 s** while healthy, against promise 5. Fences that it had given up on landed late and deposed it four times. It backed off as if from a rival, and with no coordinator it was out of touch. | A coordinator that has seen no sign of another process [stands again at once](membership.md#electing-without-duels). | `LoneNodeTest` |
+| seed 15004306, on a build before 37cae350 | A region of one node **refused tentative calls for 3 s** while healthy, against promise 5. Fences that it had given up on landed late and deposed it four times. It backed off as if from a rival, and with no coordinator it was out of touch. | A coordinator that has seen no sign of another process [stands again at once](membership.md#electing-without-duels). | `LoneNodeTest` |
 | case C4 | **An actor's exception left no trace**: no log line, no metric, and a `status` that said all was well. The caller got its text. | [It is logged, counted and shown](visible-bugs.md), and the caller gets a reference. | `VisibleBugIT` |
 | case C3 | A `join()` in a task compiled, and **hung the test kit**, as did any spin. | [The compiler refuses it, and the test kit fails with the stack](visible-bugs.md). | `BlockingCheckTest`, `BuggyActorTest` |
 | an attack on a secured cluster (C7) | A signed token with a hugely negative `exp` **was accepted**: in milliseconds it wrapped around into the future. A huge `nbf` wrapped into the past. | `exp`, `nbf` and `iat` are judged as written, and must lie between 1970 and 9999. | `SecurityIT` |

@@ -55,7 +55,7 @@ Run 4 tried each remedy for 20 s, between spells of the old behaviour. Each figu
 The two figures of 99.0 were just under it. The last 40 s are left out: merges then read 180 to 270 MB/s from two disks, and 4 ms and 6 ms both had 94 to 97%.
 
 A commit took 6.8 to 7.8 ms whatever the leader did, so we left the leader alone. **The beat is now halved, though not below 3 ms, while fence checks take 3 to 12 ms.** A check needs no sync,
-so it tells a long way from a slow disk. On one machine the beat stays at 6 ms, where it saves a tenth of the CPU. Longer checks mean overload, which more commits would make worse.
+so it tells a long way from a slow disk. On one machine the beat stays as it is set. The default was then 6 ms, and [is 4 again](wake-ups.md#the-beat-went-back-to-4-ms), so distant replicas get 3. Longer checks mean overload, which more commits would make worse.
 
 ## One loop inherited 243 shards
 

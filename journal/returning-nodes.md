@@ -51,7 +51,7 @@ In run 5 the worst 10 s of the return had 1.5% of calls late, against 0.2% befor
 
 ## On one machine
 
-Each run had a virtual machine of 8 cores for all three nodes and the generator. *New* is `00c73245`, which also has other changes of the same day. One of those lengthens the beat from 4 to 6 ms, and so leaves less slack.
+Each run had a virtual machine of 8 cores for all three nodes and the generator. *New* is `00c73245`, which also has other changes of the same day. One of those lengthened the beat from 4 to 6 ms, which left less slack and [has since been undone](wake-ups.md#the-beat-went-back-to-4-ms).
 *Leader first* is the same with `965ccaf5`, which hands over leadership before the shards, so that a new leader does not begin just as its node inherits cold actors. The runs of each machine are in the order made.
 
 | machine | build | server cores | late in the worst 10 s of the return, % | of the restart, % | seconds lost to the restart | longest stop, s | verdict |

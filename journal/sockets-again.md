@@ -4,7 +4,7 @@ This page follows [Many sockets, and many keys](many-sockets.md). The aims are t
 on time and at 50 µs of server CPU a call, and that half of the players may reconnect at once (the *storm*) without making the rest late.
 
 **100,000 sockets were not run.** Our machines allow a process 20,000 open files, and the most that we ran on one node was 19,000.
-**With a beat of 4 ms the rate is carried on time, but at 54 to 77 µs a call, and the storm passes in some runs and not in others. With the beat of 6 ms that is now the default, both miss by up to three points.**
+**With a beat of 4 ms the rate is carried on time, but at 54 to 77 µs a call, and the storm passes in some runs and not in others. With a beat of 6 ms, both miss by up to three points,** which is one reason why [the default is 4 again](wake-ups.md#the-beat-went-back-to-4-ms).
 A long run also found that deleting old idempotency keys stopped a region from being on time; [that has a page of its own](key-sweeps.md).
 
 ## How it was measured
