@@ -37,6 +37,7 @@ To compare without waiting half an hour, we restarted the nodes on a copy of the
 
 The work is spread and not saved. It adds about 20 µs to each call of this load, which no run of under 20 minutes shows. Only dropping a generation of keys whole would remove it, and that
 [was not built](many-sockets.md#keys). There is also a price in memory. A shard has two filters while it is swept, which with many keys is now most of the time and not a tenth of it.
+That would have halved the number of keys that a copy can tell apart while its store is away, which promise 5 rests on. So the filters may now take half of `host.memory_mib`, where they took a quarter. The room comes from idle actors.
 
 ## After a failover
 

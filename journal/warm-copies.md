@@ -20,7 +20,7 @@ region if they are of single-instance actors, and 400 to 800 MB if all are of co
 the next filter.
 
 That was the first fix. It had no bound, and a few keys in a million were still refused. So the filters of a host now share a budget of a
-quarter of its memory, which they take from its idle actors. Until half of that is used, the keys of copies are kept as whole hashes:
+quarter of its memory ([now half](key-sweeps.md)), which they take from its idle actors. Until half of that is used, the keys of copies are kept as whole hashes:
 of two million new keys, none was mistaken for one of two million stored. The Bloom filter takes what comes after, and once the budget
 is spent it stops growing and errs ever more often, which the counter `KEY_FILTER_OVERFILLED` shows.
 

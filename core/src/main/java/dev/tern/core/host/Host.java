@@ -92,7 +92,8 @@ public final class Host implements Tenant {
             new ActorFailures(loop::wallMs),
             new Quarantine(loop, network, cluster, catalog, stats),
             new Shelf(memory * 3 / 4),
-            new Budget(memory / 4),
+            // A quarter for the filters in use, and as much for those that sweeps are building.
+            new Budget(memory / 2),
             new Budget(Math.min(memory / 16, MOST_LINGERING_BYTES)),
             new Budget(memory / 16),
             new Budget(working),
