@@ -39,8 +39,11 @@ it had stopped for memory and that had not ended. It waits 300 ms for that messa
   on a heap of 512 MiB, and 10 times on 1 GiB. Now the growth must also have outlasted the latest collection.
 - **Letting a stopped run clean up.** Checks used to pass for some ticks after the first throw. A loop that caught the stop
   used that time to fill the heap, and ended nodes. A run that is stopped for memory gets no such time.
+- **Linking the forced stop when it is first needed.** That takes about 30 ms, but when a loop inside the JDK had already filled the heap, those were spread
+  between three whole collections. The call took 2 s and was left in doubt, which failed `HeapIT` once, and 3 of 29 trials by hand. Now the native calls are linked as the
+  watchdog starts, and force begins in the same tick as the stop. None of 32 trials then failed, and the slowest took 0.68 s. That is too few to show that the race is gone.
 
-After these changes, 35 calls on three clusters (25 greedy, and 10 that made 320 MB of garbage each) cost no node and rejected no honest call.
+After the first four changes, 35 calls on three clusters (25 greedy, and 10 that made 320 MB of garbage each) cost no node and rejected no honest call.
 
 ## What is left
 

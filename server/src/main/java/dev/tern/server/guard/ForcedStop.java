@@ -79,21 +79,39 @@ final class ForcedStop extends Thread {
     }
   }
 
+  /**
+   * Links the native calls ahead of need. That takes tens of milliseconds, and while a run is
+   * filling the heap, each few of them come only after a whole collection.
+   */
+  static void prepare() {
+    try (Arena arena = Arena.ofConfined()) {
+      var _ = arena.allocateFrom("the name of a field");
+      rehearse(Jvm.environment(JNI_VERSION), arena.allocateFrom(JAVA_LONG, 0, 0));
+    } catch (RuntimeException | LinkageError e) {
+      LOG.debug("Force is unlikely to work on this JVM", e);
+    }
+  }
+
+  private static void rehearse(long jni, MemorySegment memory) {
+    for (int i = 0; i < 200; i++) {
+      Jvm.call(jni, JNI_GET_VERSION, memory.get(JAVA_LONG, 0), 0, 0);
+    }
+  }
+
   private void force(Arena arena) {
     long jni = Jvm.environment(JNI_VERSION);
+    long tool = Jvm.tool();
     MemorySegment out = arena.allocate(JAVA_LONG);
     // A local reference lasts only until this thread next returns from a native method, as it does
     // when the JVM links something. So each step is rehearsed, and each result made global at once.
-    for (int i = 0; i < 200; i++) {
-      Jvm.call(jni, JNI_GET_VERSION, out.get(JAVA_LONG, 0), 0, 0);
-    }
-    Jvm.require(Jvm.call(Jvm.TOOL, TOOL_GET_CURRENT_THREAD, out.address(), 0, 0));
+    rehearse(jni, out);
+    Jvm.require(Jvm.call(tool, TOOL_GET_CURRENT_THREAD, out.address(), 0, 0));
     long self = keep(jni, out.get(JAVA_LONG, 0));
     long type = keep(jni, Jvm.call(jni, JNI_GET_OBJECT_CLASS, self, 0, 0));
     long thread = field(jni, self, type, "target", Thread.class, arena);
     long error = field(jni, self, type, "reason", RunStopped.class, arena);
     try {
-      if ((int) Jvm.call(Jvm.TOOL, TOOL_SUSPEND_THREAD, thread, 0, 0) == 0) {
+      if ((int) Jvm.call(tool, TOOL_SUSPEND_THREAD, thread, 0, 0) == 0) {
         throwIntoSuspended(thread, error);
       }
     } finally {
@@ -111,9 +129,9 @@ final class ForcedStop extends Thread {
       }
       inSocket = inSocket(target.getStackTrace()[0]);
       thrownAtCpuNanos = watched.cpuNanos();
-      Jvm.require(Jvm.call(Jvm.TOOL, TOOL_STOP_THREAD, thread, error, 0));
+      Jvm.require(Jvm.call(Jvm.tool(), TOOL_STOP_THREAD, thread, error, 0));
     } finally {
-      Jvm.call(Jvm.TOOL, TOOL_RESUME_THREAD, thread, 0, 0);
+      Jvm.call(Jvm.tool(), TOOL_RESUME_THREAD, thread, 0, 0);
     }
     // The throw lands when the system call returns, which a signal makes it do.
     StackTraceElement[] thrownAt = target.getStackTrace();
@@ -187,7 +205,7 @@ final class ForcedStop extends Thread {
     return Jvm.call(jni, JNI_NEW_GLOBAL_REF, local, 0, 0);
   }
 
-  /** The JVM's native interfaces, opened when they are first needed. */
+  /** The JVM's native interfaces. */
   private static final class Jvm {
     /** Every function used takes at most four words, and C ignores those that are left over. */
     private static final MethodHandle FUNCTION =
@@ -197,7 +215,15 @@ final class ForcedStop extends Thread {
 
     private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final long VM = find();
-    static final long TOOL = openTool();
+    private static long tool;
+
+    /** A JVM with its tool interface open is a little slower, so that waits for the first stop. */
+    static synchronized long tool() {
+      if (tool == 0) {
+        tool = openTool();
+      }
+      return tool;
+    }
 
     private static long find() {
       Path library =
@@ -216,10 +242,10 @@ final class ForcedStop extends Thread {
       } catch (ClassNotFoundException e) {
         throw new IllegalStateException(e);
       }
-      long tool = environment(TOOL_VERSION);
+      long opened = environment(TOOL_VERSION);
       MemorySegment wanted = Arena.global().allocateFrom(JAVA_LONG, CAN_SIGNAL_AND_SUSPEND, 0);
-      require(call(tool, TOOL_ADD_CAPABILITIES, wanted.address(), 0, 0));
-      return tool;
+      require(call(opened, TOOL_ADD_CAPABILITIES, wanted.address(), 0, 0));
+      return opened;
     }
 
     static long environment(long version) {

@@ -92,6 +92,7 @@ public final class Watchdog {
   private static void tickForEver() {
     // Loads the management classes now, and not while a loop waits to be freed.
     var _ = ManagementFactory.getThreadMXBean();
+    Thread.ofPlatform().daemon().start(ForcedStop::prepare);
     while (true) {
       LockSupport.parkNanos(TICK_NANOS);
       for (Watchdog each : ALL) {
@@ -132,6 +133,8 @@ public final class Watchdog {
     RunStopped reason = new RunStopped(RunStopped.Kind.MEMORY);
     reason.setStackTrace(watched.thread.getStackTrace());
     if (watched.stop(number, reason) instanceof String name) {
+      // Not a tick later, by when the heap may be full.
+      pursue(reason);
       LOG.error("{} is stopped, since it is filling the heap. Mend it.", name, reason);
     }
   }
