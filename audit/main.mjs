@@ -4,7 +4,7 @@ import net from 'node:net';
 import os from 'node:os';
 import { parseArgs } from 'node:util';
 import { judge } from './check/verdict.mjs';
-import { buildApp, buildTraps } from './faults/app.mjs';
+import { buildApp, buildLargeLog, buildTraps } from './faults/app.mjs';
 import { LocalCluster } from './faults/local-cluster.mjs';
 import { Postgres } from './faults/postgres.mjs';
 import { SCENARIOS } from './faults/scenarios.mjs';
@@ -110,6 +110,7 @@ async function runScenario(name, folder) {
   const size = ['--loops', 1, '--heap-mib', heapMib ?? (name === 'quick' ? 384 : 1024)];
   const shape = ['--regions', count, '--nodes', nodes, '--base-port', basePort, ...size];
   if (settings.tradesPerS) shape.push('--app', await buildApp(cluster, 'first'));
+  if (settings.largeLogs) shape.push('--app', await buildLargeLog(cluster));
   if (traps) shape.push(...(await buildTraps(cluster)));
   await cluster.tern('up', ...shape, '--fault-shim', ...(secure ? ['--secure'] : []), ...(postgres ? ['--postgres', cluster.postgres.url] : []));
   const secrets = secure && (await cluster.secrets());

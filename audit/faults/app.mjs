@@ -29,6 +29,13 @@ export async function buildApp(cluster, build) {
   return project;
 }
 
+/** Adds the actor whose state is large, and returns the project's folder. */
+export async function buildLargeLog(cluster) {
+  const project = await buildApp(cluster, 'first');
+  fs.copyFileSync(new URL('LargeLog.java', PURSE), `${project}/src/main/java/audit/LargeLog.java`);
+  return project;
+}
+
 /** Adds the faulty actors, and lets every player call them. Returns the options for `tern up`. */
 export async function buildTraps(cluster) {
   const project = await buildApp(cluster, 'first');

@@ -197,6 +197,20 @@ async function upgrade(c, project) {
   await Promise.all([c.tern('upgrade', '--app', project).finally(() => (done = true)), ...c.names().map(follow)]);
 }
 
+/** The large actors are updated as each second begins. Their saves follow at once, and again when the other region's updates arrive. */
+const duringLargeSaves = (c) => seconds((1000 - (c.nowMs() % 1000) + 15 + 100 * Math.random()) / 1000);
+
+const killAmidSaves = (node, harm) => (c) => duringLargeSaves(c).then(() => crash(c, node, 0, harm));
+
+/** The command takes a moment to start, so the nodes are frozen at the right instant first. */
+const powerLossAmidSaves = (region) => async (c) => {
+  const nodes = c.names(region);
+  await duringLargeSaves(c);
+  const loss = powerLoss(c, nodes, 1, region ?? 'everything');
+  c.signal('SIGSTOP', ...nodes);
+  await loss;
+};
+
 export const RARE_SCENARIOS = {
   rejoin: {
     ...LIGHT,
@@ -239,6 +253,21 @@ export const RARE_SCENARIOS = {
     ...LIGHT,
     regularsPerS: 150,
     play: inTurn((c) => stallWithoutCoordinator(c, 'virginia'), (c) => restartBesideFullDisk(c, 'oregon-1', 'oregon-2')),
+  },
+  // States that are saved in pieces lose their hosts and their stores part of the way through.
+  'large-states': {
+    ...LIGHT,
+    callsPerS: 100,
+    largeLogs: 6,
+    play: inTurn(
+      ...['virginia-1', 'oregon-1', 'virginia-2', 'oregon-2', 'virginia-3', 'oregon-3'].map((node) => killAmidSaves(node)),
+      (c) => duringLargeSaves(c).then(() => pause(c, ['virginia-1', 'oregon-2'], 3)),
+      killAmidSaves('virginia-2', disk.empty),
+      (c) => cut(c, 'oregon', () => seconds(5).then(() => killAmidSaves('oregon-1')(c))),
+      ...['virginia', 'oregon'].map(powerLossAmidSaves),
+      powerLossAmidSaves(),
+      powerLossAmidSaves(),
+    ),
   },
   // Tasks are retried, and sockets keep sending, while hosts fail in every way.
   retries: {

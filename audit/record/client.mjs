@@ -67,7 +67,9 @@ export function exchange(url, method = 'GET', body = '', headers = credentials()
 function send(base, call) {
   if (call.op === 'receipt') return exchange(`${base}/v1/receipts/${call.receipt}`);
   const query = OPTIONS.filter((name) => call[name] !== undefined).map((name) => `${name}=${call[name]}`);
-  const path = `/v1/actors/${call.type}/${call.key}/${call.method ?? METHODS[call.type][call.op]}`;
+  // A LargeLog behaves as a MultiLog does, so it is recorded and judged as one.
+  const type = call.key.includes('-largelog') ? 'LargeLog' : call.type;
+  const path = `/v1/actors/${type}/${call.key}/${call.method ?? METHODS[call.type][call.op]}`;
   const writes = call.op === 'write';
   return exchange(
     base + path + (query.length ? `?${query.join('&')}` : ''),

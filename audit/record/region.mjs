@@ -108,6 +108,18 @@ function longLived() {
   return chance(0.9) ? write(call) : read(call);
 }
 
+const largeKey = (index) => `${run.id}-largelog${index}`;
+let largeSecond = 0;
+
+/** Every large actor is updated as each second begins, so that a fault can be aimed at their saves. */
+function updateLargeLogs(nowMs) {
+  if (Math.floor(nowMs / 1000) === largeSecond) return;
+  largeSecond = Math.floor(nowMs / 1000);
+  for (let index = 0; index < run.largeLogs; index++) launch(multi(largeKey(index), 1));
+}
+
+const readLargeLog = () => multi(largeKey(below(run.largeLogs)), 0);
+
 // The life of each actor in the crowd: two regions race to claim it, two race to move it, and it is
 // called again much later, which for many is on the other side of a fault's start or end.
 const CROWD_STEPS = [
@@ -137,4 +149,5 @@ function anyCall() {
   return draw < 0.97 ? multi() : longLived();
 }
 
-await drive(arrivals(run.callsPerS, anyCall), arrivals(run.regularsPerS, regular), advanceCrowd);
+const largeSteps = run.largeLogs ? [updateLargeLogs, arrivals(2 * run.largeLogs, readLargeLog)] : [];
+await drive(arrivals(run.callsPerS, anyCall), arrivals(run.regularsPerS, regular), advanceCrowd, ...largeSteps);
