@@ -178,6 +178,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | review | Beside an old disk and a laggard, a damaged disk did not know what was **confirmed in its last second**, and that was lost. | Each batch of the log names an entry that is committed. | `OldDisksTest` |
 | store seed 14063116, on ae463ec8 | A term's only entry named the members, so no machine was given it and the commit mark left it out. An old disk and a laggard **overwrote that committed entry**. When the newer disk was put back, its replica stopped on an invariant. | The mark also counts entries that name the members, and the snapshot. | `OldDisksTest` |
 | store seed 14041129, on ae463ec8 | A log's last entry and its sync mark were both damaged, so what was set aside was named after the entry before. After an accepted loss the replica had that entry again, and **deleted the folder, with the last copy** of the write that was given up. | The name is only a lower bound, so all that was set aside before an accepted loss is kept. | `KeptDataTest` |
+| store seed 21047501, on 92cea2f1 | A group moved while one member was cut off. Then one disk was emptied and a third member declared gone. The emptied replica had heard of the move from the newcomer, but each round of questions starts afresh, and the laggard answered first. So the loss was accepted among the old members, and when the one declared gone came back, the newcomer elected it: **the group forked**. | No round goes past a loss until it has heard every node that says it has a replica, and every node that showed a longer log in an earlier round, unless that node is declared gone. | `StoreRegressionTest` |
 | review | A commit mark, a sync mark or a set-aside segment that could not be opened **kept a sound replica closed** for good. | Each says nothing, as it does when it is damaged. | `DamagedDiskTest` |
 | reading `Admission` | Two disks that were both copies from before a group grew from two members to three **lost all that came since**, while the third was down. | Like a lone disk, they first ask every node onto which the group may have grown. | `OldDisksTest` |
 | the audit's `rejoin` scenario, on 7ae3d1bd, 1a1b2d35 and f3236513 | Just after a region joined again, on healthy links, its cold copies **showed the empty actor**, without what the earlier region had confirmed. They gave up on the sequencer after 900 ms, and first contact took longer. | A copy that never had a prefix [waits through first contact](sequencing.md#a-late-first-answer-is-not-an-outage), unless a link is found down. | `FirstContactTest` |
@@ -240,6 +241,8 @@ These were found by reading.
   If the newer disk is put back after such a loss, it is [kept aside](replica-guard.md#a-newer-disk-after-a-loss-that-nobody-noticed) once its terms contradict the leader's.
   They do not if the group has used the same term again, which takes the loss of every ballot that knew it, so that replica may diverge. And if the leader's log begins after the disk's last
   applied entry, a snapshot replaces the disk's contents without a word.
+- **A node that was declared gone and comes back can still lead a second group,** if the group had moved and went on from a log from before the move. It needs the vote of the member that the move brought in.
+  That member must have been out of reach when the group went on, or declared gone too, or not yet have received the change of members. The runbook says to stop such nodes first.
 - The sequencer [remembers a key that an heir and a namesake share](receipts.md#a-key-that-two-regions-hold) for 20 minutes. If one of them applies it, and the other has accepted it too and stays
   cut off or down for longer, it is applied twice. A region whose shard clock stood still for that long could likewise call it lost.
 - An heir's host that hears nothing of a leave until the name has joined again does not mark its keys as shared, so a key that is sent to both regions could be applied twice.

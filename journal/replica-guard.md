@@ -46,6 +46,13 @@ answers the guard with that entry and those members, as a replica that has left 
 gone, for an operator to accept the loss. The node takes a replica only when it is called by a log that reaches the entry.
 A replica that is merely closed, as when its node is stopping, stays silent: the node may have joined since the last plan that it saw.
 
+### A loss that gives up a change of members
+
+A laggard's log may be from before a move, and name members of whom all the rest are empty or declared gone. Its answer alone then completes a round, and the member that came is left
+out, free to elect another leader ([store seed 21047501](bugs.md)). So a verdict that goes past a loss also waits for every neighbour that says it has a replica, and for every node
+that showed a longer log in an earlier round. We first waited for every node that *may* hold the group, as a lone disk does. Then 105 of 1,500 store seeds failed. Those that we read waited for dead nodes
+that nobody had declared gone. So a newcomer that is out of reach throughout is still missed.
+
 ### Why the leader's word is not enough
 
 That was our first idea, and it would have let a replica rejoin while a third member is down. But the

@@ -204,6 +204,51 @@ final class StoreRegressionTest {
         });
   }
 
+  @Test
+  void aLossIsNotAcceptedOverTheHeadOfAMemberThatTheLaggardNeverHeardOf() {
+    String group = GroupView.nameOf(0);
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine emptied = cluster.machines.get(0);
+          StoreMachine living = cluster.machines.get(1);
+          StoreMachine lagging = cluster.machines.get(2);
+          Links.Cut lag = episodes.nemesis.isolate(lagging);
+          StoreMachine newcomer = cluster.addMachine();
+          newcomer.start();
+          cluster.world.runForMs(25_000);
+          assertThat(newcomer.logEnd(group)).isGreaterThan(lagging.logEnd(group));
+          emptied.halt(false);
+          emptied.disk = new SimDisk();
+          episodes.nemesis.isolate(living);
+          cluster.links.remove(lag);
+          emptied.start();
+          cluster.world.runForMs(3_000);
+          long nowNanos = cluster.world.nanos();
+          cluster.history.accept(new StoreHistory.AcceptedLoss(0, nowNanos, nowNanos));
+          Runnable giveUp =
+              () -> {
+                episodes.operator.declareGone(living);
+                episodes.operator.acceptLoss();
+              };
+
+          // The laggard answers first, and names only the members from before the move.
+          Links.Cut late = oneWay(newcomer, emptied);
+          cluster.links.add(late);
+          giveUp.run();
+          cluster.world.runForMs(1_000);
+          cluster.links.remove(late);
+          episodes.operator.require("the two did not go on", giveUp, emptied::isReady);
+          cluster.world.runForMs(1_000);
+
+          assertThat(Guard.lossesBefore(newcomer.health().get(group).term()))
+              .as("the newcomer can no longer elect the member that was given up")
+              .isOne();
+          assertThat(Guard.lossesBefore(emptied.health().get(group).term())).isOne();
+          episodes.operator.heal(episodes.operator::acceptLoss);
+        });
+  }
+
   private static boolean hasPassedALoss(StoreMachine machine) {
     return machine.health().values().stream().anyMatch(it -> Guard.lossesBefore(it.term()) > 0);
   }

@@ -6,8 +6,10 @@ import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Roster;
 import dev.tern.store.raft.group.guard.Standing;
 import dev.tern.store.raft.group.guard.Verdict;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,6 +30,10 @@ final class Admission {
   private final Runnable onOutdated;
   private final Poll poll;
   private final Set<Address> contacts = new LinkedHashSet<>();
+
+  /** Where each contact's log ended when it last answered, in whichever round. */
+  private final Map<Address, Position> logsHeard = new LinkedHashMap<>();
+
   private final long votesExpireMs;
   private long listenUntilMs;
   private long neededAtMs;
@@ -112,6 +118,7 @@ final class Admission {
 
   void take(Envelope answer) {
     if (poll.take(answer)) {
+      poll.answers().forEach((node, standing) -> logsHeard.put(node, standing.log()));
       for (Standing standing : poll.answers().values()) {
         if (contacts.size() < MAX_CONTACTS) {
           contacts.addAll(standing.roster().everyone());
@@ -144,13 +151,13 @@ final class Admission {
   private void consider(Verdict.Admit verdict) {
     boolean onOwnWord =
         verdict.mark().equals(Position.NONE) || verdict.roster().isOnly(wire.self());
-    List<Address> unheard = mayHaveGrown(verdict) ? unheardNeighbours() : List.of();
+    List<Address> unheard = unheardOutsiders(verdict);
     if (!unheard.isEmpty()) {
       poll.ask(unheard.stream().filter(contacts::add).toList());
       waitingFor =
           "waiting for "
               + unheard
-              + ", since the group may have grown onto it: start it, or declare it gone";
+              + ", since the group may have grown or moved onto it: start it, or declare it gone";
     } else if (verdict.leaderless() && onOwnWord && wire.nowMs() < listenUntilMs) {
       waitingFor = "listening for members that neither the disk nor the configuration names";
     } else if (verdict.leaderless() && !foundLeaderless) {
@@ -183,11 +190,29 @@ final class Admission {
             .allMatch(it -> it == null || it.role() == Standing.Role.RETURNING);
   }
 
-  private List<Address> unheardNeighbours() {
-    List<Address> gone = own.get().gone();
-    return wire.owner().mayHold(wire.settings().name()).stream()
-        .filter(node -> !poll.answers().containsKey(node) && !gone.contains(node))
-        .toList();
+  /** Who must answer this round too, whether or not the verdict's members include them. */
+  private List<Address> unheardOutsiders(Verdict.Admit verdict) {
+    String group = wire.settings().name();
+    Set<Address> nodes = new LinkedHashSet<>();
+    if (mayHaveGrown(verdict)) {
+      nodes.addAll(wire.owner().mayHold(group));
+    }
+    if (Guard.predatesLoss(verdict.mark(), new Position(verdict.term(), 0))) {
+      // What is given up may include a change of members. The logs that are left do not name those
+      // whom it brought in, who could go on as a second group.
+      nodes.addAll(wire.owner().holders(group));
+      logsHeard.forEach(
+          (node, log) -> {
+            if (!verdict.mark().reaches(log)) {
+              nodes.add(node);
+            }
+          });
+    }
+    nodes.removeAll(poll.answers().keySet());
+    if (!nodes.isEmpty()) {
+      own.get().gone().forEach(nodes::remove);
+    }
+    return List.copyOf(nodes);
   }
 
   private void admit(Verdict.Admit verdict) {

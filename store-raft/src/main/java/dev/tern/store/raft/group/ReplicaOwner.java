@@ -17,6 +17,11 @@ public interface ReplicaOwner {
         }
 
         @Override
+        public List<Address> holders(String group) {
+          return List.of();
+        }
+
+        @Override
         public void needed(String group, List<Address> members, Position log) {}
 
         @Override
@@ -27,6 +32,9 @@ public interface ReplicaOwner {
 
   /** Other nodes that may hold the group, whatever this node's disk says of its members. */
   List<Address> mayHold(String group);
+
+  /** Other nodes that have just said that they have a replica of the group. */
+  List<Address> holders(String group);
 
   /**
    * A group that has no leader counts this node among its members, and it has no open replica.

@@ -218,6 +218,14 @@ public final class IdentityAgent {
         .toList();
   }
 
+  /** On the loop: the neighbours that have just said that they have a replica of the group. */
+  public List<Address> holders(int group) {
+    return poll.neighbours().entrySet().stream()
+        .filter(it -> it.getValue().replicas().groups().contains(group))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /**
    * On the loop: a node of another store counts on this address. That may be all that tells the
    * disk of a store of one node that it has been replaced.

@@ -217,6 +217,11 @@ public final class Holdings implements ReplicaOwner {
   }
 
   @Override
+  public List<Address> holders(String group) {
+    return identity.holders(numberOf(group).orElseThrow());
+  }
+
+  @Override
   public void needed(String group, List<Address> members, Position log) {
     if (numberOf(group).orElse(null) instanceof Integer number
         && members.contains(self)
