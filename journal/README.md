@@ -88,3 +88,4 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [The local cluster: faults that are real enough to trust](local-cluster.md)
 - [Checking every answer at two million calls a second](checker.md)
 - [Why a call was late: stalls and a control](late-calls.md)
+- [The four workloads on one large machine](one-machine.md)
