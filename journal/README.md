@@ -56,7 +56,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [A shard that changes hosts warm: preloading, a standby, or neither](warm-takeover.md)
 - [Two seconds: why answers were late](two-seconds.md)
 - [Runs on many machines](scale.md)
-- [One region at full size: distant replicas, and a follower that falls behind](full-size.md)
+- [At full size: distant replicas, a follower that falls behind, and the runs on five sites](full-size.md)
 - [What the correctness work cost](cost-of-correctness.md)
 - [A second profile of the peak: needless collections, and the pace of a hot state](peak-profile.md)
 

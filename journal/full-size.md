@@ -1,7 +1,9 @@
-# One region at full size, on separate machines
+# At full size, on separate machines
 
 **In short: the busiest region of the peak needs 10 cores, and is late all the same.** A round trip between these machines takes 1 to 2 ms, which
 leaves a call almost none of its 20 ms to spare. We found and mended three faults of Tern's that no smaller run had shown. No run passed, and `db48508` was not run beside them.
+
+Then the whole workloads ran [on five sites](#five-sites). The peak gave no wrong answer and was very late. **The lobby was `UNSAFE`:** 31 million updates had no verdict in time.
 
 ## The load and the machines
 
@@ -63,7 +65,7 @@ In run 7 the first and third zones restarted with no call failed in the generato
 All the refusals for overload that the surviving nodes had counted were that loop's.
 
 `Balancer` deals a lost host's shards out in order, one stretch to each heir. The lobby's shard outweighed any stretch, so heir after heir took nothing, and the last got all that followed it. A hot shard is now placed first, and by itself.
-A unit test shows the fault and the mend. **The restart was not run again at this size.** The power loss in run 5 also hit the lobby's node, and may have failed its calls for the same reason; its heir also became leader and coordinator, on a machine that was short of a core.
+A unit test shows the fault and the mend. The restart was [run again on five sites](#the-rolling-restart). The power loss in run 5 also hit the lobby's node, and may have failed its calls for the same reason; its heir also became leader and coordinator, on a machine that was short of a core.
 
 The restart would have missed 99% on time all the same. A zone's shards move in about 2 s and their actors are cold, so even the first zone's restart left 84 to 88% of all calls on time for 30 s. A minute after the last, the bench still blamed cold reads for four late calls in five.
 
@@ -85,3 +87,114 @@ We did not make a leader slow down for its slowest follower. Under a load that d
 - A steady spin on all cores showed no steal on machines that lost a whole core a few minutes later. Steal here seems to come from waking halted cores, and it moves from machine to machine.
 - In parts of run 2 we let idle cores poll before halting. Polling for 0.2 ms gained about one point, which the run's drift could also explain. Polling for 2 ms left only 60 to 70% on time. No other run used it.
 - JRaft takes over `SIGUSR2`, which the JVM's flight recorder needs. A recording floods the node's log. That is not mended.
+
+## Five sites
+
+Three runs of `92cea2f1` at scale 1, each made once: `peak.toml`, `lobby.toml`, and the peak with the rolling restart of run 7 in place of its faults.
+
+### How the workloads were applied
+
+- The peak had six servers of 6 cores in each site, 180 cores in all, with heaps of 9 GiB and two store groups a region. The lobby had three in each site and one group: 8 cores and 16 GiB of heap in virginia,
+  and 6 and 12 elsewhere. Each site had one generator of 8 cores. Settings were the defaults, but for three loops and `store.memory_mib = 1536`.
+- The network between the machines gave the workloads' round trips, jitter, loss and bandwidth. It shares a link's bandwidth equally among busy machines, which is harsher than one link.
+  It also made the lobby's partition, which began and ended within half a second of its times. TCP's buffers could grow to 32 MB.
+- Sync latency, slow storage and power losses came from the bench's fault shim, as above. So did the final power cut of all servers.
+- Heaps were fixed, and touched at the start. The loader was held while a follower lagged, for at most 47 s in a region.
+- **The machines were bad, and that spoils every figure for lateness.** All but two showed under 2% of steal in a test before the first run, and we kept those two. Under load, most lost more. Between runs we
+  replaced four of the worst and gave the lobby the best, which did not help, since steal moves about.
+
+### Results
+
+| | peak | lobby | rolling restart |
+| --- | --- | --- | --- |
+| verdict | `MISSED` | **`UNSAFE`** | `MISSED` |
+| rules 1, 2, 3, 5 and 6 | held | held | held |
+| rule 4, receipts | held | **30,805,350 without a verdict** | held |
+| rule 7, windows missed | 719 of 1,279 | 418 of 762 | 459 of 802 |
+| rule 8, checks missed | 5 of 6 | 4 of 6 | 1 of 2: bystanders on time |
+| rule 9, resolved after faults | held | 78.3% after the partition | held |
+| rule 10, overload | nothing to judge | 2 of 3 missed; 15.3% at worst | nothing to judge |
+| the control's windows missed | 33 of 120 | 48 of 130 | 43 of 120 |
+| Tern's missed windows that the control missed too | 214 of 741 | 170 of 436 | 224 of 463 |
+| players' reads and updates on time | 57.3%, 48.9% | 68.7%, 62.5% | 59.6%, 52.7% |
+| the hot lobby's updates on time | 98.5% | 93.8% | 94.9% |
+| confirmation, p99 | 668 ms | 59,769 ms | 672 ms |
+| calls a second | 602,192 | 787,082 | 603,148 |
+| server cores used | 47.5 | 17.9 | 46.9 |
+| calls a CPU-second | 12,683 | 44,084 | 12,871 |
+| cores that the servers' tunnels used besides | 17.4 | 7.4 | 16.9 |
+| cores stolen from all servers, and from the worst, on average | 15.5, 1.6 | 7.6, 1.0 | 12.0, 1.8 |
+| actors whose order of writes was verified; for the rest, only the number | 99.97% | 4.89% | 99.99% |
+
+| run | fault | calls failed | longest wait, s |
+| --- | --- | --- | --- |
+| peak | kill in frankfurt | 215,946 | 10.2 |
+| | pause in virginia | 20,717 | 8.3 |
+| | power loss in singapore | 2,953 | 7.1 |
+| lobby | slow storage in virginia | 70,970 | 7.0 |
+| | kill in virginia | 104,611 | 2.1 |
+| | partition of virginia, whose time includes the next fault | 1,283,115 | 6.2 |
+| | kill in singapore | 649,698 | 5.1 |
+| rolling restart | frankfurt, a zone every 40 s | 21,447 | 7.2 |
+
+| run | what the bench blamed, over all missed windows |
+| --- | --- |
+| peak | stolen CPU 35%, cold reads 22%, lagging loops 19%, slow syncs 14%, the generator's lag 5% |
+| lobby | calls that failed outright 54%, most of them the updates without a verdict; stolen CPU 19%, the generator's lag 16%, cold reads 9%, lagging loops 2% |
+| rolling restart | stolen CPU 43%, the generator's lag 35%, lagging loops 8%, slow syncs 8%, cold reads 2%. Two generators lost 2.6 and 1.7 cores |
+
+### The peak
+
+It was late before any fault: from 60 to 120 s, 34% of players' updates were on time in frankfurt, and 56 to 75% elsewhere. A commit took 11 ms on average, against 7 in run 4, while most machines were
+a third to a half idle. The control passed in most windows outside frankfurt, so **the machines do not excuse all of it**. But its median was 6 to 9 ms there, and an update takes more steps than its write does.
+[Earlier runs on 120 cores](scale.md#peak) used 29 to 38 cores. One had 86% of players' calls on time, and two with much steal had about half, as here. Those were other machines, so we cannot say how much of the difference is the build's.
+
+The faults cost far more than in run 5, except the power loss.
+
+- **The kill** hit the node that held the hot lobby and led a group. The lobby's heir refused 204,000 attempts for overload in the first 10 s. The new leader was losing 1.7 of its 6 cores, and
+  its readers waited longer for a core than they ran. Attempts timed out on every node, and the 99th percentile stayed over a second for 17 s.
+- **The pause** was noticed in a second. Most refusals came from one heir, which also led a group, lost 0.6 cores, and read 48 MB/s from its disk. Its readers too waited longer than they ran.
+
+Loading 46 million actors took 7.5 minutes, and reading them back after the power cut took 103 s.
+
+### The lobby's backlog never drained
+
+Until the kill at 130 s, the sequencer shared a node with its group's leader. It ordered all 750,000 updates a second, and cleared the backlog of the slow storage at 1.2 million. The kill put the two on different nodes,
+where they stayed.
+
+| seconds | offered, a second | ordered, a second | the sequencer's loop committed, MB/s | its commits took, ms | those of another loop of its node, ms |
+| --- | --- | --- | --- | --- | --- |
+| 40 to 80, beside the leader | 750,000 | 750,000 | 45 | 11 to 15 | 10 to 15 |
+| 100 to 120, the same, catching up | 750,000 | 1,220,000 | 65 to 66 | 15 to 34 | 14 to 23 |
+| 140 to 180, apart from the leader | 750,000 | 713,000 | 41 to 49 | 145 to 490 | 24 to 40 |
+| 250 to 300, after the partition | 750,000 | 716,000 | 38 to 50 | 549 to 868 | 33 to 35 |
+| 300 to 330, the stampede | 1,500,000 | 493,000 | 37 to 41 | 906 to 1,103 | 37 to 41 |
+| 330 to 360, the drain | none | 987,000 | 44 to 46 | 414 to 494 | |
+
+So the 36 million updates that the partition left never became fewer, and the stampede made them 65 million. Nearly half were still waiting 30 s after the end, which violates rule 4.
+They were still being ordered when the power was cut, and a minute after the restart the backlog was gone. We saw none lost, but nobody inquired with their receipts.
+
+**The limit seems to be the one connection from the sequencer's loop to the leader.** It carried about 45 MB/s whatever waited, which is just what the steady load needs. Another loop of the same node had its commits back from the same leader in 24 to 41 ms.
+In the drain, the loop was 24% busy and the ordering thread 59%. A bare TCP stream between other machines of one site carried 53, 72, 80 and 188 MB/s in four tries, beside a bulk load. We did not measure that pair.
+
+**This is worse than [`6b8e6c5`](hot-lobby.md#at-scale-1-in-five-sites),** which ordered up to 2.3 million a second and missed only rules 7 and 8. It ran on other machines with no cap on bandwidth, and we did not run it again, so a regression is not ruled out.
+We first suspected the even ordering that came since. But a long backlog does not wait for it, and it would not make commits slow.
+
+None of these is mended:
+
+- Nothing moves a hot actor and its group's leader together. [We had expected](staged-saves.md#what-is-left) that scale 1 would need them apart.
+- Regions went on accepting updates that could not be ordered for a minute.
+- The backlog was not drained fairly. From 330 to 380 s virginia's own fell from 12.7 million to 10.9, while oregon's and frankfurt's fell from 12.6 million to nothing.
+- Singapore's copy was killed with about 3 million updates queued, and its heir refused most calls for 5 s.
+
+### The rolling restart
+
+**The mend to `Balancer` holds for the case that it was made for.** When the lobby's zone restarted, its heir opened that one shard and the other eleven loops 28 to 38 each. No loop refused a call for overload.
+In all, 21,447 calls failed where run 7 had 171,074, and the calls that touched frankfurt met the 99.5% that run 7 missed. Each node stopped in about 3 s, and was ready 4 to 7 s later.
+
+Two bursts of refusals remain, both for waking too many actors:
+
+- The lobby's heir was in the third zone. When that restarted, two loops opened 82 and 73 shards and the rest at most 27, and one of the two refused 32,000 attempts. We did not find why the shares were uneven.
+- From 230 to 250 s a restarted node refused 88,000 attempts as it took its shards back. It was losing half a core, and compiling and merging besides.
+
+Frankfurt's control missed no window, yet only 51 to 59% of its players' updates were on time before the restart, and 61 to 66% after it.

@@ -2,7 +2,7 @@
 
 ## The lobby: where it stands
 
-This page ends at `6b8e6c5`. [A later one](staged-saves.md) shows why the home region's players were late, and what was done.
+This page ends at `6b8e6c5`. [A later one](staged-saves.md) shows why the home region's players were late, and what was done. [The latest run at scale 1](full-size.md#the-lobbys-backlog-never-drained) was worse than those here, and violated rule 4.
 
 **`lobby.toml` passes at scale 0.05 on 16 cores. It misses rule 7 at 0.5, and rules 7 and 8 at scale 1.** At scale 1, 750,000
 updates a second are now ordered through every fault and every receipt is resolved, but too many calls are late.

@@ -79,6 +79,6 @@ without ordering. So a state is no longer staged while the updates that wait are
 
 ## What is left
 
-**`lobby.toml` at scale 1 on five sites was not run.** At half its rate the node that both led and held the lobby sent 100 MB/s, and these machines' tunnels carry about 190.
+**`lobby.toml` at scale 1 on five sites was not run** until [later](full-size.md#the-lobbys-backlog-never-drained), when the guess that follows proved wrong. At half its rate the node that both led and held the lobby sent 100 MB/s, and these machines' tunnels carry about 190.
 So scale 1 is likely to need the lobby and the leader on different nodes. We tried 650,000 updates a second with two far regions on one machine, which could not make that load, so those runs show nothing.
 A push still carries a large state as one message to each region, and a single-instance actor's large snapshot is not staged.
