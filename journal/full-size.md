@@ -153,7 +153,7 @@ The faults cost far more than in run 5, except the power loss.
 
 - **The kill** hit the node that held the hot lobby and led a group. The lobby's heir refused 204,000 attempts for overload in the first 10 s. The new leader was losing 1.7 of its 6 cores, and
   its readers waited longer for a core than they ran. Attempts timed out on every node, and the 99th percentile stayed over a second for 17 s.
-- **The pause** was noticed in a second. Most refusals came from one heir, which also led a group, lost 0.6 cores, and read 48 MB/s from its disk. Its readers too waited longer than they ran.
+- **The pause** was noticed in a second. Four of the five heirs then refused 49,000 to 64,000 attempts each. One group's leader was losing 0.6 cores, and its readers too waited longer than they ran.
 
 Loading 46 million actors took 7.5 minutes, and reading them back after the power cut took 103 s.
 
@@ -172,7 +172,7 @@ where they stayed.
 | 330 to 360, the drain | none | 987,000 | 44 to 46 | 414 to 494 | |
 
 So the 36 million updates that the partition left never became fewer, and the stampede made them 65 million. Nearly half were still waiting 30 s after the end, which violates rule 4.
-They were still being ordered when the power was cut, and a minute after the restart the backlog was gone. We saw none lost, but nobody inquired with their receipts.
+They were still being ordered when the power was cut, and a minute after the restart no node reported a backlog of over 20,000. We saw none lost, but nobody inquired with their receipts.
 
 **The limit seems to be the one connection from the sequencer's loop to the leader.** It carried about 45 MB/s whatever waited, which is just what the steady load needs. Another loop of the same node had its commits back from the same leader in 24 to 41 ms.
 In the drain, the loop was 24% busy and the ordering thread 59%. A bare TCP stream between other machines of one site carried 53, 72, 80 and 188 MB/s in four tries, beside a bulk load. We did not measure that pair.
@@ -190,7 +190,7 @@ None of these is mended:
 ### The rolling restart
 
 **The mend to `Balancer` holds for the case that it was made for.** When the lobby's zone restarted, its heir opened that one shard and the other eleven loops 28 to 38 each. No loop refused a call for overload.
-In all, 21,447 calls failed where run 7 had 171,074, and the calls that touched frankfurt met the 99.5% that run 7 missed. Each node stopped in about 3 s, and was ready 4 to 7 s later.
+In all, 21,447 calls failed where run 7, on other machines, had 171,074, and the calls that touched frankfurt met the 99.5% that run 7 missed. Each node stopped in about 3 s, and was ready 4 to 7 s later.
 
 Two bursts of refusals remain, both for waking too many actors:
 
