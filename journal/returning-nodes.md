@@ -24,7 +24,7 @@ a follower in the same way at full size. These runs did not cut the power and re
 
 **A slow follower lost the log while data was being loaded.** A leader kept its log for a follower only while that was under half the size of its last snapshot. During a load the log is as large as the data, and
 the last snapshot is far smaller than both. The follower then fetched snapshots for minutes, and the group had no slack when the faults began. A follower that still answers is now waited for until the log is twice
-the size that the data has at that moment (`00c73245`). The price is disk, still bounded by a quarter of what is free, and a longer wait if a majority comes to need that follower. This rule has no test of its own.
+the size that the data has at that moment (`00c73245`). The price is disk, still bounded by a quarter of what is free, and a longer wait if a majority comes to need that follower. `SlowFollowerTest` covers it.
 
 **JRaft could stop serving that follower for good.** When the log is dropped with appends in flight, their answers make JRaft forget that it is sending a snapshot. A refused heartbeat then has it begin another, which throws
 before the next heartbeat is scheduled. Tern offers no snapshot to a follower that answers no heartbeats, so nothing more happened. We have the exception from run 3, and the rest is from reading JRaft's code.
