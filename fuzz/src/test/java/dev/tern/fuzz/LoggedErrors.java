@@ -34,10 +34,22 @@ public final class LoggedErrors extends AppenderBase<ILoggingEvent> {
   protected void append(ILoggingEvent event) {
     Throwable cause =
         event.getThrowableProxy() instanceof ThrowableProxy it ? it.getThrowable() : null;
+    if (cause != null && isProbesOwn(event, cause)) {
+      return;
+    }
     // Netty only warns of what its listeners and tasks throw.
     if (event.getLevel() == Level.ERROR
         || (cause != null && event.getLoggerName().startsWith("io.netty"))) {
       FIRST.compareAndSet(null, new AssertionError(event.getFormattedMessage(), cause));
     }
+  }
+
+  /** A node logs what actors throw, and one method of the probes throws on purpose. */
+  private static boolean isProbesOwn(ILoggingEvent event, Throwable thrown) {
+    StackTraceElement[] stack = thrown.getStackTrace();
+    return event.getLoggerName().endsWith(".ActorFailures")
+        && stack.length > 0
+        && stack[0].getClassName().startsWith("dev.tern.testkit.probe.")
+        && stack[0].getMethodName().equals("appendAndThrow");
   }
 }
