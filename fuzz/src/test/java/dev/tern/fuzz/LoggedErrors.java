@@ -48,6 +48,7 @@ public final class LoggedErrors extends AppenderBase<ILoggingEvent> {
   private static boolean isProbesOwn(ILoggingEvent event, Throwable thrown) {
     StackTraceElement[] stack = thrown.getStackTrace();
     return event.getLoggerName().endsWith(".ActorFailures")
+        && thrown instanceof IllegalStateException
         && stack.length > 0
         && stack[0].getClassName().startsWith("dev.tern.testkit.probe.")
         && stack[0].getMethodName().equals("appendAndThrow");
