@@ -232,6 +232,9 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 
 ## Known, and not fixed
 
+On `195b009a` the audit's `bad-code` [failed its check that each bad letter is accounted for](../audit/README.md#results). Three players were banned one offence sooner than the scenario intends, so their fallbacks and the sound letters behind them became dead letters.
+Nothing was lost. We have not established whether Tern or the scenario miscounts.
+
 ### These can give a wrong answer
 
 These were found by reading.

@@ -6,7 +6,20 @@ The newer commits ran with `--defaults`. `db48508` has no such mode, so its benc
 
 ## The peak
 
-`peak.toml` at 0.2, shared, one run each:
+`peak.toml` at 0.2, quiet, in the order run for each commit. None passed.
+
+| commit | windows missed, of 1,149 | rule 8 | calls a CPU-second | longest wait for the kill, s | for the pause | for the power loss | confirmation p50, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `db48508` | 44, 89, 48 | held, missed, missed | 14,825; 14,350; 14,240 | 1.82, 1.97, 2.28 | 1.84, 1.43, 1.88 | 1.75, 1.58, 1.43 | 156 |
+| `606c334c` | 121, 77, 326 | held, held, missed | 11,680; 11,117; 11,097 | 0.89, 1.07, 0.90 | 1.25, 1.84, 1.63 | 1.52, 1.53, 1.50 | 301 to 326 |
+
+**The newer commit takes 29% more CPU, misses more windows, and confirms half as fast.** Its median call takes 5.0 ms against 7.2, and a kill costs half as long a wait. Slow syncs overlapped 96, 66 and 30% of its late calls;
+in the third run the generator's lag overlapped 36%, and lagging loops 24%. The control missed in 85 of the first run's windows, and hardly at all in the other two. The machine's cores waited 13 to 167 s a run for their hypervisor.
+
+These runs came last, and they put [the choice of a 4 ms beat](wake-ups.md#the-beat-went-back-to-4-ms) in doubt. `db48508` has 6 ms, and so syncs a third less often. We chose 4 from `players.toml` and from sockets,
+without running the peak with both. The best run below had 6 ms, though on another machine. **The peak with each beat, in turn, is the next thing to run.**
+
+The same workload, shared, one run each:
 
 | commit | windows missed, of 1,149 | what the late calls overlapped | calls a CPU-second | longest wait for the kill, the pause and the power loss, s |
 | --- | --- | --- | --- | --- |

@@ -100,4 +100,4 @@ So we ran `players.toml` at 4 with each beat in turn, on 32 cores that were also
 | 6 ms | 142,710; 119,455 | 11.4; 13.7 |
 
 At this load the longer beat saves less than like runs differ, and takes 3 or 4 of the 20 ms that a call has. At the peak it saves a tenth of the CPU, but there it is stalls that fail
-a run, and not the CPU. **The default is therefore 4 ms.** The figures above this section that are marked *all* were taken at 6.
+a run, and not the CPU. **The default is therefore 4 ms.** The figures above this section that are marked *all* were taken at 6. [Later runs of the peak](one-machine.md#the-peak) put this choice in doubt.
