@@ -1,0 +1,128 @@
+package dev.tern.cli.acceptance;
+
+import static dev.tern.testkit.contract.Batch.commitOf;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Store;
+import dev.tern.store.postgres.Database;
+import dev.tern.store.postgres.PostgresStore;
+import dev.tern.testkit.contract.Batch;
+import dev.tern.transport.Endpoint;
+import dev.tern.transport.Transport;
+import dev.tern.transport.TransportSettings;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What was checked when a connection was made must hold for as long as it is used. */
+final class PostgresOpenConnectionsTest {
+  private final Transport transport = Transport.client(TransportSettings.of("tern", "here"));
+  private final Endpoint loop = transport.endpoint(0);
+  private PostgresServer server;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = new PostgresServer();
+  }
+
+  @AfterEach
+  void stop() {
+    transport.close();
+    server.close();
+  }
+
+  /** "The schema is dropped: if it was running, its every request fails." */
+  @Test
+  @ExpectedToFail("D1")
+  void anOldNodeDoesNotWriteIntoTheSchemaThatTookThePlaceOfItsOwn() throws SQLException {
+    try (PostgresStore old = open()) {
+      fence(old, 1);
+      commit(old, 1, "old");
+      server.execute("DROP SCHEMA oregon CASCADE");
+      try (PostgresStore fresh = open()) {
+        fence(fresh, 1);
+        commit(fresh, 1, "first");
+
+        commit(old, 2, "written by the old node");
+        assertThat(commit(fresh, 2, "second")).isInstanceOf(Result.Ok.class);
+
+        assertThat(read(fresh, 2)).isEqualTo("second");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("D1")
+  void anOldNodeDoesNotFenceTheSchemaThatTookThePlaceOfItsOwn() throws SQLException {
+    try (PostgresStore old = open()) {
+      fence(old, 5000);
+      server.execute("DROP SCHEMA oregon CASCADE");
+      try (PostgresStore fresh = open()) {
+        fence(old, 5001);
+
+        assertThat(fence(fresh, 1)).isNotEqualTo(new Result.Ok<>(Store.DECLINED));
+      }
+    }
+  }
+
+  /** "It turns synchronous_commit on for its connections." */
+  @Test
+  @ExpectedToFail("D3")
+  void aCommitIsDurableAfterTheServersOwnSettingIsLowered()
+      throws SQLException, InterruptedException {
+    configure("synchronous_commit = remote_apply");
+    try (PostgresStore store = open()) {
+      fence(store, 1);
+      commit(store, 1, "1");
+      configure("synchronous_commit = off");
+      int last = 20;
+      for (int sequence = 2; sequence <= last; sequence++) {
+        assertThat(commit(store, sequence, "" + sequence)).isInstanceOf(Result.Ok.class);
+      }
+      server.crash();
+      server.start();
+
+      assertThat(read(store, 0)).isEqualTo("" + last);
+    }
+  }
+
+  private void configure(String setting) throws InterruptedException {
+    server.execute("ALTER SYSTEM SET " + setting);
+    server.execute("SELECT pg_reload_conf()");
+    Thread.sleep(500);
+  }
+
+  private PostgresStore open() throws SQLException {
+    return new PostgresStore(loop, Database.provision(server.url(), "oregon", 1));
+  }
+
+  private Result<Long> fence(Store store, long assignment) {
+    return ask(done -> store.fence(0, assignment, done));
+  }
+
+  private Result<int[]> commit(Store store, int sequence, String value) {
+    return ask(done -> store.commit(0, commitOf(new Batch(0, 1, sequence).put("k", value)), done));
+  }
+
+  private String read(Store store, int sequence) {
+    Result<Optional<byte[]>> found =
+        ask(done -> store.read(new Store.Mark(0, 1, sequence), "k".getBytes(UTF_8), done));
+    return found instanceof Result.Ok<Optional<byte[]>> it
+        ? new String(it.value().orElseThrow(), UTF_8)
+        : found.toString();
+  }
+
+  private <T> Result<T> ask(Consumer<Consumer<Result<T>>> call) {
+    CompletableFuture<Result<T>> result = new CompletableFuture<>();
+    loop.execute(() -> call.accept(result::complete));
+    return result.join();
+  }
+}

@@ -1,0 +1,79 @@
+package dev.tern.codegen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Output;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * An enum or class in an actor's state comes from another jar, and that jar alone is replaced by a
+ * binary-compatible one. Tern may refuse to load the pair, but must not misread or drop data.
+ */
+class NewerLibraryTest {
+  private static final String HERO =
+      """
+      @Actor(Instances.SINGLE) class Hero {
+        Item item;
+        Purse purse = new Purse();
+        @Update void loot() { item = Item.SWORD; purse.loot(); }
+        @Query String item() { return item.name(); }
+        @Query long worth() { return purse.worth(); }
+      }
+      """;
+  private static final String ITEM = "enum Item { STICK, SWORD }";
+  private static final String PURSE =
+      "class Purse { long gold; void loot() { gold++; } long worth() { return gold; } }";
+
+  @Test
+  @ExpectedToFail("U8")
+  void aStoredConstantKeepsItsMeaning() throws IOException {
+    Compilation.Loaded<?> before = Compilation.of(HERO + ITEM + PURSE).load();
+    byte[] saved = before.update(before.initialState(), "loot", new Output());
+
+    Compilation mixed = withNewer("Item", "enum Item { SWORD, STICK }");
+
+    if (loads(mixed)) {
+      assertThat(mixed.load().query(saved, "item")).isEqualTo("SWORD");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("U8")
+  void aNewFieldIsSaved() throws IOException {
+    Compilation mixed =
+        withNewer(
+            "Purse",
+            "class Purse { long gold; long gems; void loot() { gems += 10; }"
+                + " long worth() { return gold + gems; } }");
+
+    if (loads(mixed)) {
+      Compilation.Loaded<?> hero = mixed.load();
+      byte[] saved = hero.update(hero.initialState(), "loot", new Output());
+      assertThat(hero.query(saved, "worth")).isEqualTo(10L);
+    }
+  }
+
+  private static Compilation withNewer(String name, String source) throws IOException {
+    Compilation game = Compilation.of(HERO + ITEM + PURSE);
+    Path file = Path.of("game", name + ".class");
+    Files.copy(
+        Compilation.of(source).classes().resolve(file),
+        game.classes().resolve(file),
+        StandardCopyOption.REPLACE_EXISTING);
+    return game;
+  }
+
+  private static boolean loads(Compilation build) {
+    try {
+      build.load().initialState();
+      return true;
+    } catch (LinkageError | java.util.ServiceConfigurationError _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.tern.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.market.ArchiveRef;
+import dev.tern.testkit.market.Books.Fate;
+import dev.tern.testkit.market.Books.Gift;
+import dev.tern.testkit.market.Market;
+import dev.tern.testkit.market.SingleTraderRef;
+import dev.tern.testkit.market.SingleTraderType;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.Links;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What was confirmed before a backup began, and is not there after the restore. */
+final class BackupGapsTest {
+  private static final int PAGE_FILLING_BYTES = 300_000;
+
+  private final Drill drill = new Drill(1, "tern", 0, "east", "west", "south");
+
+  @TempDir Path parent;
+
+  @Test
+  @ExpectedToFail("U3")
+  void anUnacknowledgedOldHandoverDoesNotStandInForAnActorThatMoved() {
+    List<String> keys = keysIn(0, SingleProbeType.INSTANCE.id(), 7);
+    String ana = keys.getFirst();
+    // Large neighbours make the south's part of the shard take several round trips to read.
+    keys.stream()
+        .skip(1)
+        .forEach(
+            it ->
+                drill.confirm("south", SingleProbeRef.Requests.append(it, 0, PAGE_FILLING_BYTES)));
+    drill.confirm("west", append(ana, 1));
+
+    // The link fails just as Ana moves south, so the west never hears that she has arrived.
+    drill.client("south").caller().call(append(ana, 2).withMoveHere(), _ -> {});
+    drill.world.runUntil(() -> drill.cluster.count(Stats.Event.HANDOVER_TAKEN) > 0, 5000);
+    drill.silence("south", "west");
+    drill.silence("west", "south");
+    drill.world.runForMs(3000);
+    assertThat(drill.confirm("south", append(ana, 3))).containsExactly(1L, 2L, 3L);
+    drill.confirm("east", SingleProbeRef.Requests.look(ana));
+
+    CompletableFuture<Manifest> backup = begin();
+    drill.confirm("east", append(ana, 4).withMoveHere());
+    assertThat(drill.await(backup).inTransit()).as("the backup says that it is whole").isZero();
+
+    Drill next = new Drill(2, "tern-2", 3, "east");
+    next.restore("east", folder());
+    assertThat(next.confirm("east", SingleProbeRef.Requests.look(ana))).startsWith(1L, 2L, 3L);
+  }
+
+  @Test
+  @ExpectedToFail("U2")
+  void aRestoreFromABackupThatLacksTheLostRegionDoesNotGiveItsActorsUp() {
+    drill.confirm("west", append("ana", 1));
+    BackupFolder monday = drill.backUp(parent.resolve("monday"));
+    drill.region("west").destroy();
+    drill.declareLost("west");
+
+    try {
+      // The nightly backup runs before the restore does, and the operator takes the latest.
+      drill.restore("east", drill.backUp(parent.resolve("tuesday")));
+    } catch (RecoveryFailed _) {
+      // Either command may refuse.
+    }
+    try {
+      drill.restore("east", monday);
+    } catch (RecoveryFailed _) {
+      // Today: "No region is waiting to be restored."
+    }
+
+    assertThat(drill.confirm("east", SingleProbeRef.Requests.look("ana"))).containsExactly(1L);
+  }
+
+  @Test
+  @ExpectedToFail("U7")
+  void aLetterThatWasConfirmedBeforeTheBackupBeganGetsItsTurn() {
+    deployTheMarket(drill);
+    String friend = keysIn(0, SingleTraderType.INSTANCE.id(), 1).getFirst();
+    String giver = keysIn(1023, SingleTraderType.INSTANCE.id(), 1).getFirst();
+    version(drill, "south", friend);
+    version(drill, "west", giver);
+    Links.Cut cut = drill.silence("west", "south");
+    Gift gift = new Gift(1, giver, friend, 30, Fate.WELCOME);
+    assertThat(drill.call("west", SingleTraderRef.Requests.give(giver, gift)))
+        .hasExactlyElementsOfTypes(Answer.Confirmed.class);
+
+    CompletableFuture<Manifest> backup = begin();
+    drill.world.runForMs(1000);
+    drill.cluster.links().remove(cut);
+    drill.await(backup);
+
+    Drill next = new Drill(2, "tern-2", 3, "east");
+    deployTheMarket(next);
+    next.restore("east", folder());
+    next.world.runForMs(30_000);
+    assertThat(List.of(giver, friend))
+        .extracting(key -> version(next, "east", key))
+        .as("a gift given, and a gift taken")
+        .containsExactly(1L, 1L);
+  }
+
+  /** The runbook: stop the clients, back up each region. "That loses no confirmed update." */
+  @Test
+  @ExpectedToFail("U7")
+  void aBackupOfEachRegionWithTheClientsStoppedLosesNothing() {
+    deployTheMarket(drill);
+    Request archive = ArchiveRef.Requests.contents("archive");
+    drill.call("east", archive);
+    drill.call("west", SingleTraderRef.Requests.close("ana", 60_000));
+
+    BackupFolder ofEast = drill.backUp(parent.resolve("east"), "east");
+    // Meanwhile Ana's time runs out, and her last letter takes her gold to the archive.
+    drill.world.runForMs(70_000);
+    BackupFolder ofOthers = drill.backUp(parent.resolve("others"), "west", "south");
+
+    Drill next = new Drill(2, "tern-2", 3, "east");
+    deployTheMarket(next);
+    next.restore("east", ofEast, ofOthers);
+    next.world.runForMs(120_000);
+    assertThat(next.call("east", SingleTraderRef.Requests.books("ana")))
+        .as("Ana is deleted")
+        .hasExactlyElementsOfTypes(Answer.Rejected.class);
+    assertThat(((Answer.Confirmed) next.call("east", archive).getFirst()).version())
+        .as("letters that the archive has taken")
+        .isEqualTo(((Answer.Confirmed) drill.call("east", archive).getFirst()).version());
+  }
+
+  /** Returns as the first shard begins to be read. */
+  private CompletableFuture<Manifest> begin() {
+    CompletableFuture<Manifest> backup = drill.beginBackup(folder());
+    assertThat(drill.world.runUntil(() -> Files.exists(folder().path()), 5000)).isTrue();
+    return backup;
+  }
+
+  private BackupFolder folder() {
+    return new BackupFolder(parent.resolve("backup"));
+  }
+
+  private static Request append(String key, long tag) {
+    return SingleProbeRef.Requests.append(key, tag, 0);
+  }
+
+  private static List<String> keysIn(int shard, int type, int count) {
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> "key-" + i)
+        .filter(key -> ActorId.of(type, key).shard() == shard)
+        .limit(count)
+        .toList();
+  }
+
+  private static long version(Drill in, String region, String trader) {
+    Answer answer = in.call(region, SingleTraderRef.Requests.books(trader)).getFirst();
+    return ((Answer.Confirmed) answer).version();
+  }
+
+  private static void deployTheMarket(Drill in) {
+    in.cluster.deployUnchecked(new Catalog(Market.TYPES));
+    in.cluster.nodes().forEach(SimNode::crash);
+    in.cluster.nodes().forEach(SimNode::start);
+    in.world.runForMs(10_000);
+  }
+}

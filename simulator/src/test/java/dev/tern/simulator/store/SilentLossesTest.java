@@ -1,0 +1,235 @@
+package dev.tern.simulator.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.port.Address;
+import dev.tern.simulator.disk.SimDisk;
+import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.scrub.ScrubSettings;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The store's known losses. Each must end in a wait for an operator, or in nothing being lost. */
+final class SilentLossesTest {
+  private static final int TIMINGS = 10;
+  private static final String GROUP = GroupView.nameOf(0);
+
+  /** The damaged disk still shows how far its log went, which is further than any other does. */
+  @Test
+  @ExpectedToFail("S7")
+  void aDamagedDiskThatWasAheadStopsAnOldDiskAndALaggard() {
+    playOldDiskBeside(
+        (cluster, damaged) -> {
+          new DiskFaults(cluster).destroyLogs(damaged);
+          damaged.disk.flip("/store/" + GROUP + "/committed", 70);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("S7")
+  void anEmptyDiskStopsAnOldDiskAndALaggard() {
+    playOldDiskBeside((_, emptied) -> emptied.disk = new SimDisk());
+  }
+
+  /** The laggard knows of confirmed entries that both others lack, so a disk has gone back. */
+  @Test
+  @ExpectedToFail("S7")
+  void aLaggardStopsTwoDisksThatAreOlderThanItself() {
+    play(
+        (cluster, _) -> {
+          List<StoreMachine> two = leaderFirst(cluster).subList(0, 2);
+          StoreMachine laggard = leaderFirst(cluster).getLast();
+          List<SimDisk> copies = two.stream().map(it -> it.disk.copy()).toList();
+          cluster.world.runForMs(3_000);
+          laggard.halt(false);
+          cluster.world.runForMs(3_000);
+          two.forEach(machine -> machine.halt(false));
+          two.forEach(machine -> machine.disk = copies.get(two.indexOf(machine)));
+          cluster.machines.forEach(StoreMachine::start);
+          cluster.world.runForMs(20_000);
+        });
+  }
+
+  private static void playOldDiskBeside(BiConsumer<StoreCluster, StoreMachine> spoil) {
+    play(
+        (cluster, episodes) -> {
+          List<StoreMachine> order = leaderFirst(cluster);
+          StoreMachine old = order.get(1);
+          SimDisk copy = old.disk.copy();
+          episodes.nemesis.isolate(order.get(2));
+          cluster.world.runForMs(4_000);
+          order.forEach(machine -> machine.halt(false));
+          SimDisk newer = old.disk;
+          old.disk = copy;
+          spoil.accept(cluster, order.getFirst());
+          order.forEach(StoreMachine::start);
+
+          if (!episodes.operator.heals(20_000, () -> {})) {
+            old.halt(false);
+            old.disk = newer;
+            old.start();
+            episodes.operator.heal(episodes.operator::acceptLoss); // Which now gives up nothing.
+          }
+        });
+  }
+
+  /** No operator says anything. The member that has every write is only started 2 s later. */
+  @Test
+  @ExpectedToFail("S5")
+  void twoOldDisksAndAReplacedMemberWaitForTheNodeThatReplacedIt() {
+    play(
+        (cluster, _) ->
+            rollBackToBeforeAReplacement(cluster, it -> startWithAllListed(cluster, it)));
+  }
+
+  /** Nothing names the newcomer, so the group goes on. Tern must not delete the only copy. */
+  @Test
+  @ExpectedToFail("S5")
+  void thatNodesReplicaIsNotDeleted() {
+    List<Long> deleted = new ArrayList<>();
+    failuresOf(
+        (cluster, _) -> {
+          List<Long> written =
+              new ArrayList<>(rollBackToBeforeAReplacement(cluster, StoreMachine::start));
+          written.removeAll(cluster.writesOnDisks());
+          deleted.addAll(written);
+        });
+    assertThat(deleted.size()).as("confirmed writes that are on no disk any more").isZero();
+  }
+
+  /** Returns the confirmed writes that are on a disk once two have gone back. */
+  private static List<Long> rollBackToBeforeAReplacement(
+      StoreCluster cluster, Consumer<StoreMachine> start) {
+    List<StoreMachine> three = leaderFirst(cluster);
+    List<StoreMachine> stayers = three.subList(0, 2);
+    List<SimDisk> copies = stayers.stream().map(it -> it.disk.copy()).toList();
+    StoreMachine newcomer = replace(cluster, three.getLast());
+    cluster.machines.forEach(machine -> machine.halt(false));
+    stayers.forEach(machine -> machine.disk = copies.get(stayers.indexOf(machine)));
+    List<Long> written =
+        Arrays.stream(cluster.history.writesBy(cluster.subject(0), cluster.world.nanos()))
+            .boxed()
+            .filter(cluster.writesOnDisks()::contains)
+            .toList();
+    three.forEach(start);
+    cluster.world.runForMs(2_000);
+    newcomer.start();
+    cluster.world.runForMs(30_000);
+    return written;
+  }
+
+  /** The survivor is only down, and nobody has declared it gone. */
+  @Test
+  @ExpectedToFail("S5")
+  void anAcceptedLossDoesNotGoOnFromAReplacedMemberWhileItsReplacementIsDown() {
+    play(
+        (cluster, episodes) -> {
+          List<StoreMachine> three = leaderFirst(cluster);
+          StoreMachine survivor = replace(cluster, three.getLast());
+          cluster.quiet = true;
+          cluster.world.runForMs(3_000);
+          cluster.machines.forEach(machine -> machine.halt(false));
+          three.subList(0, 2).forEach(machine -> machine.disk = new SimDisk());
+          cluster.quiet = false;
+          three.forEach(machine -> startWithAllListed(cluster, machine));
+
+          episodes.operator.heals(20_000, episodes.operator::acceptLoss);
+          survivor.start();
+          episodes.operator.heal(episodes.operator::acceptLoss);
+        });
+  }
+
+  /** Only one of the two members beyond the cut is declared gone. */
+  @Test
+  @ExpectedToFail("S5")
+  void aMemberThatWasDeclaredGoneLeadsNoSecondGroup() {
+    play(
+        (cluster, episodes) -> {
+          List<StoreMachine> three = leaderFirst(cluster);
+          StoreMachine given = three.get(0);
+          StoreMachine emptied = three.get(1);
+          StoreMachine replaced = three.get(2);
+          List<String> beyond = List.of(given.self.name(), replace(cluster, replaced).self.name());
+          cluster.links.add(
+              (from, to) -> beyond.contains(from.name()) != beyond.contains(to.name()));
+          emptied.halt(false);
+          emptied.disk = new SimDisk();
+          startWithAllListed(cluster, emptied);
+          startWithAllListed(cluster, replaced);
+          long nowNanos = cluster.world.nanos();
+          cluster.history.accept(new StoreHistory.AcceptedLoss(0, nowNanos, nowNanos));
+
+          for (int round = 0; round < 80; round++) {
+            episodes.operator.declareGone(given);
+            episodes.operator.acceptLoss();
+            cluster.world.runForMs(250);
+          }
+
+          assertThat(cluster.machines.stream().filter(SilentLossesTest::leads)).hasSizeLessThan(2);
+        });
+  }
+
+  /** Stops a member until the planner has given its replica to a new node, which it returns. */
+  private static StoreMachine replace(StoreCluster cluster, StoreMachine member) {
+    member.halt(false);
+    StoreMachine newcomer = cluster.addMachine();
+    newcomer.start();
+    cluster.world.runForMs(25_000);
+    assertThat(newcomer.health().get(GROUP).serves()).isTrue();
+    return newcomer;
+  }
+
+  /** The simulator leaves store.seeds empty at a start, while all three founders are in service. */
+  private static void startWithAllListed(StoreCluster cluster, StoreMachine machine) {
+    List<Address> all = cluster.machines.stream().map(it -> it.self.address()).toList();
+    machine.start();
+    assertThat(cluster.world.runUntil(() -> !machine.status().endsWith("is down"), 1_000)).isTrue();
+    machine.ask(node -> node.identity().nameSeeds(all));
+  }
+
+  private static boolean leads(StoreMachine machine) {
+    return machine.health().get(GROUP) instanceof Health it && it.phase() == Health.Phase.LEADING;
+  }
+
+  private static List<StoreMachine> leaderFirst(StoreCluster cluster) {
+    return cluster.machines.stream().sorted(Comparator.comparing(it -> !leads(it))).toList();
+  }
+
+  private static void play(BiConsumer<StoreCluster, StoreEpisodes> script) {
+    List<String> failures = failuresOf(script);
+    assertThat(failures).as("%d of %d timings fail", failures.size(), TIMINGS).isEmpty();
+  }
+
+  private static List<String> failuresOf(BiConsumer<StoreCluster, StoreEpisodes> script) {
+    long scrubMs = ScrubSettings.DEFAULT.intervalMs();
+    StoreShape shape =
+        new StoreShape(3, 1, false, List.of(0, 1), 12_000, 1 << 20, scrubMs, Mishaps.NONE);
+    List<String> failures = new ArrayList<>();
+    for (long seed = 1; seed <= TIMINGS; seed++) {
+      Report report =
+          StoreSimulation.run(
+              seed,
+              new World(seed),
+              shape,
+              cluster -> {
+                StoreEpisodes episodes = new StoreEpisodes(cluster);
+                episodes.begin();
+                script.accept(cluster, episodes);
+              });
+      if (report.failure() != null) {
+        failures.add("seed " + seed + ": " + report.failure().getMessage());
+      }
+    }
+    return failures;
+  }
+}

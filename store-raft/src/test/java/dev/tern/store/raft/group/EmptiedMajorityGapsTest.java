@@ -1,0 +1,71 @@
+package dev.tern.store.raft.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.store.raft.group.LocalGroup.Node;
+import dev.tern.store.raft.group.log.Folders;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Two disks of three are empty. */
+class EmptiedMajorityGapsTest {
+  @TempDir Path root;
+
+  /** The one damaged entry is in the snapshot too, so the survivor's disk still has everything. */
+  @Test
+  @ExpectedToFail("S10")
+  void anAcceptedLossGivesUpNothingThatTheSurvivorCanSalvage() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      group.tuning = settings -> settings.withSnapshotLogBytes(128 << 10);
+      Node survivor = group.start();
+      Path snapshots = survivor.folder.path().resolve("snapshots");
+      while (Snapshot.newestIndex(snapshots) == 0) {
+        group.write(1);
+      }
+      group.write(100);
+      group.assertNothingLost(group.nodes);
+      group.cutPower();
+      // Entry 1 names the members, and the numbers count from 0.
+      survivor.folder.flipBitIn(Ledger.entry(Snapshot.newestIndex(snapshots) - 2, 100));
+      for (Node other : group.others(survivor)) {
+        other.folder.wipe();
+      }
+
+      group.nodes.forEach(Node::start);
+      group.assertWaits("accept-loss");
+      survivor.tell(replica -> replica.acceptLoss(30_000));
+
+      group.assertNothingLost(group.nodes);
+    }
+  }
+
+  /** Their processes have run since the founding, so they still take their disks for first ones. */
+  @Test
+  @ExpectedToFail("S12")
+  void foundersWhoseFoldersVanishUnderThemCountAsEmptied() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node laggard = group.start();
+      group.assertNothingLost(group.nodes);
+      List<Node> two = group.others(laggard);
+      group.isolate(laggard);
+      group.write(20, two);
+
+      two.forEach(group::isolate);
+      for (Node node : two) {
+        Folders.delete(node.folder.path());
+        node.tell(replica -> replica.reportCorrupt("its files are gone"));
+      }
+      Await.ms(3_000);
+      for (Node node : two) {
+        assertThat(node.replica.health().lastLogIndex()).isZero();
+      }
+      group.heal();
+
+      group.assertWaits("came back empty");
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.tern.store.raft.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A machine is cut off, is taken for dead, and is replaced at its address. It is still running. */
+class TwoNodesOneAddressTest {
+  private static final List<Address> MEMBERS =
+      IntStream.range(1, 4).mapToObj(port -> new Address("here", "host", port, 1000)).toList();
+
+  @TempDir Path root;
+  private final PrivateLoop loop = new PrivateLoop("test");
+  private final List<Node> nodes = new CopyOnWriteArrayList<>();
+
+  /** The sides of a partition. A message reaches whoever has its address on the sender's side. */
+  private volatile List<Set<String>> sides = List.of(Set.of("a", "b", "c"));
+
+  @Test
+  @ExpectedToFail("S4")
+  void theReplacedNodeNoLongerCountsTowardsAMajority() {
+    Node a = new Node("a", 0, true);
+    Node b = new Node("b", 1, true);
+    Node c = new Node("c", 2, true);
+    assertThat(confirmsWithin(30, 1, a, b, c)).isTrue();
+    Await.until(() -> nodes.stream().allMatch(it -> it.replica.caughtUp()), () -> "a founding");
+
+    sides = List.of(Set.of("a"), Set.of("new a", "b", "c"));
+    Node newA = new Node("new a", 0, false);
+    Await.until(newA.replica::caughtUp, () -> "the replacement to catch up");
+    sides = List.of(Set.of("a", "b"), Set.of("new a", "c"));
+    boolean oneSide = confirmsWithin(10, 2, a, b);
+    boolean otherSide = confirmsWithin(10, 3, newA, c);
+
+    nodes.forEach(
+        node -> CompletableFuture.supplyAsync(node.replica::stop, loop::execute).join().join());
+    loop.close();
+    assertThat(oneSide && otherSide)
+        .as("both sides confirm: b has %s, and c has %s", b.ledger.numbers(), c.ledger.numbers())
+        .isFalse();
+  }
+
+  private boolean confirmsWithin(int seconds, long number, Node... among) {
+    for (int tries = 0; tries < 10 * seconds; tries++, Await.ms(100)) {
+      for (Node node : among) {
+        CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+        loop.execute(() -> node.replica.propose(Ledger.entry(number, 8), outcome::complete));
+        if (outcome.orTimeout(30, TimeUnit.SECONDS).join() instanceof Outcome.Done) {
+          Await.ms(500); // For the follower to apply it.
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private final class Node implements Network {
+    final String name;
+    final Address address;
+    final Replica replica;
+    volatile Ledger ledger;
+    private Receiver receiver;
+
+    Node(String name, int member, boolean founding) {
+      this.name = name;
+      address = MEMBERS.get(member);
+      GroupSettings settings =
+          founding
+              ? GroupSettings.founding("test", root.resolve(name), MEMBERS)
+              : GroupSettings.joining("test", root.resolve(name), MEMBERS);
+      Machine.Opener opener = folder -> ledger = new Ledger(folder, () -> false);
+      replica =
+          CompletableFuture.supplyAsync(
+                  () -> new Replicas(loop, this, address).open(settings, opener), loop::execute)
+              .join();
+      nodes.add(this);
+    }
+
+    @Override
+    public Peer peer(Address other) {
+      return message -> {
+        Output out = new Output();
+        message.write(out);
+        for (Node to : nodes) {
+          if (to.address.equals(other)
+              && sides.stream().anyMatch(it -> it.contains(name) && it.contains(to.name))) {
+            loop.execute(() -> to.receiver.receive(to.peer(address), new Input(out.toBytes())));
+          }
+        }
+        return true;
+      };
+    }
+
+    @Override
+    public void listen(Protocol protocol, Receiver listener) {
+      receiver = listener;
+    }
+
+    @Override
+    public void onDisconnect(Consumer<Address> listener) {}
+  }
+}

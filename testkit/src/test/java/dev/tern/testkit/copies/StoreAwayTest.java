@@ -1,0 +1,165 @@
+package dev.tern.testkit.copies;
+
+import static dev.tern.testkit.copies.TickerCluster.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Promises 3 and 5 in a region whose own store is away. Its links to the others are healthy. */
+final class StoreAwayTest {
+  private static final int ACTORS = 40_000;
+
+  private final TickerCluster ticker = new TickerCluster(1, 3);
+  private final World world = ticker.world;
+
+  @Test
+  @ExpectedToFail("M11")
+  void anActorThatTheRegionHasNotUsedIsServed() {
+    ticker.call(ticker.farClient, TickerRef.Requests.publish("other", 7));
+    world.runForMs(2000);
+    storeGoesAway();
+
+    assertThat(firstAnswerTo(TickerRef.Requests.headline("other")))
+        .isNotInstanceOf(Answer.Refused.class);
+    assertThat(firstAnswerTo(TickerRef.Requests.publish("other", 8)))
+        .isInstanceOf(Answer.Tentative.class);
+  }
+
+  /** The copy was idle, so its journal is empty, and the shard's owner knows that. */
+  @Test
+  @ExpectedToFail("M11")
+  void aCopyThatWasEvictedIsServed() {
+    ticker.call(ticker.client, ticker.tick(false));
+    world.runForMs(33 * 60_000);
+    storeGoesAway();
+
+    assertThat(firstAnswerTo(ticker.tick(false))).isInstanceOf(Answer.Tentative.class);
+  }
+
+  /** As over HTTP with no Idempotency-Key. The id was drawn for this call, so it is no repeat. */
+  @Test
+  @ExpectedToFail("M11")
+  void anUpdateWithoutAKeyIsServedBeforeANewOwnerHasReadTheKeys() {
+    ticker.storeKeys(200_000);
+    long loads = ticker.cluster.count(Stats.Event.ACTOR_LOADED);
+    owner().crash();
+    ticker.call(ticker.client, TickerRef.Requests.ticks(KEY));
+    assertThat(ticker.cluster.count(Stats.Event.ACTOR_LOADED)).isGreaterThan(loads);
+    ticker.cutOff(ticker.near.store().process());
+    world.runForMs(3000);
+    assertThat(firstAnswerTo(TickerRef.Requests.ticks(KEY))).isInstanceOf(Answer.Confirmed.class);
+
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      ticker.client.caller().callOnce(ticker.tick(false), false, answers::add);
+      world.runForMs(10);
+    }
+    world.runForMs(2000);
+
+    assertThat(answers.stream().filter(Answer.Tentative.class::isInstance).count()).isEqualTo(100);
+  }
+
+  /** Each read is a call of its own, as over HTTP. To say that it is stale would do. */
+  @Test
+  @ExpectedToFail("M14")
+  void aSuccessorDoesNotShowAnOlderPrefixAsCurrent() {
+    Links.Cut stall = storeGoesAway();
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
+    world.runForMs(8000);
+    assertThat(TickerCluster.valueOf(read())).isEqualTo(30);
+    owner().crash();
+    ticker.cluster.links().remove(stall);
+
+    assertThat(msOfFreshLookingViewsBelow(30)).as("ms for which it was shown").isZero();
+  }
+
+  /** The store is well here. A copy that has been cut off says so only until the link is back. */
+  @Test
+  @ExpectedToFail("M14")
+  void copiesDoNotClaimToBeCurrentBeforeTheyHaveCaughtUp() {
+    publishToAll(ticker.farClient, 1);
+    publishToAll(ticker.client, 1);
+    Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    world.runForMs(2000);
+    publishToAll(ticker.farClient, 2);
+    world.runForMs(30_000);
+    ticker.cluster.links().remove(partition);
+
+    long healedMs = world.millis();
+    long[] lastMs = {0};
+    for (; world.millis() < healedMs + 10_000; world.runForMs(100)) {
+      for (int i = 0; i < ACTORS; i += 200) {
+        ticker
+            .client
+            .caller()
+            .callOnce(
+                TickerRef.Requests.headline("t" + i),
+                false,
+                view ->
+                    lastMs[0] = looksFreshBelow(view, 2) ? world.millis() - healedMs : lastMs[0]);
+      }
+    }
+
+    assertThat(lastMs[0]).as("ms after healing at which an old view last looked current").isZero();
+  }
+
+  private void publishToAll(SimClient client, long headline) {
+    for (int i = 0; i < ACTORS; i++) {
+      client.caller().call(TickerRef.Requests.publish("t" + i, headline), _ -> {});
+      if (i % 100 == 0) {
+        world.runForMs(10);
+      }
+    }
+    world.runForMs(3000);
+  }
+
+  private static boolean looksFreshBelow(Answer view, long headline) {
+    return view instanceof Answer.Confirmed it
+        && it.staleMs() == 0
+        && TickerCluster.valueOf(it) < headline;
+  }
+
+  private long msOfFreshLookingViewsBelow(long headline) {
+    long shownMs = 0;
+    for (long endMs = world.millis() + 10_000; world.millis() < endMs; world.runForMs(10)) {
+      shownMs += looksFreshBelow(read(), headline) ? 10 : 0;
+    }
+    return shownMs;
+  }
+
+  private Answer read() {
+    List<Answer> answers = new ArrayList<>();
+    ticker.client.caller().callOnce(TickerRef.Requests.headline(KEY), false, answers::add);
+    world.runUntil(() -> !answers.isEmpty(), 2000);
+    return answers.getFirst();
+  }
+
+  private Answer firstAnswerTo(Request request) {
+    return ticker.call(ticker.client, request).getFirst();
+  }
+
+  private Links.Cut storeGoesAway() {
+    Links.Cut stall = ticker.cutOff(ticker.near.store().process());
+    world.runForMs(5000);
+    return stall;
+  }
+
+  private SimNode owner() {
+    String name = ticker.ownerOf(ActorId.of(TickerType.INSTANCE.id(), KEY));
+    return ticker.near.nodes().stream()
+        .filter(it -> it.name().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+}

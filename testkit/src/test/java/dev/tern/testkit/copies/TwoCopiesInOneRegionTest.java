@@ -1,0 +1,117 @@
+package dev.tern.testkit.copies;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.world.SimProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * One client still reaches a copy's host, and another reaches the host that replaces it. The first
+ * may be refused, but must not be shown a view that lacks an update which the second was told of.
+ */
+final class TwoCopiesInOneRegionTest {
+  private final TickerCluster ticker = new TickerCluster(1, 3);
+  private final SimClient writer = ticker.near.connect(CallerSettings.defaults());
+  private final SimClient reader = ticker.client;
+  private final SimProcess coordinator =
+      nodeNamed(requireNonNull(ticker.near.nodes().getFirst().status().coordinator()).host());
+  private final String key =
+      Stream.iterate("t", it -> it + "t")
+          .filter(it -> hostOf(it) != coordinator)
+          .findFirst()
+          .orElseThrow();
+  private final SimProcess host = hostOf(key);
+  private long acknowledged;
+
+  @BeforeEach
+  void bothRegionsHaveACopy() {
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(key, 0));
+    ticker.world.runForMs(2000);
+    ticker.call(reader, TickerRef.Requests.headline(key));
+    ticker.world.runForMs(2000);
+  }
+
+  @Test
+  @ExpectedToFail("M10")
+  void theHostsHeartbeatsStopReachingTheCoordinator() {
+    ticker.cut((from, to) -> from == host && to == coordinator);
+    ticker.cut(
+        (from, to) ->
+            from == reader.process() ? to != host : to == reader.process() && from != host);
+
+    assertThat(staleViewsAtMs(5000)).isEmpty();
+  }
+
+  /** As with PostgreSQL, or with more hosts than a group has replicas. */
+  @Test
+  @ExpectedToFail("M10")
+  void aRegionSplitsAndItsStoreIsOnTheSmallerSide() {
+    Set<SimProcess> withStore =
+        Set.of(coordinator, ticker.near.store().process(), writer.process());
+    ticker.cut(
+        (from, to) ->
+            from.region().equals(to.region())
+                && withStore.contains(from) != withStore.contains(to));
+
+    List<Long> stale = staleViewsAtMs(120_000);
+    assertThat(stale.size())
+        .as(
+            "stale views, from %s to %s ms",
+            stale.stream().findFirst(), stale.reversed().stream().findFirst())
+        .isZero();
+  }
+
+  private List<Long> staleViewsAtMs(long forMs) {
+    List<Long> stale = new ArrayList<>();
+    for (long ms = 50; ms <= forMs; ms += 50) {
+      long now = ms;
+      long owed = acknowledged;
+      writer
+          .caller()
+          .call(
+              TickerRef.Requests.publish(key, now),
+              answer -> {
+                if (answer instanceof Answer.Tentative it && it.epoch() > 1) {
+                  acknowledged = Math.max(acknowledged, now);
+                }
+              });
+      reader
+          .caller()
+          .call(
+              TickerRef.Requests.headline(key),
+              answer -> {
+                if (!(answer instanceof Answer.Refused) && TickerCluster.valueOf(answer) < owed) {
+                  stale.add(now);
+                }
+              });
+      ticker.world.runForMs(50);
+    }
+    assertThat(ticker.near.store().grantNanos(ActorId.of(TickerType.INSTANCE.id(), key).shard()))
+        .as("the shard's epochs")
+        .hasSizeGreaterThan(1);
+    return stale;
+  }
+
+  private SimProcess hostOf(String actor) {
+    return nodeNamed(ticker.ownerOf(ActorId.of(TickerType.INSTANCE.id(), actor)));
+  }
+
+  private SimProcess nodeNamed(String name) {
+    return ticker.near.nodes().stream()
+        .filter(it -> it.name().equals(name))
+        .findAny()
+        .orElseThrow()
+        .process();
+  }
+}

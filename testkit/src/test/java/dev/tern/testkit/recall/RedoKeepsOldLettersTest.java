@@ -1,0 +1,47 @@
+package dev.tern.testkit.recall;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.testkit.junit.SimulatedTern;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** "What an update asks for is saved with it": its state and its letters are of one run. */
+final class RedoKeepsOldLettersTest {
+  private final SimulatedTern tern =
+      new SimulatedTern(
+          List.of("virginia"), 3, 1, List.of(PunterType.INSTANCE, PaymasterType.INSTANCE));
+  private final PaymasterRef office = PaymasterRef.of(tern.in("virginia"), "office");
+
+  @Test
+  @ExpectedToFail("D4")
+  void anotherCallersRejectionDoesNotChangeWhoIsPaid() {
+    assertThat(goldAfterPayingAll(true)).containsExactly(100L, 100L);
+  }
+
+  /** A control, which passes. */
+  @Test
+  void withNoRejectionEachIsPaidOnce() {
+    assertThat(goldAfterPayingAll(false)).containsExactly(100L, 100L);
+  }
+
+  private List<Long> goldAfterPayingAll(boolean withRejection) {
+    List<String> players = List.of("ana", "zoe");
+    office.debts().join();
+    var _ = office.owe(players);
+    var _ = office.payOne();
+    if (withRejection) {
+      var _ = office.complain();
+    }
+    tern.advance(Duration.ofSeconds(2));
+    for (int i = 0; i < players.size(); i++) {
+      office.payOne().join();
+    }
+    tern.advance(Duration.ofSeconds(5));
+
+    assertThat(office.debts().join()).isZero();
+    return players.stream().map(it -> PunterRef.of(tern.in("virginia"), it).gold().join()).toList();
+  }
+}

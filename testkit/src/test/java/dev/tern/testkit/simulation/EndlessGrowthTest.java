@@ -1,0 +1,117 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.Catalog;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.state.Image;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.stall.DepthGaugeRef;
+import dev.tern.testkit.stall.DepthGaugeType;
+import dev.tern.testkit.world.SimProcess;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a host keeps for single-instance calls must have a bound. */
+final class EndlessGrowthTest {
+  private static final ActorId ACTOR = ActorId.of(SingleProbeType.INSTANCE.id(), "s");
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+
+  @Test
+  @ExpectedToFail("G6")
+  void aClientThatNeverRaisesItsFloorCannotGrowAHeaderWithoutEnd() {
+    Request rejected = SingleProbeRef.Requests.append("s", 1, 0).withIfVersion(999);
+    long number = 0;
+    int[] headerBytes = new int[3];
+    for (int round = 0; round < headerBytes.length; round++) {
+      for (int burst = 0; burst < 40; burst++) {
+        for (int i = 0; i < 20_000; i++) {
+          scenario.inWest.caller().call(rejected, CallId.numbered(7, ++number), 0, _ -> {});
+        }
+        scenario.world.runForMs(2000);
+      }
+      byte[] key = Keys.image(Keys.Role.HOME, ACTOR);
+      headerBytes[round] =
+          Image.load(scenario.west.store().peek(ACTOR.shard(), key).orElseThrow()).header().length;
+    }
+
+    assertThat(headerBytes[2])
+        .as("after each 800,000 calls the header had %s bytes", Arrays.toString(headerBytes))
+        .isLessThanOrEqualTo(headerBytes[1]);
+  }
+
+  @Test
+  @ExpectedToFail("G7")
+  void callsThatHaveTimedOutAreNotHeldUntilTheStoreReturns() {
+    scenario.settled(scenario.inEast, SingleProbeRef.Requests.append("s", 1, 0));
+    assertThat(scenario.settled(scenario.inWest, SingleProbeRef.Requests.look("s")))
+        .isInstanceOf(Answer.Confirmed.class);
+    SimProcess store = scenario.west.store().process();
+    scenario.cluster.links().add((from, to) -> from == store || to == store);
+    scenario.world.runForMs(6 * 60_000);
+
+    long beforeMib = heapMib();
+    Request large = Request.of(SingleProbeType.APPEND, "s", new byte[256 << 10]);
+    for (int i = 0; i < 1000; i++) {
+      scenario.inWest.caller().call(large, _ -> {});
+      scenario.world.runForMs(100);
+    }
+    scenario.world.runForMs(60_000);
+
+    assertThat(heapMib() - beforeMib).as("MiB held a minute after the last answer").isLessThan(32);
+  }
+
+  @Test
+  @ExpectedToFail("G10")
+  void theOutcomeOfAKeyExpiresEvenIfItsActorKeepsMoving() {
+    for (int move = 0; move < 24; move++) {
+      var client = move % 2 == 0 ? scenario.inWest : scenario.inEast;
+      Request keyed = SingleProbeRef.Requests.append("s", move, 0).withIdempotencyKey("k" + move);
+      assertThat(scenario.settled(client, keyed.withMoveHere()))
+          .isInstanceOf(Answer.Confirmed.class);
+      scenario.world.runForMs(10 * 60_000);
+    }
+
+    byte[] first = Keys.outcome(ACTOR, 0, CallId.named("k0"));
+    assertThat(scenario.east.store().peek(ACTOR.shard(), first))
+        .as("the first outcome, four hours later")
+        .isEmpty();
+  }
+
+  /** When the stack overflows depends on the JIT, so this looks at its depth. */
+  @Test
+  @ExpectedToFail("G2")
+  void theStackOfANewClientsCallDoesNotGrowWithTheActorsMoves() {
+    scenario.deploy(new Catalog(List.of(DepthGaugeType.INSTANCE)));
+    long[] frames = new long[401];
+    for (int move = 1; move < frames.length; move++) {
+      List<Answer> answers = new ArrayList<>();
+      Request request = DepthGaugeRef.Requests.frames("g").withMoveHere();
+      (move % 2 == 0 ? scenario.inWest : scenario.inEast)
+          .caller()
+          .call(request, CallId.numbered(move, 1), 1, answers::add);
+      scenario.world.runUntil(() -> !answers.isEmpty(), 2000);
+      byte[] result = ((Answer.Confirmed) answers.getFirst()).result();
+      frames[move] = new Input(Objects.requireNonNull(result)).readLong();
+    }
+
+    assertThat(frames[400]).as("frames after 400 moves").isLessThan(frames[10] + 100);
+  }
+
+  private static long heapMib() {
+    System.gc();
+    return (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) >> 20;
+  }
+}

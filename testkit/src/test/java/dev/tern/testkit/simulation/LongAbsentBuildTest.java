@@ -1,0 +1,96 @@
+package dev.tern.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.Catalog;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A machine that was down for two releases comes back as it was, with its old disk and jar. */
+final class LongAbsentBuildTest {
+  private static final ActorType<?> FIRST =
+      purse("", "int gold; @Update long earn() { return gold += 100; }");
+
+  /** The way that docs/actors.md gives to change a field: add another, move the value, drop it. */
+  private static final ActorType<?> MOVING =
+      purse(
+          "",
+          "int gold; long coins; @Update long earn() { coins += gold; gold = 0; return coins += 100; }");
+
+  private static final ActorType<?> MOVED =
+      purse("@Dropped(\"gold\")", "long coins; @Update long earn() { return coins += 100; }");
+
+  private final World world = new World(1);
+  private final SimCluster cluster = new SimCluster(world, build(FIRST), Wiring.DIRECT);
+  private final SimRegion west = cluster.start(new RegionShape("west", 3, 1, 1, 1 << 20));
+  private final SimClient client = west.connect(CallerSettings.defaults());
+
+  @Test
+  @ExpectedToFail("U4")
+  void aBuildThatTheClusterWouldRefuseConfirmsNothing() {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    world.runForMs(3000);
+    assertThat(earnInAll()).containsOnly(100L);
+    SimNode absent = west.nodes().getLast();
+    List<SimNode> others = west.nodes().subList(0, 2);
+    absent.crash();
+    restart(MOVING, others);
+    assertThat(earnInAll()).containsOnly(200L);
+    restart(MOVED, others);
+    assertThat(cluster.directory().topology().schemas().objection(build(FIRST).schema()))
+        .contains("would lose or strand stored data");
+
+    restart(FIRST, List.of(absent));
+    List<Long> meanwhile = earnInAll();
+    restart(MOVED, List.of(absent));
+
+    assertThat(earnInAll())
+        .as("after four confirmed updates, of which the third answered %s", meanwhile)
+        .containsOnly(400L);
+  }
+
+  private void restart(ActorType<?> type, List<SimNode> nodes) {
+    cluster.deploy(build(type));
+    for (SimNode node : nodes) {
+      node.crash();
+      node.start();
+      world.runForMs(30_000);
+    }
+  }
+
+  private List<Long> earnInAll() {
+    return IntStream.range(0, 8).mapToObj(i -> earn("player-" + i)).toList();
+  }
+
+  private long earn(String key) {
+    List<Answer> answers = new ArrayList<>();
+    client.caller().call(CompiledActors.request(FIRST, key, "earn", new Output()), answers::add);
+    world.runUntil(() -> !answers.isEmpty(), 3000);
+    return new Input(requireNonNull(((Answer.Confirmed) answers.getFirst()).result())).readLong();
+  }
+
+  private static Catalog build(ActorType<?> type) {
+    return new Catalog(List.of(type));
+  }
+
+  private static ActorType<?> purse(String annotations, String members) {
+    return CompiledActors.type(annotations, "Purse", Instances.SINGLE, members);
+  }
+}

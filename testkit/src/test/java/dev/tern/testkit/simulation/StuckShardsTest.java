@@ -1,0 +1,136 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.access.Pass;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Faults that leave the store and most hosts well, and so must not keep any shard from serving. */
+final class StuckShardsTest {
+  private static final int ACTORS = 300;
+
+  private final World world = new World(1);
+  private final SimCluster cluster = new SimCluster(world, Simulation.PROBES, new BoundedKeys());
+  private final SimRegion region = cluster.start(new RegionShape("west", 3, 1, 1, 1 << 20));
+  private final SimClient client = region.connect(CallerSettings.defaults());
+  private long tag;
+
+  @Test
+  @ExpectedToFail("G4")
+  void aNodeThatStartsWithoutItsStoreLosesItsShardsLikeOneThatLosesItLater() {
+    awaitHealth();
+    SimNode node =
+        region.nodes().stream()
+            .filter(it -> !it.name().equals(it.status().coordinator().host()))
+            .findFirst()
+            .orElseThrow();
+    cluster.links().add((from, to) -> isWayToStore(node, from, to) || isWayToStore(node, to, from));
+    confirmedOfAll();
+    world.runForMs(10_000);
+    assertThat(confirmedOfAll()).as("once the running node is benched").isEqualTo(ACTORS);
+
+    node.crash();
+    node.start();
+    world.runForMs(10 * 60_000);
+    confirmedOfAll();
+    world.runForMs(60_000);
+
+    assertThat(confirmedOfAll())
+        .as("11 minutes after its restart, while it says ready=%s", node.ready())
+        .isEqualTo(ACTORS);
+  }
+
+  @Test
+  @ExpectedToFail("X1")
+  void aTrackWithAnOverlongKeyStopsNobodysCommits() {
+    awaitHealth();
+    var rogue = cluster.internet().bind(client.process(), new Address("west", "rogue", 0, 0));
+    rogue.present(Pass.OPEN);
+    for (int i = 0; i < 20; i++) {
+      ActorId actor = ActorId.of(MultiProbeType.INSTANCE.id(), i + "x".repeat(70_000));
+      rogue
+          .peer(client.routes().owner(actor.shard()))
+          .send(CallMessage.Track.ofFloor(0, actor, 7, 5));
+    }
+    world.runForMs(60_000);
+
+    assertThat(confirmedOfAll()).isEqualTo(ACTORS);
+  }
+
+  private void awaitHealth() {
+    assertThat(cluster.awaitReady(10_000)).isTrue();
+    world.runForMs(3000);
+    assertThat(confirmedOfAll()).isEqualTo(ACTORS);
+  }
+
+  private static boolean isWayToStore(SimNode node, SimProcess from, SimProcess to) {
+    return from.name().equals(node.name()) && to.role() == SimProcess.Role.STORE;
+  }
+
+  private long confirmedOfAll() {
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < ACTORS; i++) {
+      client.caller().call(SingleProbeRef.Requests.append("k" + i, ++tag, 0), answers::add);
+    }
+    world.runForMs(2000);
+    return answers.stream().filter(Answer.Confirmed.class::isInstance).count();
+  }
+
+  /** Refuses a commit with a key of over 64 KiB, as {@code RegionRules} does. */
+  private static final class BoundedKeys implements Wiring {
+    @Override
+    public Store store(Store store, Loop loop) {
+      return new ForwardingStore(store) {
+        @Override
+        public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
+          if (longestKey(commit) > 64 << 10) {
+            loop.scheduleMs(20, () -> done.accept(new Result.Failed<>("a key is too long")));
+          } else {
+            super.commit(group, commit, done);
+          }
+        }
+      };
+    }
+
+    private static int longestKey(Commit commit) {
+      int[] longest = {0};
+      commit.accept(
+          new Commit.Visitor() {
+            @Override
+            public boolean batch(int shard, long epoch, long sequence) {
+              return true;
+            }
+
+            @Override
+            public void write(
+                Commit.Operation operation, byte[] bytes, int at, int length, int from, int size) {
+              longest[0] = Math.max(longest[0], length);
+            }
+          });
+      return longest[0];
+    }
+  }
+}

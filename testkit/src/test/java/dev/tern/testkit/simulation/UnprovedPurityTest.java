@@ -1,0 +1,156 @@
+package dev.tern.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Instances;
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
+import dev.tern.api.spi.TypedMethod;
+import dev.tern.core.Catalog;
+import dev.tern.testkit.cluster.Wiring;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Code that the compiler's checks let through, and that changes state outside a good update. */
+final class UnprovedPurityTest {
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        // The JDK throws for the update.
+        "gold -= 30; bag.stream().findFirst().orElseThrow(() -> new Rejected(\"no\"));",
+        "gold -= 30; bag.stream().mapToInt(String::length).max()"
+            + ".orElseThrow(() -> new Rejected(\"no\"));",
+        "var no = new Rejected(\"no\"); gold -= 30; Optional.empty().orElseThrow(() -> no);",
+        // A package is taken for a field of that name in any stored type.
+        "gold -= 30; dev.tern.testkit.shop.Rules.requireAtLeast(gold, 80);",
+        // A collection is not quite the JDK's.
+        "gold -= 30; bag.add(\"sword\");",
+        "if (recent.get(\"a\") == 0) throw new Rejected(\"no\");",
+        // The proof is not fooled by this one.
+        "gold -= 30; throw new Rejected(\"no\");"
+      })
+  void aRejectedUpdateChangesNothing(String body) {
+    ActorType<?> hero = hero(body);
+    scenario.deploy(new Catalog(List.of(hero)));
+    scenario.settled(scenario.inWest, request(hero, "visit"));
+
+    List<Answer> answers = together(hero, "prepare", "act", "visit");
+
+    assertThat(answers.get(1)).isInstanceOf(Answer.Rejected.class);
+    scenario.deploy(new Catalog(List.of(hero)));
+    assertThat(result(hero, "state", scenario.settled(scenario.inWest, request(hero, "state"))))
+        .isEqualTo("100 [a, b]");
+  }
+
+  /** The call may fail, or its change may be dropped. It must not be saved by the next update. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Collections.sort(arrivals);",
+        "var sorted = arrivals; sorted.sort(null);",
+        "arrivals.reversed().removeLast();",
+        "arrivals.subList(0, 1).clear();"
+      })
+  void aQueryChangesNothingThatIsSaved(String body) {
+    ActorType<?> queue = queue(Instances.SINGLE, body);
+    scenario.deploy(new Catalog(List.of(queue)));
+    scenario.settled(scenario.inWest, request(queue, "fill"));
+
+    together(queue, "visit", "ranking", "visit");
+
+    scenario.deploy(new Catalog(List.of(queue)));
+    assertThat(result(queue, "first", scenario.settled(scenario.inWest, request(queue, "first"))))
+        .isEqualTo("zoe");
+  }
+
+  @Test
+  @ExpectedToFail("U19")
+  void aQueryDoesNotMakeTwoCopiesDifferAtOneVersion() {
+    ActorType<?> queue = queue(Instances.MULTI, "Collections.sort(arrivals);");
+    scenario.deploy(new Catalog(List.of(queue)));
+    scenario.settled(scenario.inWest, request(queue, "fill"));
+    Request first = request(queue, "first").withView(View.CONFIRMED);
+    scenario.settled(scenario.inEast, first);
+    // A tentative update keeps the copy in the east awake, as a busy one always is.
+    scenario.partition();
+    scenario.call(scenario.inEast, request(queue, "visit"));
+
+    scenario.inEast.caller().call(request(queue, "ranking").withView(View.CONFIRMED), _ -> {});
+    Answer inEast = scenario.call(scenario.inEast, first).getFirst();
+    Answer inWest = scenario.call(scenario.inWest, first).getFirst();
+
+    assertThat(((Answer.Confirmed) inEast).version())
+        .isEqualTo(((Answer.Confirmed) inWest).version());
+    assertThat(result(queue, "first", inEast)).isEqualTo(result(queue, "first", inWest));
+  }
+
+  private static ActorType<?> hero(String act) {
+    return CompiledActors.type(
+        "Hero",
+        Instances.SINGLE,
+        """
+      record Client(boolean dev) {}
+      long gold = 100;
+      long visits;
+      Client client;
+      List<String> bag = new ArrayList<>();
+      Map<String, Long> recent = new LinkedHashMap<>();
+      @Update public void visit() { visits++; }
+      @Update public void prepare() {
+        bag = new dev.tern.testkit.shop.Rules.Full();
+        recent = new LinkedHashMap<>(4, 1, true);
+        recent.put("a", 0L);
+        recent.put("b", 0L);
+      }
+      @Update public void act() { %s }
+      @Query public String state() { return gold + " " + recent.keySet(); }
+      """
+            .formatted(act));
+  }
+
+  private static ActorType<?> queue(Instances kind, String ranking) {
+    return CompiledActors.type(
+        "Line",
+        kind,
+        """
+        final List<String> arrivals = new ArrayList<>();
+        long visits;
+        @Update public void fill() { arrivals.add("zoe"); arrivals.add("ana"); }
+        @Update public void visit() { visits++; }
+        @Query public List<String> ranking() { %s return arrivals; }
+        @Query public String first() { return arrivals.getFirst(); }
+        """
+            .formatted(ranking));
+  }
+
+  /** Makes calls in one turn, so that the actor does not rest between them. */
+  private List<Answer> together(ActorType<?> type, String... methods) {
+    List<Answer> answers = new ArrayList<>();
+    for (String method : methods) {
+      int at = answers.size();
+      answers.add(new Answer.InDoubt("not answered"));
+      scenario.inWest.caller().call(request(type, method), it -> answers.set(at, it));
+    }
+    scenario.world.runForMs(2000);
+    return answers;
+  }
+
+  private static Request request(ActorType<?> type, String method) {
+    return CompiledActors.request(type, "ana", method, new Output());
+  }
+
+  private static Object result(ActorType<?> type, String method, Answer answer) {
+    return ((TypedMethod<?>) request(type, method).method())
+        .decode(requireNonNull(((Answer.Confirmed) answer).result()));
+  }
+}
