@@ -44,9 +44,7 @@ record Inquiries(
     if (shard.clockS() >= untilS) {
       return Estate.FORGOTTEN;
     }
-    return Estate.sharesKeys(shard) && !shard.sealed()
-        ? teller.withdraw(receipt.id(), receipt.method(), untilS)
-        : null;
+    return shard.sealed() ? null : teller.withdraw(receipt.id(), receipt.method(), untilS);
   }
 
   private @Nullable Answer standing(UpdateReceipt receipt, @Nullable Runs archived) {
@@ -67,14 +65,14 @@ record Inquiries(
       attempt.answerAfterCommit(standing);
     } else if (standing != null) {
       saves.then(() -> attempt.answer(standing));
-    } else if (call.named() && shard.sealed()) {
+    } else if (call.named()) {
       // The heir may have the keys already, and would not know to reject a repeat of this one.
       attempt.refuse(
           Answer.Cause.REGION_LEAVING,
           "this region is leaving, and only its heir can decide this receipt; ask there once it has left");
     } else if (shard.backlog() instanceof Answer.Refused refusal) {
       attempt.answer(refusal);
-    } else if (!call.named() && !numbered.admits(call.client())) {
+    } else if (!numbered.admits(call.client())) {
       attempt.answer(Bookkeeper.TOO_MANY_CLIENTS);
     } else {
       receipts.lose(call, receipt.method());

@@ -131,20 +131,6 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return id;
   }
 
-  /**
-   * Whether an idempotency key that this region takes may be sent to another as well. That is so at
-   * the heir of a region that leaves, and at the next bearer of its name.
-   */
-  public boolean sharesKeys(int id) {
-    for (Region from : regions) {
-      boolean leaves = from.standing() == Standing.LEAVING || from.standing() == Standing.LEFT;
-      if (leaves && (from.heir() == id || (from.id() < id && sameName(from.id(), id)))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private boolean sameName(int one, int other) {
     return region(one) instanceof Region a
         && region(other) instanceof Region b

@@ -18,7 +18,7 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
   private static final int CONDITIONAL = Packing.FIRST_FREE_FLAG;
   private static final int NEW_TIME = 2 * Packing.FIRST_FREE_FLAG;
 
-  private static final int SHARED_AT = Long.BYTES + Integer.BYTES;
+  private static final int HAS_KEYS_AT = Long.BYTES + Integer.BYTES;
 
   public static Batch of(byte[] bytes) {
     Input in = new Input(bytes);
@@ -29,9 +29,9 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
     return first + count - 1;
   }
 
-  /** Whether it has idempotency keys that another region may submit too; see {@link SharedKeys}. */
-  boolean sharesKeys() {
-    return bytes[SHARED_AT] != 0;
+  /** Whether it has a named update, which another region may submit too; see {@link SharedKeys}. */
+  boolean hasKeys() {
+    return bytes[HAS_KEYS_AT] != 0;
   }
 
   /** What the batch's own region keeps with it; see {@link Builder#close}. */
@@ -43,17 +43,36 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
 
   @Override
   public void forEach(ObjIntConsumer<Update> action) {
-    Input in = new Input(bytes);
-    in.skip(SHARED_AT + 1);
-    Packing entry = new Packing();
-    long wallMs = 0;
+    Cursor updates = cursor();
     for (int i = 0; i < count; i++) {
+      action.accept(updates.next(), i);
+    }
+  }
+
+  public Cursor cursor() {
+    return new Cursor(bytes);
+  }
+
+  /** Reads a batch's updates one by one. */
+  public static final class Cursor {
+    private final byte[] bytes;
+    private final Input in;
+    private final Packing entry = new Packing();
+    private long wallMs;
+
+    private Cursor(byte[] bytes) {
+      this.bytes = bytes;
+      this.in = new Input(bytes);
+      in.skip(HAS_KEYS_AT + 1);
+    }
+
+    /** To be called no more often than the batch has updates. */
+    public Update next() {
       int flags = entry.read(in);
       long ifVersion = (flags & CONDITIONAL) != 0 ? in.readVarLong() : Request.ANY_VERSION;
       wallMs = (flags & NEW_TIME) != 0 ? in.readVarLong() : wallMs;
       int length = in.readCount();
-      action.accept(
-          new Update(entry.id, entry.method, ifVersion, wallMs, bytes, in.skip(length), length), i);
+      return new Update(entry.id, entry.method, ifVersion, wallMs, bytes, in.skip(length), length);
     }
   }
 
@@ -70,12 +89,10 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
       out.writeLong(first).writeInt(0).writeByte(0);
     }
 
-    /** Has the sequencer look up and remember each named update of the batch. */
-    public void shareKeys() {
-      out.array()[SHARED_AT] = 1;
-    }
-
     public void add(Update update) {
+      if (update.id().named()) {
+        out.array()[HAS_KEYS_AT] = 1;
+      }
       boolean conditional = update.ifVersion() != Request.ANY_VERSION;
       boolean newTime = update.wallMs() != wallMs;
       entry.write(

@@ -2,6 +2,7 @@ package dev.tern.core.sequencer;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
+import dev.tern.core.call.Answers;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.Memories;
 import dev.tern.core.shard.Memory;
@@ -9,15 +10,16 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Update;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sequencer's verdicts on the idempotency keys that two regions may both submit: the heir of a
- * region that has left, and the next bearer of its name. The first to arrive decides the key, be it
- * the update or its {@link Update#withdrawal}, and any later one gets the same verdict.
+ * A sequencer's verdicts on idempotency keys, which any number of regions may submit. The first to
+ * arrive decides the key, be it the update or its {@link Update#withdrawal}, and any later one gets
+ * the same verdict.
  *
  * <p>The verdicts are saved with the state, and move and are restored with it.
  */
@@ -25,42 +27,128 @@ final class SharedKeys {
   private static final Answer OTHER_METHOD =
       new Answer.Rejected("this idempotency key was used for another method; use a new key", false);
 
-  /** The keys of a batch that is first in its inbox. */
+  private static final Answer TOO_MUCH_TO_REPEAT =
+      new Answer.InDoubt("the outcome of this idempotency key is too large to be repeated now");
+
+  /** The verdicts all go in one commit, beside the state. */
+  private static final int MAX_UNSAVED_BYTES = 2 << 20;
+
+  /** The keys of a batch that is soon to be ordered. */
   private static final class Reading {
     final Map<CallId, Memories.Lookup> lookups = new LinkedHashMap<>();
     int unknown;
+
+    void close() {
+      lookups.values().forEach(Memories.Lookup::close);
+    }
+  }
+
+  /** Decides the keys of one stint. It shares nothing with the loop, so it can go with the state. */
+  static final class Judge {
+    private final Map<CallId, Memory> earlier = new HashMap<>();
+    private final Map<CallId, Memory> decided = new LinkedHashMap<>();
+    private int repeats;
+
+    /**
+     * Gives a named update the verdict that its key has, or else has it run.
+     *
+     * @param full whether its page has no room for another result
+     */
+    Answer decide(Update update, boolean full, Supplier<Answer> run) {
+      Memory first = earlier.getOrDefault(update.id(), decided.get(update.id()));
+      if (first == null) {
+        Answer verdict = update.isWithdrawal() ? VerdictRun.LOST : run.get();
+        decided.put(update.id(), new Memory(0, update.method(), verdict));
+        return verdict;
+      }
+      repeats++;
+      if (first.method() != update.method()) {
+        return OTHER_METHOD;
+      }
+      return full && first.answer() instanceof Answer.Confirmed
+          ? TOO_MUCH_TO_REPEAT
+          : first.answer();
+    }
   }
 
   private final Shard shard;
   private final Sequencer.Seat seat;
-  private final Map<Integer, Reading> byRegion = new LinkedHashMap<>();
+  private final Supplier<Runnable> whenRead;
+  private final IdentityHashMap<Batch, Reading> readings = new IdentityHashMap<>(2);
   private final Map<CallId, Memory> unsaved = new LinkedHashMap<>();
+  private long unsavedBytes;
 
-  SharedKeys(Shard shard, Sequencer.Seat seat) {
+  /** {@code whenRead} supplies what to run after a key has been read from the store. */
+  SharedKeys(Shard shard, Sequencer.Seat seat, Supplier<Runnable> whenRead) {
     this.shard = shard;
     this.seat = seat;
+    this.whenRead = whenRead;
   }
 
-  /**
-   * Whether the keys of a region's next batch have been looked up. If this call has to start
-   * reading them, it takes from {@code whenRead} what to run once they are.
-   */
-  boolean known(Follower from, Supplier<Runnable> whenRead) {
-    Reading begun = byRegion.get(from.region);
-    if (begun != null) {
-      return begun.unknown == 0;
+  /** Whether all the keys of a batch have been looked up. If not, they are being read. */
+  boolean known(Batch batch) {
+    return !batch.hasKeys() || readings.computeIfAbsent(batch, this::read).unknown == 0;
+  }
+
+  /** Tells a judge the verdicts so far on a batch's keys, which are {@link #known}. */
+  void brief(Judge judge, Batch batch) {
+    if (readings.get(batch) instanceof Reading reading) {
+      reading.lookups.forEach(
+          (id, lookup) -> {
+            @Nullable Memory first = lookup.memory() != null ? lookup.memory() : unsaved.get(id);
+            if (first != null) {
+              judge.earlier.put(id, first);
+            }
+          });
     }
+  }
+
+  /** Ends the lookups for a batch that has been run. */
+  void ordered(Batch batch) {
+    if (readings.remove(batch) instanceof Reading reading) {
+      reading.close();
+    }
+  }
+
+  /** Takes up the verdicts of a stint that has ended. */
+  void adopt(Judge judge) {
+    unsaved.putAll(judge.decided);
+    for (Memory each : judge.decided.values()) {
+      unsavedBytes += Answers.payloadBytes(each.answer());
+    }
+    shard.site().stats().add(Stats.Event.KEY_ORDERED_BEFORE, judge.repeats);
+  }
+
+  boolean saveIsDue() {
+    return unsavedBytes >= MAX_UNSAVED_BYTES;
+  }
+
+  /** Forgets the verdicts since the last save, which are about to be given again. */
+  void revert() {
+    unsaved.clear();
+    unsavedBytes = 0;
+  }
+
+  /** Adds the verdicts since the last save to the open batch, which must also hold the state. */
+  void save() {
+    unsaved.forEach((id, it) -> shard.memories().keep(key(id), it.method(), it.answer()));
+    revert();
+  }
+
+  /** Ends the lookups that are under way. */
+  void close() {
+    readings.values().forEach(Reading::close);
+    readings.clear();
+  }
+
+  private Reading read(Batch batch) {
     Reading reading = new Reading();
-    byRegion.put(from.region, reading);
-    from.inbox
-        .element()
-        .forEach(
-            (update, _) -> {
-              if (update.id().named()) {
-                reading.lookups.computeIfAbsent(
-                    update.id(), id -> shard.memories().lookUp(key(id)));
-              }
-            });
+    batch.forEach(
+        (update, _) -> {
+          if (update.id().named()) {
+            reading.lookups.computeIfAbsent(update.id(), id -> shard.memories().lookUp(key(id)));
+          }
+        });
     for (Memories.Lookup lookup : reading.lookups.values()) {
       if (!lookup.known()) {
         reading.unknown++;
@@ -72,51 +160,7 @@ final class SharedKeys {
             });
       }
     }
-    return reading.unknown == 0;
-  }
-
-  /** The ruling on a region's next batch, whose keys are {@link #known}. */
-  Ruling take(Follower from) {
-    Map<CallId, Memory> saved = new HashMap<>();
-    byRegion
-        .remove(from.region)
-        .lookups
-        .forEach(
-            (id, lookup) -> {
-              if (lookup.memory() instanceof Memory memory) {
-                saved.put(id, memory);
-              }
-              lookup.close();
-            });
-    return new Ruling(
-        from, from.inbox.remove(), (update, run) -> decide(update, saved.get(update.id()), run));
-  }
-
-  /** Forgets the verdicts since the last save, which are about to be given again. */
-  void revert() {
-    unsaved.clear();
-  }
-
-  /** Adds the verdicts since the last save to the open batch, which must also hold the state. */
-  void save() {
-    unsaved.forEach((id, it) -> shard.memories().keep(key(id), it.method(), it.answer()));
-    unsaved.clear();
-  }
-
-  /** Ends the lookups that are under way. */
-  void close() {
-    byRegion.values().forEach(it -> it.lookups.values().forEach(Memories.Lookup::close));
-    byRegion.clear();
-  }
-
-  private Answer decide(Update update, @Nullable Memory saved, Supplier<Answer> run) {
-    if ((saved != null ? saved : unsaved.get(update.id())) instanceof Memory first) {
-      shard.site().stats().add(Stats.Event.KEY_ORDERED_BEFORE);
-      return first.method() == update.method() ? first.answer() : OTHER_METHOD;
-    }
-    Answer verdict = update.isWithdrawal() ? VerdictRun.LOST : run.get();
-    unsaved.put(update.id(), new Memory(0, update.method(), verdict));
-    return verdict;
+    return reading;
   }
 
   /** A task's records are among the same outcomes, so the id is changed to keep clear of them. */

@@ -77,7 +77,7 @@ final class Suspects {
   }
 
   Map<Long, Answer> of(Follower from) {
-    return verdicts.isEmpty() ? Map.of() : verdicts.getOrDefault(from.region, Map.of());
+    return verdicts.isEmpty() ? Map.of() : Map.copyOf(verdicts.getOrDefault(from.region, Map.of()));
   }
 
   /** Says that all of a region's verdicts so far are saved. */

@@ -22,7 +22,6 @@ class UnwatchedRunTest {
   private volatile boolean over;
 
   @Test
-  @ExpectedToFail("E4")
   void anUpdateThatSpinsInASequencersStintIsStopped() throws InterruptedException {
     try (Transport transport = Transport.client(TransportSettings.of("tern", "here"))) {
       // As Stint.start does.

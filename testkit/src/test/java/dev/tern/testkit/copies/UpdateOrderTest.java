@@ -106,9 +106,13 @@ final class UpdateOrderTest {
     it.cluster.links().remove(partition);
     it.world.runForMs(5000);
 
-    assertThat(repeat).singleElement().matches(end -> end instanceof Answer.Rejected r && r.lost());
+    // Another region may have taken the key, so only the sequencer can reject it.
+    assertThat(repeat).hasSize(2);
+    assertThat(repeat.getFirst())
+        .matches(early -> early instanceof Answer.Tentative t && t.objection() != null);
+    assertThat(repeat.getLast()).matches(end -> end instanceof Answer.Rejected r && r.lost());
     restart(it);
-    assertThat(it.call(it.client, first)).isEqualTo(repeat);
+    assertThat(it.call(it.client, first)).containsExactly(repeat.getLast());
     assertThat(it.latest(TICKS)).isEqualTo(1);
   }
 

@@ -34,7 +34,6 @@ final class KeyAppliedTwiceTest {
   }
 
   @Test
-  @ExpectedToFail("M8")
   void aKeyIsRetriedThroughAnotherRegion() {
     scenario.settled(scenario.inWest, KEYED);
     scenario.settled(scenario.inEast, KEYED);
@@ -61,7 +60,6 @@ final class KeyAppliedTwiceTest {
 
   /** The caller only does as it is told: "this region is leaving; call another". */
   @Test
-  @ExpectedToFail("M8")
   void anHeirTakesAKeyBeforeItHasHeardOfTheLeave() {
     SimClient atHeir = connect(join("north"));
     scenario.settled(atHeir, MultiProbeRef.Requests.look("m"));
