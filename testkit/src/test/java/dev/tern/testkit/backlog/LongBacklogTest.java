@@ -41,7 +41,6 @@ final class LongBacklogTest {
 
   /** {@code lobby.toml} on five sites, with a tenth of its bytes. The store just keeps up. */
   @Test
-  @ExpectedToFail("L4")
   void aPartitionsBacklogDrainsWhileTheCallsGoOn() {
     SimCluster cluster = start(5, 1, (store, loop) -> new NarrowStore(store, loop, 4_800_000));
     play(150, 10);
@@ -57,7 +56,6 @@ final class LongBacklogTest {
 
   /** Here the store has a third to spare. */
   @Test
-  @ExpectedToFail("L5")
   void theHomeRegionsPlayersAreServedWhileABacklogDrains() {
     SimCluster cluster = start(5, 1, (store, loop) -> new NarrowStore(store, loop, 4_800_000));
     play(100, 5);
