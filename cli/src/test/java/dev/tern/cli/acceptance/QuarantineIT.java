@@ -2,13 +2,9 @@ package dev.tern.cli.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.cli.Main;
 import dev.tern.local.LocalCluster;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,16 +21,14 @@ final class QuarantineIT {
 
       Patience.until("an update", () -> rogues.http().call("Rogue/k/add"), Reply::served);
       restart(cluster.local());
-      Patience.until("the ban", () -> quarantine(cluster, "list"), it -> it.contains(BAN));
+      Patience.until("the ban", () -> rogues.quarantine("list"), it -> it.contains(BAN));
       assertThat(rogues.http().call("Rogue/k/act", "nothing").detail()).contains("quarantined");
 
-      quarantine(cluster, "release", "all");
+      rogues.quarantine("release", "all");
       assertThat(rogues.http().call("Rogue/k/act", "nothing").length()).isEqualTo(3);
       // A node reuses its last survey of the cluster for a moment.
       Patience.until(
-          "the list",
-          () -> quarantine(cluster, "list"),
-          it -> it.contains("nothing is quarantined"));
+          "the list", () -> rogues.quarantine("list"), it -> it.contains("nothing is quarantined"));
 
       offendUntilBanned(rogues);
       Files.writeString(rogues.app().resolve("mended.txt"), "another build");
@@ -60,17 +54,5 @@ final class QuarantineIT {
     cluster.stop("virginia-1");
     cluster.start("virginia-1");
     cluster.awaitServing();
-  }
-
-  private static String quarantine(TestCluster cluster, String... words) {
-    var line = new ArrayList<>(List.of("quarantine"));
-    line.addAll(List.of(words));
-    line.addAll(List.of("--dir", cluster.dir().toString()));
-    var output = new StringWriter();
-    var writer = new PrintWriter(output);
-    int exitCode =
-        Main.commandLine().setOut(writer).setErr(writer).execute(line.toArray(String[]::new));
-    assertThat(exitCode).as(output.toString()).isZero();
-    return output.toString();
   }
 }

@@ -3,15 +3,22 @@ package dev.tern.cli.acceptance;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.cli.Main;
+import dev.tern.cli.acceptance.Reply.Status;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.FileTrees;
 import dev.tern.local.LocalNode;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
@@ -50,9 +57,56 @@ final class RogueCluster implements AutoCloseable {
     return cluster.http("virginia").getFirst();
   }
 
+  /** Insists through the first node of Virginia. */
+  Reply insist(String path, String... arguments) {
+    return insist(http(), path, arguments);
+  }
+
+  /**
+   * Repeats a call under one key until it is decided, since a stop that takes long on busy cores
+   * rightly leaves it in doubt. A ban that those repeats earn is released. Any other is the answer.
+   */
+  Reply insist(HttpEntrance http, String path, String... arguments) {
+    String key = UUID.randomUUID().toString();
+    AtomicInteger attempts = new AtomicInteger();
+    Supplier<Reply> attempt =
+        () -> {
+          Reply reply = http.callWithKey(key, path, arguments);
+          if (attempts.incrementAndGet() > 1 && isBan(reply)) {
+            quarantine("release", "all");
+            return Reply.of(Status.REFUSED, reply.detail());
+          }
+          return reply;
+        };
+    return Patience.until(
+        path,
+        attempt,
+        it ->
+            it.is(Status.TENTATIVE)
+                ? path.endsWith("wait=tentative")
+                : !it.inDoubt() && !it.is(Status.REFUSED));
+  }
+
+  private static boolean isBan(Reply reply) {
+    return reply.is(Status.INVALID) && reply.detail().contains("quarantined");
+  }
+
   /** Asks until it is served. The actor is given as {@code Rogue/key}. */
   int count(String actor) {
     return Patience.until(actor, () -> http().call(actor + "/count"), Reply::served).length();
+  }
+
+  /** Runs {@code tern quarantine}, and returns what it said. */
+  String quarantine(String... words) {
+    var line = new ArrayList<>(List.of("quarantine"));
+    line.addAll(List.of(words));
+    line.addAll(List.of("--dir", cluster.dir().toString()));
+    var output = new StringWriter();
+    var writer = new PrintWriter(output);
+    int exitCode =
+        Main.commandLine().setOut(writer).setErr(writer).execute(line.toArray(String[]::new));
+    assertThat(exitCode).as(output.toString()).isZero();
+    return output.toString();
   }
 
   /** The logs of all nodes, one after the other. */

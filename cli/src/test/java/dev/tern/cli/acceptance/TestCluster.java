@@ -37,7 +37,7 @@ final class TestCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    keptLogs = Path.of("target", "cluster-logs", test.getSimpleName());
+    keptLogs = Path.of("target", "cluster-logs").resolve(dir.getFileName());
     Runtime.getRuntime().addShutdownHook(onExit);
   }
 
@@ -138,7 +138,6 @@ final class TestCluster implements AutoCloseable {
   }
 
   private void keepLogs() throws IOException {
-    FileTrees.delete(keptLogs);
     Files.createDirectories(keptLogs);
     for (LocalNode node : LocalCluster.exists(dir) ? local().nodes() : List.<LocalNode>of()) {
       if (Files.exists(node.log())) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.testkit.simulation.Campaign;
 import dev.tern.testkit.simulation.Report;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,39 +13,40 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RecoverySimulationTest {
   private static final int SEEDS = 150;
 
+  private static final List<String> WANTED =
+      List.of(
+          "recovery: backup of all regions",
+          "recovery: backup of one region",
+          "recovery: a region is destroyed",
+          "recovery: a lost region is heard again",
+          "recovery: a lost region's name joins again",
+          "recovery: a region left and was deleted",
+          "recovery: restore into a new cluster",
+          "recovery: actor went back to a backup",
+          "recovery: actor went back with no sure backup",
+          "recovery: during a restore, STORM",
+          "recovery: during a restore, COMMAND_KILLED",
+          "recovery: during a restore, RIVAL_RESTORE",
+          "recovery: during a restore, HEIR_LEAVES",
+          "recovery: during a restore, JOIN",
+          "recovery: during a restore, SECOND_LOSS",
+          "host: OUTCOME_OUTDATED",
+          "host: TASK_MAYBE_FORGOTTEN");
+
   @Test
   void theFirstSeedsKeepEveryPromiseAndDealEveryDisaster() {
     Campaign campaign =
-        Campaign.runEach(
+        Campaign.runUntil(
             seed -> RecoverySimulation.run(seed, null),
-            1,
             SEEDS,
-            Math.min(8, Runtime.getRuntime().availableProcessors()),
-            _ -> {});
+            4,
+            it -> it.reached().containsAll(WANTED));
 
     assertThat(campaign.failures())
         .extracting(
             it -> "./tern sim --kind recovery --seed " + it.seed() + " shows " + it.failure())
         .isEmpty();
-    assertThat(campaign.seedsReaching())
-        .containsKeys(
-            "recovery: backup of all regions",
-            "recovery: backup of one region",
-            "recovery: a region is destroyed",
-            "recovery: a lost region is heard again",
-            "recovery: a lost region's name joins again",
-            "recovery: a region left and was deleted",
-            "recovery: restore into a new cluster",
-            "recovery: actor went back to a backup",
-            "recovery: actor went back with no sure backup",
-            "recovery: during a restore, STORM",
-            "recovery: during a restore, COMMAND_KILLED",
-            "recovery: during a restore, RIVAL_RESTORE",
-            "recovery: during a restore, HEIR_LEAVES",
-            "recovery: during a restore, JOIN",
-            "recovery: during a restore, SECOND_LOSS");
-    assertThat(campaign.seedsReaching().get("host: OUTCOME_OUTDATED")).isPositive();
-    assertThat(campaign.seedsReaching().get("host: TASK_MAYBE_FORGOTTEN")).isPositive();
+    assertThat(campaign.reached()).containsAll(WANTED);
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -11,6 +12,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A run of consecutive seeds, each on one of several threads, and the sum of their reports. */
@@ -44,11 +47,36 @@ public final class Campaign {
       int threads,
       Consumer<Report> progress) {
     Campaign campaign = new Campaign();
+    campaign.extend(runs, firstSeed, count, threads, progress);
+    return campaign;
+  }
+
+  /**
+   * Runs seeds 1 to {@code count}, and then as many again, up to {@code rounds} times in all, while
+   * none has failed and a branch is still wanted. Any change to a protocol sends every seed down a
+   * new path, so no fixed seeds can be relied on to reach a rare branch.
+   */
+  public static Campaign runUntil(
+      LongFunction<Report> runs, long count, int rounds, Predicate<Campaign> reachedAll) {
+    int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+    Campaign campaign = new Campaign();
+    do {
+      campaign.extend(runs, campaign.seeds + 1, count, threads, _ -> {});
+    } while (campaign.failed == 0 && campaign.seeds < rounds * count && !reachedAll.test(campaign));
+    return campaign;
+  }
+
+  private void extend(
+      LongFunction<Report> runs,
+      long firstSeed,
+      long count,
+      int threads,
+      Consumer<Report> progress) {
     AtomicLong taken = new AtomicLong();
     Runnable work =
         () -> {
           for (long i = taken.getAndIncrement(); i < count; i = taken.getAndIncrement()) {
-            campaign.add(runs.apply(firstSeed + i), progress);
+            add(runs.apply(firstSeed + i), progress);
           }
         };
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
@@ -57,8 +85,7 @@ public final class Campaign {
           .toList()
           .forEach(CompletableFuture::join);
     }
-    campaign.failures.sort(Comparator.comparingLong(Report::seed));
-    return campaign;
+    failures.sort(Comparator.comparingLong(Report::seed));
   }
 
   public long seeds() {
@@ -77,6 +104,13 @@ public final class Campaign {
   /** For each counter, the number of seeds in which it rose above zero. */
   public Map<String, Long> seedsReaching() {
     return seedsReaching;
+  }
+
+  /** The counters that rose above zero in some seed. */
+  public Set<String> reached() {
+    return seedsReaching.keySet().stream()
+        .filter(name -> seedsReaching.get(name) > 0)
+        .collect(Collectors.toSet());
   }
 
   public long virtualMs() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,36 +26,48 @@ final class SimulationTest {
           "host: OUTCOME_OUTDATED",
           "host: TASK_MAYBE_FORGOTTEN");
 
+  private static final List<String> EVENTS =
+      List.of(
+          "region left and was deleted",
+          "healthy region cut off",
+          "region left and joined again",
+          "key repeated at an heir",
+          "key sent to an heir and a namesake",
+          "client closed with updates open",
+          "client crashed with updates open",
+          "jump of over 20 minutes",
+          "receipt unknown");
+
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {
     Campaign campaign =
-        Campaign.runEach(
-            seed -> seed <= SEEDS ? new Simulation(seed).run() : ReceiptSimulation.run(seed, null),
-            1,
+        Campaign.runUntil(
+            seed ->
+                makesCalls(seed) ? new Simulation(seed).run() : ReceiptSimulation.run(seed, null),
             SEEDS + RECEIPT_SEEDS,
-            Math.min(8, Runtime.getRuntime().availableProcessors()),
-            _ -> {});
+            4,
+            it -> missed(it).isEmpty());
 
     assertThat(campaign.failures())
         .extracting(
             it ->
                 "./tern sim --kind %s --seed %d shows %s"
-                    .formatted(it.seed() <= SEEDS ? "calls" : "receipts", it.seed(), it.failure()))
+                    .formatted(
+                        makesCalls(it.seed()) ? "calls" : "receipts", it.seed(), it.failure()))
         .isEmpty();
-    assertThat(campaign.seedsReaching())
-        .containsKeys(
-            "region left and was deleted",
-            "healthy region cut off",
-            "region left and joined again",
-            "key repeated at an heir",
-            "key sent to an heir and a namesake",
-            "client closed with updates open",
-            "client crashed with updates open",
-            "jump of over 20 minutes",
-            "receipt unknown");
-    assertThat(campaign.seedsReaching().keySet())
-        .filteredOn(name -> campaign.seedsReaching().get(name) == 0)
-        .isSubsetOf(UNREACHED);
+    assertThat(missed(campaign)).isEmpty();
+  }
+
+  private static boolean makesCalls(long seed) {
+    return (seed - 1) % (SEEDS + RECEIPT_SEEDS) < SEEDS;
+  }
+
+  private static Set<String> missed(Campaign campaign) {
+    Set<String> missed = new TreeSet<>(EVENTS);
+    missed.addAll(campaign.seedsReaching().keySet());
+    missed.removeAll(campaign.reached());
+    missed.removeAll(UNREACHED);
+    return missed;
   }
 
   @ParameterizedTest

@@ -3,25 +3,32 @@ package dev.tern.testkit.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.testkit.simulation.Campaign;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class UpgradeSimulationTest {
+  private static final List<String> WANTED =
+      List.of(
+          "upgrade: refused going back",
+          "upgrade: refused a rival build",
+          "upgrade: refused a careless build",
+          "upgrade: a new schema awaited the directory",
+          "upgrade: unreadable state rejected");
+
   @Test
   void theFirstSeedsKeepTheGoldAndReachEveryRefusal() {
     Campaign campaign =
-        Campaign.runEach(seed -> UpgradeSimulation.run(seed, null), 1, 60, 4, _ -> {});
+        Campaign.runUntil(
+            seed -> UpgradeSimulation.run(seed, null),
+            60,
+            4,
+            it -> it.reached().containsAll(WANTED));
 
     assertThat(campaign.failures())
         .extracting(
             it -> "./tern sim --kind upgrades --seed " + it.seed() + " shows " + it.failure())
         .isEmpty();
-    assertThat(campaign.seedsReaching())
-        .containsKeys(
-            "upgrade: refused going back",
-            "upgrade: refused a rival build",
-            "upgrade: refused a careless build",
-            "upgrade: a new schema awaited the directory",
-            "upgrade: unreadable state rejected");
+    assertThat(campaign.reached()).containsAll(WANTED);
   }
 
   @Test
