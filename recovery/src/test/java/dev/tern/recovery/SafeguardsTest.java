@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of these goes wrong, by a fork or by going back in time, if one safeguard is taken out. */
 final class SafeguardsTest {
@@ -77,6 +78,21 @@ final class SafeguardsTest {
   }
 
   /** The south's survey takes a trip for each large actor, and the east's is over at once. */
+  @Test
+  @ExpectedToFail("K10")
+  void aRegionThatIsOnlyCutOffConfirmsNothingOnceItsActorsLiveElsewhere() {
+    drill.confirm("west", append("ana", 1));
+    BackupFolder backup = drill.backUp(folder);
+    drill.silence("west", "east", "south");
+    drill.silence("east", "west");
+    drill.silence("south", "west");
+    drill.declareLost("west");
+    drill.restore("east", backup);
+    assertThat(drill.confirm("east", append("ana", 2))).containsExactly(1L, 2L);
+
+    assertThat(drill.call("west", append("ana", 3))).noneMatch(Answer.Confirmed.class::isInstance);
+  }
+
   @Test
   void anActorCannotSlipFromARegionNotYetSurveyedToOneThatHasBeen() {
     List<String> keys =

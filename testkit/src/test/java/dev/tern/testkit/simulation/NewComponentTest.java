@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While two builds run, the older never loses a component that the newer gave to a record. */
 final class NewComponentTest {
@@ -180,6 +181,20 @@ final class NewComponentTest {
     deploy(scenario.west, NEWER);
     call(scenario.inWest, withSword("fetch"));
     assertThat(read("runes")).isEqualTo(7);
+  }
+
+  /** The call may be refused, or keep the component. */
+  @Test
+  @ExpectedToFail("K11")
+  void anOlderClientThatPassesTheRecordBackDoesNotEraseIt() {
+    deploy(scenario.west, NEWER);
+    call(scenario.inWest, request("ana", "carve"));
+    Output sword = new Output();
+    writeInitialState(CompiledActors.type("Blade", Instances.SINGLE, "long edge = 5;"), sword);
+
+    call(scenario.inWest, CompiledActors.request(type(OLDER), "ana", "wield", sword));
+
+    assertThat(read("runes")).isEqualTo(1);
   }
 
   private static void assertRefused(Answer answer) {

@@ -3,6 +3,7 @@ package dev.tern.testkit.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.caller.CallerSettings;
@@ -23,6 +24,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An idempotency key that is repeated after its first host has stopped with work in hand. */
 final class RepeatedKeyTest {
@@ -63,6 +65,35 @@ final class RepeatedKeyTest {
 
     assertThat(version(scenario.call(scenario.inEast, SingleProbeRef.Requests.look(key))))
         .isEqualTo(1);
+  }
+
+  /** A proxy delivers the first attempt long after the retry, and nothing in it shows its age. */
+  @Test
+  @ExpectedToFail("K16")
+  void anAttemptThatWasHeldUpForLongIsNotAppliedAgain() {
+    Request once = SingleProbeRef.Requests.append("s", 1, 0).withIdempotencyKey("once");
+    assertThat(version(scenario.call(scenario.inWest, once))).isEqualTo(1);
+    scenario.world.runForMs(40 * MINUTE_MS);
+
+    scenario.call(scenario.inEast, once);
+
+    assertThat(version(scenario.call(scenario.inWest, SingleProbeRef.Requests.look("s"))))
+        .isEqualTo(1);
+  }
+
+  /** Separate clients stand for separate HTTP requests. Rejecting the repeat is right too. */
+  @Test
+  @ExpectedToFail("K18")
+  void anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer() {
+    useInBothRegions();
+    acceptAndCrash();
+    scenario.settled(newClientInEast(), MultiProbeRef.Requests.append("m", 3, 0));
+
+    scenario.settled(newClientInEast(), KEYED);
+
+    Answer latest =
+        scenario.settled(scenario.inWest, MultiProbeRef.Requests.look("m").withView(View.LATEST));
+    assertThat(requireNonNull(Recorder.sight(latest)).log()).endsWith(3L);
   }
 
   @Test

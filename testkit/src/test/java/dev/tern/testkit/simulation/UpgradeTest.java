@@ -26,6 +26,7 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two builds of one actor, side by side. */
 final class UpgradeTest {
@@ -136,6 +137,21 @@ final class UpgradeTest {
     deploy(scenario.east, NEWER);
 
     assertThat(scenario.west.is(Topology.Standing.LEFT)).isTrue();
+    assertThat(contents(scenario.inEast)).isEqualTo("100 gold, 0 gems");
+  }
+
+  @Test
+  @ExpectedToFail("K47")
+  void aRegionCanLeaveThoughNoBuildHasOneOfItsActors() {
+    scenario.deploy(NEWER);
+    verdict(scenario.inWest, EARN);
+    scenario.deploy(Simulation.PROBES);
+
+    scenario.west.nodes().getFirst().requestLeave("east");
+    scenario.world.runForMs(60_000);
+
+    assertThat(scenario.west.is(Topology.Standing.LEFT)).isTrue();
+    deploy(scenario.east, NEWER);
     assertThat(contents(scenario.inEast)).isEqualTo("100 gold, 0 gems");
   }
 
