@@ -44,7 +44,7 @@ record Inquiries(
     if (shard.clockS() >= untilS) {
       return Estate.FORGOTTEN;
     }
-    return shard.sealed() ? null : teller.withdraw(receipt.id(), receipt.method(), untilS);
+    return shard.sealed() ? null : teller.withdraw(receipt.id(), receipt.method());
   }
 
   private @Nullable Answer standing(UpdateReceipt receipt, @Nullable Runs archived) {

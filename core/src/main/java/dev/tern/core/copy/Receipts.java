@@ -97,14 +97,7 @@ final class Receipts {
 
   /** Records the ends of a page of updates. The copy must be saved afterwards. */
   void decide(Verdicts page) {
-    page.forEach((run, method) -> decide(believed(run), method));
-  }
-
-  /** By the time a withdrawal was ordered, the sequencer may have forgotten applying its key. */
-  private VerdictRun believed(VerdictRun run) {
-    return run.kind() == VerdictRun.Kind.LOST && shard.clockS() >= run.firstVersion()
-        ? VerdictRun.bare(VerdictRun.Kind.UNKNOWN, run.first(), 1)
-        : run;
+    page.forEach(this::decide);
   }
 
   /**

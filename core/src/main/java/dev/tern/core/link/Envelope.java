@@ -9,6 +9,7 @@ import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Ahead;
+import dev.tern.core.link.ShardMessage.AwaitJournals;
 import dev.tern.core.link.ShardMessage.Bequeathed;
 import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.link.ShardMessage.Cached;
@@ -16,6 +17,7 @@ import dev.tern.core.link.ShardMessage.EstatePage;
 import dev.tern.core.link.ShardMessage.FetchEstate;
 import dev.tern.core.link.ShardMessage.Forward;
 import dev.tern.core.link.ShardMessage.Handover;
+import dev.tern.core.link.ShardMessage.JournalsResolved;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.link.ShardMessage.Pull;
 import dev.tern.core.link.ShardMessage.Push;
@@ -81,6 +83,8 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
         out.writeByte(16).writeLong(it.ticket()).writeList(it.memories(), Envelope::writeEntry);
         out.writeBytes(it.next());
       }
+      case AwaitJournals it -> out.writeByte(30).writeLong(it.ticket());
+      case JournalsResolved it -> out.writeByte(31).writeLong(it.ticket());
       case Subscribe it ->
           begin(9, it, out).writeVarLong(it.subscription()).writeVarLong(it.version());
       case Submit it -> begin(10, it, out).writeVarLong(it.subscription()).writeBytes(it.batch());
@@ -160,6 +164,8 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
       case 15 -> new FetchEstate(in.readLong(), in.readVarInt(), in.readBytes());
       case 16 -> new EstatePage(in.readLong(), in.readList(Envelope::readEntry), in.readBytes());
       case 20 -> new Watching(ActorId.read(in), CallMessage.read(in));
+      case 30 -> new AwaitJournals(in.readLong());
+      case 31 -> new JournalsResolved(in.readLong());
       default -> throw new Malformed("unknown kind of shard message");
     };
   }

@@ -111,6 +111,8 @@ public final class Ownership {
       case ShardMessage.Watching _,
           ShardMessage.Forward _,
           ShardMessage.ToCopy _,
+          ShardMessage.AwaitJournals _,
+          ShardMessage.JournalsResolved _,
           ShardMessage.FetchEstate _,
           ShardMessage.EstatePage _ ->
           throw new IllegalArgumentException("not for a home: " + message);

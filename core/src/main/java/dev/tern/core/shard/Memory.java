@@ -45,7 +45,7 @@ public record Memory(long keptAtS, int method, Answer answer, int era) {
   }
 
   /** An update still tentative is kept until its verdict, however long that takes. */
-  boolean expired(long nowS) {
+  public boolean expired(long nowS) {
     return nowS > keptAtS + Outcomes.KEPT_S && !(answer instanceof Answer.Tentative);
   }
 }

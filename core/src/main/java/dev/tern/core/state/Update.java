@@ -33,20 +33,13 @@ public record Update(
   /**
    * Takes the place of a named update that is to be rejected as lost, unless the sequencer has had
    * it from another region. It is conditional on a version that never comes, so it changes nothing.
-   *
-   * @param untilS until when, on its shard's clock, the sequencer would still remember the update
    */
-  public static Update withdrawal(CallId id, int method, long untilS) {
-    return new Update(id, method, WITHDRAWAL, untilS, Image.NO_BYTES, 0, 0);
+  public static Update withdrawal(CallId id, int method) {
+    return new Update(id, method, WITHDRAWAL, 0, Image.NO_BYTES, 0, 0);
   }
 
   public boolean isWithdrawal() {
     return ifVersion == WITHDRAWAL;
-  }
-
-  /** A {@link #withdrawal} never runs, so it has this in place of a time of day. */
-  public long withdrawnUntilS() {
-    return wallMs;
   }
 
   Input arguments() {

@@ -162,7 +162,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
   /** The client is there throughout. In a region that was never an heir, it hears "lost". */
   @Test
-  @ExpectedToFail("M9")
   void anUpdateThatAnHeirLosesInALongPartitionIsRejectedOnceThatHeals() {
     SimRegion north = join("north");
     north.nodes().getFirst().requestLeave("east");
