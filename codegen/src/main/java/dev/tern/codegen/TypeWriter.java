@@ -70,6 +70,7 @@ final class TypeWriter {
                     .addStatement("return $L", model.alwaysReadsBack())
                     .build())
             .addMethod(invoke())
+            .addMethod(checkArguments())
             .addMethod(start());
     new LifecycleWriter(model, constants).addTo(type);
     model.methods().forEach(method -> type.addMethod(encoder(method)));
@@ -189,6 +190,22 @@ final class TypeWriter {
       }
     }
     return endSwitch(invoke, "update or query");
+  }
+
+  private MethodSpec checkArguments() {
+    MethodSpec.Builder check =
+        override("checkArguments", TypeName.VOID)
+            .addParameter(int.class, "methodId")
+            .addParameter(Input.class, "arguments")
+            .addParameter(Context.class, "context")
+            .beginControlFlow("switch (methodId)");
+    for (Method method : model.methods()) {
+      if (method.kind() == ActorMethod.Kind.UPDATE) {
+        beginCase(method, check);
+        check.endControlFlow();
+      }
+    }
+    return endSwitch(check, "update");
   }
 
   private MethodSpec start() {

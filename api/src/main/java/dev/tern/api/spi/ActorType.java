@@ -98,6 +98,13 @@ public interface ActorType<A> {
   void invoke(A actor, int methodId, Input arguments, Context context, Output result);
 
   /**
+   * Decodes an update's arguments as {@link #invoke} would, and runs nothing else.
+   *
+   * @throws Malformed if they do not fit the method
+   */
+  default void checkArguments(int methodId, Input arguments, Context context) {}
+
+  /**
    * Starts a task, and returns its encoded result.
    *
    * @throws Malformed if the arguments do not fit the method, which has then not run

@@ -76,6 +76,19 @@ public final class GuardedType<A> implements ActorType<A> {
   }
 
   @Override
+  public void checkArguments(int methodId, Input arguments, Context context) {
+    ActorThread thread = ActorThread.enter(methods, methodId, context);
+    try {
+      type.checkArguments(methodId, arguments, context);
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      thread.threw(e);
+      throw e;
+    } finally {
+      thread.exit();
+    }
+  }
+
+  @Override
   public CompletableFuture<byte[]> start(int methodId, Input arguments, TaskContext context) {
     return new GuardedTask(methods, methodId, context).start(type, arguments);
   }

@@ -127,6 +127,11 @@ final class StoppableType<A> implements ActorType<A> {
   }
 
   @Override
+  public void checkArguments(int methodId, Input arguments, Context context) {
+    plain.checkArguments(methodId, arguments, context);
+  }
+
+  @Override
   public CompletableFuture<byte[]> start(int methodId, Input arguments, TaskContext context) {
     stopIf(stops(methodId, arguments));
     return plain.start(methodId, arguments, context);

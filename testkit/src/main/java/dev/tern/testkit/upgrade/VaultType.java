@@ -86,6 +86,11 @@ record VaultType<A>(ActorType<A> compiled, Instances instances) implements Actor
   }
 
   @Override
+  public void checkArguments(int methodId, Input arguments, Context context) {
+    compiled.checkArguments(methodId, arguments, context);
+  }
+
+  @Override
   public CompletableFuture<byte[]> start(int methodId, Input arguments, TaskContext context) {
     return compiled.start(methodId, arguments, context);
   }

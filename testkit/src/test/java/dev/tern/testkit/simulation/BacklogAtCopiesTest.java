@@ -106,7 +106,6 @@ final class BacklogAtCopiesTest {
 
   /** No node has the field, and none is being upgraded. Only a client has sent it. */
   @Test
-  @ExpectedToFail("M6")
   void anArgumentWithAnUnknownFieldDoesNotHoldUpTheUpdatesBehindIt() {
     ActorType<?> knight =
         CompiledActors.type(
