@@ -221,7 +221,7 @@ final class RejoinTest {
   }
 
   @Test
-  void aNamesakeDoesNotBelieveASequencerThatMayHaveForgottenTheKey() {
+  void aSequencerRemembersAKeyForAsLongAsItsWithdrawalIsCutOff() {
     Request keyed = append(2).withIdempotencyKey("k");
     List<Answer> lost = loseWithItsClient(keyed);
     leave(scenario.west, "east");
@@ -233,7 +233,7 @@ final class RejoinTest {
     scenario.cluster.links().remove(apart);
     world.runForMs(30_000);
 
-    assertThat(scenario.inquire(again, lost)).isInstanceOf(Answer.Invalid.class);
+    assertThat(version(scenario.inquire(again, lost))).isEqualTo(2);
   }
 
   @Test

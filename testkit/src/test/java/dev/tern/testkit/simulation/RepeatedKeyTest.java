@@ -108,7 +108,7 @@ final class RepeatedKeyTest {
     impatient.caller().inquire(receipt, told::add);
     assertThat(
             scenario.world.runUntil(
-                () -> scenario.cluster.count(Stats.Event.UPDATE_LOST) == 1, 1000))
+                () -> scenario.cluster.count(Stats.Event.KEY_WITHDRAWN) == 1, 1000))
         .isTrue();
     impatient.caller().call(KEYED, told::add);
     scenario.world.runForMs(2000);

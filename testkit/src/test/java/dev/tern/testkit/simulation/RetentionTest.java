@@ -111,6 +111,27 @@ final class RetentionTest {
   }
 
   @Test
+  void aSequencerKeepsAKeyThroughAPartitionAndACrashAndThenForgetsIt() {
+    useInBothRegions();
+    Request once = append(2).withIdempotencyKey("once");
+    scenario.partition();
+    scenario.settled(scenario.inWest, once);
+    List<Answer> repeat = scenario.call(scenario.inEast, once);
+    scenario.world.runForMs(45 * MINUTE_MS);
+    restart(scenario.west.nodes().getFirst());
+    scenario.world.runForMs(25 * MINUTE_MS);
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+    assertThat(repeat.getLast()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.latestLog("m")).containsExactly(1L, 2L);
+
+    scenario.world.runForMs(25 * MINUTE_MS);
+    scenario.settled(scenario.inWest, once);
+
+    assertThat(scenario.latestLog("m")).containsExactly(1L, 2L, 2L);
+  }
+
+  @Test
   void aCopyThatRestartsInsideAPartitionDoesNotUnderstateHowStaleItIs() {
     useInBothRegions();
     scenario.partition();

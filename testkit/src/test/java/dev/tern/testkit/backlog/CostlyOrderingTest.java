@@ -1,0 +1,125 @@
+package dev.tern.testkit.backlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.port.Loop;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.store.Store;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.World;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Updates that cost their copy nothing, and their sequencer, in another region, a great deal. */
+final class CostlyOrderingTest {
+  private static final Links.Cut PARTITION = (from, to) -> !from.region().equals(to.region());
+
+  private final World world = new World(1);
+  private final SimCluster cluster =
+      new SimCluster(
+          world,
+          new Catalog(List.of(OracleType.INSTANCE)),
+          new Wiring() {
+            @Override
+            public Store store(Store store, Loop loop) {
+              Oracle.LOOPS.add(loop);
+              return store;
+            }
+          });
+  private final SimRegion home = cluster.start(new RegionShape("home", 3, 1, 1, 1 << 30));
+  private final SimClient away =
+      cluster.start(new RegionShape("away", 1, 1, 1, 1 << 30)).connect(CallerSettings.defaults());
+
+  private int accepted;
+  private int decided;
+
+  @BeforeEach
+  void theHomeRegionHasTheSequencer() {
+    SimClient atHome = home.connect(CallerSettings.defaults());
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    for (SimClient client : List.of(atHome, away)) {
+      world.runForMs(3000);
+      client.caller().call(ponder(0), _ -> {});
+    }
+    world.runForMs(3000);
+    home.nodes().forEach(node -> node.process().starve(3_600_000, Oracle.READING_NANOS));
+  }
+
+  @AfterEach
+  void forgetTheLoops() {
+    Oracle.LOOPS.clear();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchThatTakesSecondsCostsItsHostNoShard(boolean keyed) {
+    long opened = cluster.count(Stats.Event.SHARD_OPENED);
+
+    for (int i = 0; i < 400; i++) {
+      submit(keyed ? ponder(20).withIdempotencyKey("k" + i) : ponder(20));
+    }
+    world.runForMs(60_000);
+
+    assertThat(decided).isEqualTo(400);
+    assertThat(cluster.count(Stats.Event.SHARD_OPENED)).isEqualTo(opened);
+  }
+
+  /** Each batch takes the sequencer longer than a copy waits for a verdict. */
+  @Test
+  void aBacklogStaysSmallThoughVerdictsComeSeldom() {
+    offer(90);
+
+    assertThat(decided).isGreaterThan(1000);
+    assertThat(accepted - decided).as("three seconds' worth at most").isLessThanOrEqualTo(600);
+  }
+
+  @Test
+  void aRegionThatWasBeingSlowedAcceptsEverythingOnceItIsCutOff() {
+    offer(10);
+    assertThat(accepted).isLessThan(10 * 200);
+    cluster.links().add(PARTITION);
+    world.runForMs(2500);
+    int acceptedBefore = accepted;
+
+    offer(10);
+
+    assertThat(accepted - acceptedBefore).isEqualTo(10 * 200);
+  }
+
+  /** Each second, a burst that has four seconds of work in it. */
+  private void offer(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      for (int i = 0; i < 200; i++) {
+        submit(ponder(20));
+      }
+      world.runForMs(1000);
+    }
+  }
+
+  private void submit(Request update) {
+    away.caller()
+        .call(
+            update,
+            answer -> {
+              accepted += answer instanceof Answer.Tentative ? 1 : 0;
+              decided += answer instanceof Answer.Confirmed ? 1 : 0;
+            });
+  }
+
+  private static Request ponder(int ms) {
+    return OracleRef.Requests.ponder("delphi", ms);
+  }
+}
