@@ -246,10 +246,6 @@ These were found by reading.
   applied entry, a snapshot replaces the disk's contents without a word.
 - **A node that was declared gone and comes back can still lead a second group,** if the group had moved and went on from a log from before the move. It needs the vote of the member that the move brought in.
   That member must have been out of reach when the group went on, or declared gone too, or not yet have received the change of members. The runbook says to stop such nodes first.
-- The sequencer [remembers a key that an heir and a namesake share](receipts.md#a-key-that-two-regions-hold) for 20 minutes. If one of them applies it, and the other has accepted it too and stays
-  cut off or down for longer, it is applied twice. A region whose shard clock stood still for that long could likewise call it lost.
-- An heir's host that hears nothing of a leave until the name has joined again does not mark its keys as shared, so a key that is sent to both regions could be applied twice.
-  Making the leave wait for the heir's hosts would narrow this, but a shard could still fail over to a host that has not heard.
 
 ### These cost time, or need an operator's word to lose anything
 

@@ -63,7 +63,10 @@ in each estate are gone, and an heir now always gives a verdict, so the seeds de
 A withdrawal can wait behind a cut link until the sequencer has forgotten applying the key. So it carries the time until which absence proves something, and a
 copy that hears "lost" after that says that the receipt has expired.
 
-Two things remain. A region stays an heir for good, since the topology has no times, so its keyed updates go on costing the sequencer a lookup and a write, and those batches are
+*Since then the sequencer [decides every region's keys](bugs/M8-one-key-through-two-regions.md), and [keeps them through a partition](bugs/M9-outcomes-expire-in-a-partition.md),
+which ended the time in a withdrawal and both of the following.*
+
+Two things remained. A region stays an heir for good, since the topology has no times, so its keyed updates go on costing the sequencer a lookup and a write, and those batches are
 ordered on the loop and not in a stint. We have not measured that. And the sequencer forgets a key after 20 minutes, so a twin that is held up for longer is applied again.
 
 ## When absence does prove something

@@ -37,7 +37,7 @@ public final class KeyHorizon {
   private final Activations<Copy> copies;
 
   /** Each epoch starts with none, and so forgets nothing until it has asked. */
-  private long horizonS = Long.MIN_VALUE;
+  private long horizonS = -1;
 
   private long askedAtS = Long.MIN_VALUE;
   private long ticket;
@@ -54,7 +54,7 @@ public final class KeyHorizon {
   public boolean holds(byte[] key, Memory memory) {
     if (Keys.isMemoryOfRegion(key)
         || Keys.regionOfMemory(key) != 0
-        || memory.expired(horizonS)
+        || (memory.keptAtS() <= horizonS && memory.expired(horizonS))
         || (catalog.type(Keys.actorOf(key).type()) instanceof ActorType<?> type
             && type.instances() == Instances.SINGLE)) {
       return false;

@@ -101,8 +101,8 @@ final class Receipts {
   }
 
   /**
-   * Rejects an update that no epoch journaled or may still accept, so that a late repeat of it
-   * cannot be accepted either.
+   * Rejects a numbered update that no epoch journaled or may still accept, so that a late repeat of
+   * it cannot be accepted either.
    */
   void lose(CallId call, int method) {
     shard.site().stats().add(Stats.Event.UPDATE_LOST);

@@ -43,7 +43,9 @@ final class SharedKeys {
     }
   }
 
-  /** Decides the keys of one stint. It shares nothing with the loop, so it can go with the state. */
+  /**
+   * Decides the keys of one stint. It shares nothing with the loop, so it can go with the state.
+   */
   static final class Judge {
     private final Map<CallId, Memory> earlier = new HashMap<>();
     private final Map<CallId, Memory> decided = new LinkedHashMap<>();

@@ -1,0 +1,13 @@
+# L4. Nothing slowed the regions to what the sequencer could order
+
+**Showed** Three regions each offered an actor 45% of what a thread can run. The backlog grew to 137,000 in a minute, with no fault. A partition's backlog never drained, and the lobby's workload ended with 31 million updates unresolved.
+
+**Cause** A journal refused only at 2 GiB. Credit limited what was sent, and not what was accepted.
+
+**Fix** `Throttle`. While over 256 updates wait, the oldest for over 3 s, and the sequencer is at work, a copy accepts one update for every two that are resolved. The sequencer counts as at work for 3 s after a verdict.
+That alone failed when one batch took longer than 3 s: the backlog reached 9,705, against at most 600 now. So during long stints the sequencer says each second, from behind its commit gate, that it is at work.
+A region that is cut off, or whose own store or sequencer's store has stopped, serves on. The regions take turns by updates, and not by batches (`Turns`), so that one with small batches does not starve.
+
+**Test** `LongBacklogTest#aPartitionsBacklogDrainsWhileTheCallsGoOn`, and in `CostlyOrderingTest` `aBacklogStaysSmallThoughVerdictsComeSeldom` and `aRegionThatWasBeingSlowed*`. All failed before, and pass. `TurnsTest` has the turns. RERUN_L4
+
+**Cost** A region that outruns its sequencer has updates refused as overloaded, also while it drains after a partition. If it is cut off just then, the refusals go on for up to 1.5 s, or for 3 s if it is the sequencer's store that stops.

@@ -1,0 +1,16 @@
+# M8. One idempotency key was applied twice if it was sent through two regions
+
+**Showed** A keyed update of a multi-instance actor, repeated through another region, was in the log twice, with no fault (P-2). So was a key
+that a leaving region sent away, if its heir took it before it had heard of the leave (P-3).
+
+**Cause** Each region's copy remembered its own keys. The sequencer remembered only those of a region that knew itself to be an heir or a namesake.
+
+**Fix** The sequencer decides every named id, and `Topology.sharesKeys` is gone. That includes the ids that a node draws for HTTP, which an heir and a namesake
+can also both hold. Keyed batches can now be ordered beside the loop: their keys are looked up first, and go with the stint. A save holds at most about 2 MiB of keyed results.
+The fix alone would have brought [M9](M9-outcomes-expire-in-a-partition.md)'s doubt to every region, so that was mended with it.
+
+**Test** `KeyAppliedTwiceTest#aKeyIsRetriedThroughAnotherRegion` and `#anHeirTakesAKeyBeforeItHasHeardOfTheLeave`, which first showed it. Both failed before, and pass.
+
+**Cost** A filter lookup and a write at the sequencer for each update with a key or over HTTP; the speed of that was not measured. Such an update that was lost or overtaken is now
+first answered as tentative, with an objection, and rejected by the sequencer, so in a cut-off region only after healing. A second region's view may show the update twice until its verdict.
+A repeat is told *in doubt* if the verdicts before it in its batch pass 8 MiB. Keys that an older build ordered are known only to their own region.

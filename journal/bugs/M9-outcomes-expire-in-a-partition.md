@@ -1,0 +1,20 @@
+# M9. Outcomes expired during a partition, so a key was applied twice, or an update got no verdict
+
+**Mended in part.** Case (c) is open.
+
+**Showed** (a) Two regions took one key, one stayed cut off for 35 minutes, and it was applied twice. (b) If that one's host also died, its caller heard *lost* of an update that was applied.
+(d) A client that asked all along after a lost keyed update ended in doubt. (c) The receipt of an update that was lost early in a partition of 25 minutes is `invalid` after healing.
+
+**Cause** The sequencer forgot a key by its shard's clock, which ran on while a repeat or a withdrawal waited in a journal that it could not hear from.
+
+**Fix** `KeyHorizon`. When a sweep meets a sequencer's key whose term has ended, it keeps it, and the shard asks its counterpart in every region to say when all that is now in its journals is resolved.
+Once all have, a later sweep may delete what had ended by the time of the question. Nothing is saved: a new owner forgets nothing until it has asked. A withdrawal no longer carries a time, and its verdict is always believed.
+
+(c) was not tried. The receipt is first shown after 25 minutes, when the copy can no longer tell a lost update from a confirmed one that it has forgotten. It says that it does not know, and that is no wrong answer.
+To mend it, the copy's own outcomes and the age of its receipts would have to stand still during an outage too.
+
+**Test** `KeyAppliedTwiceTest#anHeirAndANamesake*` and `#aReceiptIssuedAfterALull*`, `ExceptionsAtCopiesTest#anUpdateThatAnHeirLoses*`, and `RetentionTest#aSequencerKeepsAKey*`, which adds a crash and
+sees the key forgotten in the end. All failed before, and pass. `ExceptionsAtCopiesTest#aReceiptOfAnUpdateThatWasLost*` shows (c), and is expected to fail.
+
+**Cost** A sequencer's keys stay 30 to 40 minutes, and not 20 to 30. While any region is away, or any copy of the shard cannot drain, they all stay, and the disk grows with no bound but the operator's declaring the region lost.
+Two new messages between shards raise the wire format to 4.
