@@ -1,0 +1,88 @@
+package dev.tern.server.guard;
+
+import dev.tern.api.spi.RunStopped;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A task's blocking work, on its virtual thread. Nothing preempts such a thread, so work that
+ * computes is made to give way at its woven checks. Work that outlives its task is stopped.
+ */
+final class BlockingRun {
+  private static final ThreadLocal<BlockingRun> CURRENT = new ThreadLocal<>();
+  private static final long TURN_MS = 50;
+  private static final ScheduledThreadPoolExecutor TICKS =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().name("tern-blocking-watch").daemon().factory());
+
+  static {
+    TICKS.setRemoveOnCancelPolicy(true);
+  }
+
+  private final Thread thread = Thread.currentThread();
+  private long leftMs;
+  private boolean ended;
+
+  /** Whether the work is to heed its next check. Such work is counted in {@link RunChecks}. */
+  private boolean flagged;
+
+  private BlockingRun(long limitMs) {
+    this.leftMs = limitMs;
+  }
+
+  /** Does the work on the calling thread. */
+  static <T> T call(Callable<T> work, long limitMs) throws Exception {
+    BlockingRun run = new BlockingRun(limitMs);
+    CURRENT.set(run);
+    Future<?> ticks =
+        TICKS.scheduleWithFixedDelay(run::tick, TURN_MS, TURN_MS, TimeUnit.MILLISECONDS);
+    try {
+      return work.call();
+    } finally {
+      CURRENT.remove();
+      ticks.cancel(false);
+      run.end();
+    }
+  }
+
+  /** If this thread is in blocking work, lets other work run when that is due, or stops this. */
+  static void check() {
+    if (CURRENT.get() instanceof BlockingRun run && run.takeFlag()) {
+      Thread.yield();
+    }
+  }
+
+  private synchronized void tick() {
+    if (ended) {
+      return;
+    }
+    leftMs -= TURN_MS;
+    if (leftMs <= 0) {
+      thread.interrupt();
+    }
+    flag(thread.getState() == Thread.State.RUNNABLE);
+  }
+
+  private synchronized boolean takeFlag() {
+    boolean was = flagged;
+    flag(false);
+    if (was && leftMs <= 0) {
+      throw new RunStopped(RunStopped.Kind.SPINNING);
+    }
+    return was;
+  }
+
+  private synchronized void end() {
+    ended = true;
+    flag(false);
+  }
+
+  private void flag(boolean raised) {
+    if (raised != flagged) {
+      flagged = raised;
+      RunChecks.countStopping(raised ? 1 : -1);
+    }
+  }
+}

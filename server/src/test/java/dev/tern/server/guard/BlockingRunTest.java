@@ -1,0 +1,94 @@
+package dev.tern.server.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.RunStopped;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+final class BlockingRunTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final long NO_LIMIT_MS = Long.MAX_VALUE;
+
+  private volatile boolean over;
+
+  @AfterEach
+  void endTheSpins() {
+    over = true;
+  }
+
+  @Test
+  void workThatSpinsOnEveryCoreHoldsUpNoOtherWork() throws InterruptedException {
+    onEveryCore(this::spin);
+
+    assertThat(start(() -> "done", NO_LIMIT_MS)).succeedsWithin(PATIENCE).isEqualTo("done");
+  }
+
+  /** As the JDK's own code does. */
+  @Test
+  @ExpectedToFail("E5")
+  void workThatSpinsWhereNoCheckIsWovenHoldsUpNoOtherWork() throws InterruptedException {
+    onEveryCore(
+        () -> {
+          while (!over) {
+            Thread.onSpinWait();
+          }
+          return "over";
+        });
+
+    assertThat(start(() -> "done", NO_LIMIT_MS)).succeedsWithin(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void workThatSpinsPastItsLimitIsStopped() {
+    assertThat(start(this::spin, 100)).succeedsWithin(PATIENCE).isInstanceOf(RunStopped.class);
+  }
+
+  @Test
+  void workThatWaitsPastItsLimitIsInterrupted() {
+    assertThat(start(() -> new CountDownLatch(1).await(1, TimeUnit.HOURS), 100))
+        .succeedsWithin(PATIENCE)
+        .isInstanceOf(InterruptedException.class);
+  }
+
+  private static void onEveryCore(Callable<Object> work) throws InterruptedException {
+    int cores = Runtime.getRuntime().availableProcessors();
+    CountDownLatch begun = new CountDownLatch(cores);
+    for (int i = 0; i < cores; i++) {
+      Callable<Object> counted =
+          () -> {
+            begun.countDown();
+            return work.call();
+          };
+      var _ = start(counted, NO_LIMIT_MS);
+    }
+    assertThat(begun.await(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
+  }
+
+  private Object spin() {
+    while (!over) {
+      RunChecks.pollInLoop();
+    }
+    return "over";
+  }
+
+  /** Comes to the work's result, or to what it threw. */
+  private static CompletableFuture<Object> start(Callable<Object> work, long limitMs) {
+    CompletableFuture<Object> end = new CompletableFuture<>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            end.complete(BlockingRun.call(work, limitMs));
+          } catch (Throwable e) {
+            end.complete(e);
+          }
+        });
+    return end;
+  }
+}
