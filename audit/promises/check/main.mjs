@@ -1,0 +1,78 @@
+// The entry point. README.md says how to use it.
+
+import fs from "node:fs";
+import os from "node:os";
+import path from "node:path";
+import { judge } from "./judge/judge.mjs";
+import { buildActors } from "./record/cluster.mjs";
+import { SCENARIOS } from "./record/scenarios.mjs";
+import { recordScenario } from "./record/play.mjs";
+import { report } from "./report.mjs";
+import { selfTest } from "./self-test.mjs";
+
+const USAGE = `Usage:
+  ./tern promises [--out FOLDER] [SCENARIO...]   record and judge; the scenarios are ${Object.keys(SCENARIOS).join(", ")}
+  ./tern promises --judge FOLDER [SCENARIO...]   judge the records of an earlier run again
+  ./tern promises --self-test                    see that the judge finds each flaw in a doctored record
+BASE_PORT (7101) is the first of 100 ports. LOAD (1) multiplies the rate of calls.
+Exits with 0 if all held, 1 if a promise is broken, and 2 if the check could not be made.`;
+
+const cleanUps = new Set();
+
+async function main(args) {
+  const option = (name) => (args.includes(name) ? args.splice(args.indexOf(name), 2)[1] : undefined);
+  const [out, again] = [option("--out"), option("--judge")];
+  if (args[0] === "--self-test") return selfTest(console.log) ? 0 : 2;
+  if (args.some((name) => !Object.hasOwn(SCENARIOS, name))) throw new Error(USAGE);
+  if (!selfTest(() => {})) throw new Error("the judge fails its own test; see ./tern promises --self-test");
+
+  const folder = path.resolve(again ?? out ?? fs.mkdtempSync(path.join(os.tmpdir(), "tern-promises-")));
+  const recordOf = (name) => path.join(folder, name, "record.jsonl");
+  const names = args.length > 0 ? args : Object.keys(SCENARIOS).filter((name) => !again || fs.existsSync(recordOf(name)));
+  if (names.length === 0) throw new Error(`${folder} holds no record`);
+  const settings = again ? null : await prepare(folder, names);
+  const judged = new Map();
+  const notMade = [];
+  for (const name of names) {
+    try {
+      if (!again) await recordScenario(name, path.join(folder, name), settings);
+      const events = fs.readFileSync(recordOf(name), "utf8").trim().split("\n").map((line) => JSON.parse(line));
+      judged.set(name, judge(events));
+      console.log(`${name}: ${judged.get(name).facts}`);
+    } catch (error) {
+      notMade.push(name);
+      console.log(`${name}: could not be checked: ${error.stack}`);
+    }
+  }
+
+  const { table, details, brokenIds } = report(judged);
+  fs.writeFileSync(path.join(folder, "report.txt"), `${table}\n\n${details}\n`);
+  console.log(`\n${table}\n\nMore examples, grouped by cause, are in ${path.join(folder, "report.txt")}`);
+  if (notMade.length > 0) console.log(`NOT CHECKED: ${notMade.join(" ")}`);
+  console.log(brokenIds.length > 0 ? `BROKEN: ${brokenIds.join(" ")}` : "No promise was seen broken.");
+  return brokenIds.length > 0 ? 1 : notMade.length > 0 ? 2 : 0;
+}
+
+async function prepare(folder, names) {
+  console.log(`Records go to ${folder}`);
+  return {
+    basePort: Number(process.env.BASE_PORT ?? 7101),
+    scale: Number(process.env.LOAD ?? 1),
+    build: await buildActors(path.join(folder, "first-build")),
+    secondBuild: names.includes("upgrade") ? await buildActors(path.join(folder, "second-build"), { second: true }) : undefined,
+    cleanUps,
+  };
+}
+
+let leaving = false;
+async function leave(code, why) {
+  if (leaving) return;
+  leaving = true;
+  if (why) console.error(why);
+  await Promise.allSettled([...cleanUps].map((cleanUp) => cleanUp()));
+  process.stdout.write("", () => process.exit(code));
+}
+
+for (const signal of ["SIGINT", "SIGTERM", "SIGHUP"]) process.on(signal, () => leave(2, "Stopping the cluster."));
+process.on("uncaughtException", (error) => leave(2, error.stack));
+main(process.argv.slice(2)).then(leave, (error) => leave(2, error.message));
