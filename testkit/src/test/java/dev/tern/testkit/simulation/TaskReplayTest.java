@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task stops half-way, and its retry meets a world in which it would go another way. */
 final class TaskReplayTest {
@@ -178,6 +179,37 @@ final class TaskReplayTest {
     assertThat(ofMove).singleElement().isInstanceOf(Answer.Confirmed.class);
     assertThat(scenario.cluster.count(Stats.Event.HANDOVER_TAKEN)).isEqualTo(1);
     assertThat(balance("crown")).isEqualTo(-1);
+  }
+
+  @Test
+  @ExpectedToFail("P-11")
+  void aTaskThatAsksForAMoveIsServedWhileItsActorRunsOtherTasks() {
+    assertThat(taskWithMoveBeside(60)).singleElement().isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aTaskThatAsksForAMoveIsServedIfItsActorIsIdle() {
+    assertThat(taskWithMoveBeside(0)).singleElement().isInstanceOf(Answer.Confirmed.class);
+  }
+
+  /** The east moves the crown for a task, while the west starts others, one every 50 ms. */
+  private List<Answer> taskWithMoveBeside(int otherTasks) {
+    // A call over HTTP has this long.
+    SimClient mover = scenario.east.connect(CallerSettings.defaults().withDeadlineMs(1500));
+    String eastern = scenario.inEast.caller().mintKey();
+    String western = scenario.inWest.caller().mintKey();
+    scenario.call(scenario.inWest, MultiProbeRef.Requests.append(eastern, 0, 0));
+    assertThat(confirmed(scenario.inEast, TreasuryRef.Requests.balance("crown"))).isEqualTo(0L);
+    scenario.world.runForMs(3000);
+    List<Answer> answers = new ArrayList<>();
+    Request task = TreasuryRef.Requests.noteAndPay("crown", western);
+    mover.caller().call(task.withMoveHere(), answers::add);
+    for (int i = 0; i < otherTasks; i++) {
+      scenario.inWest.caller().call(TreasuryRef.Requests.noteAndPay("crown", eastern), _ -> {});
+      scenario.world.runForMs(50);
+    }
+    scenario.world.runForMs(2000);
+    return answers;
   }
 
   @Test
