@@ -50,7 +50,16 @@ final class BlockingRun {
   /** If this thread is in blocking work, lets other work run when that is due, or stops this. */
   static void check() {
     if (CURRENT.get() instanceof BlockingRun run && run.takeFlag()) {
-      Thread.yield();
+      giveWay();
+    }
+  }
+
+  /** After a mere yield, the carrier would take this same work up again before any that is new. */
+  private static void giveWay() {
+    try {
+      Thread.sleep(1);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 

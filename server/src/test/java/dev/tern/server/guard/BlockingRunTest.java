@@ -26,8 +26,15 @@ final class BlockingRunTest {
   @Test
   void workThatSpinsOnEveryCoreHoldsUpNoOtherWork() throws InterruptedException {
     onEveryCore(this::spin);
+    onEveryCore(this::spin);
 
-    assertThat(start(() -> "done", NO_LIMIT_MS)).succeedsWithin(PATIENCE).isEqualTo("done");
+    for (int i = 0; i < 10; i++) {
+      CompletableFuture<Object> fromALoop =
+          CompletableFuture.supplyAsync(
+                  () -> start(() -> "done", NO_LIMIT_MS), Thread.ofPlatform()::start)
+              .join();
+      assertThat(fromALoop).succeedsWithin(PATIENCE).isEqualTo("done");
+    }
   }
 
   /** As the JDK's own code does. */
