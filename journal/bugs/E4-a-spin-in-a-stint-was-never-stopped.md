@@ -9,6 +9,6 @@ M1 is the same bug.
 **Fix** Each event loop has one platform thread for its stints (`SideThread`), on which they take turns, in steps of about 20 ms. `Loop.offloadSteps` no longer goes through `offload`, and cannot refuse.
 So blocking work that spins no longer holds up a sequencer either, which was half of E5.
 
-**Test** `UnwatchedRunTest#anUpdateThatSpinsInASequencersStintIsStopped` failed before, and passes. RERUN_E4
+**Test** `UnwatchedRunTest#anUpdateThatSpinsInASequencersStintIsStopped` failed before, and passes. The first cases of both E4 and M1 pass with real processes: the spins are stopped and rejected, and the actor goes on.
 
 **Cost** A thread for each loop, while it is in use. The hot actors of one loop now share one thread, where they could use a core each.

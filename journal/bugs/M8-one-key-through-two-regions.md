@@ -13,4 +13,4 @@ The fix alone would have brought [M9](M9-outcomes-expire-in-a-partition.md)'s do
 
 **Cost** A filter lookup and a write at the sequencer for each update with a key or over HTTP; the speed of that was not measured. Such an update that was lost or overtaken is now
 first answered as tentative, with an objection, and rejected by the sequencer, so in a cut-off region only after healing. A second region's view may show the update twice until its verdict.
-A repeat is told *in doubt* if the verdicts before it in its batch pass 8 MiB. Keys that an older build ordered are known only to their own region.
+A repeat is told *in doubt* if the verdicts before it in its batch pass 8 MiB. The keys move with their actor, which lengthens a handover. Keys that an older build ordered are known only to their own region.

@@ -9,6 +9,6 @@ M6 is the same bug.
 **Fix** A copy decodes the arguments first, with the generated `ActorType.checkArguments`, whenever the run might end before it reads them: the update is conditional, or the actor is deleted or yet to be created.
 It refuses a field that it lacks, as it already did for other updates. The decoding is watched like a run.
 
-**Test** `BacklogAtCopiesTest#anArgumentWithAnUnknownFieldDoesNotHoldUpTheUpdatesBehindIt` failed before, and passes. RERUN_X2
+**Test** `BacklogAtCopiesTest#anArgumentWithAnUnknownFieldDoesNotHoldUpTheUpdatesBehindIt` failed before, and passes. In the first case, with real processes, the update is now refused, and the next player's is confirmed at once.
 
 **Cost** Those updates have their arguments decoded twice at their copy. Actors must be compiled again to get the check.
