@@ -16,10 +16,10 @@ public class Oracle {
   private long answers;
 
   @Update
-  public void ponder(int ms) {
+  public long ponder(int ms) {
     for (long i = 0; i < ms * 1_000_000L / READING_NANOS; i++) {
       LOOPS.forEach(Loop::nanos);
     }
-    answers++;
+    return ++answers;
   }
 }
