@@ -64,7 +64,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 
 - [Encoding an actor's state](state-encoding.md)
 - [Schemas: a stored name never changes, and a save can be read](schemas.md)
-- [Proving that a rejection changed nothing](clean-rejections.md)
+- [Why every rejection is undone](clean-rejections.md)
 - [Code that exhausts the heap](heap.md)
 - [Runaway code: woven checks, and force as the last resort](runaway-code.md)
 - [A test kit and a first project](test-kit.md)

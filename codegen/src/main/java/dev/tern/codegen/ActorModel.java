@@ -6,13 +6,11 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.codec.Names;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import javax.lang.model.element.TypeElement;
 
 /**
  * An actor class in which no mistake was found.
  *
- * @param cleanRejecters the updates proved to throw only before they change anything
  * @param alwaysReadsBack whether {@link ReadBackProof} holds
  * @param structs the actor itself, and every record and class that its state and methods reach
  */
@@ -20,7 +18,6 @@ record ActorModel(
     TypeElement element,
     Instances instances,
     List<Method> methods,
-    Set<String> cleanRejecters,
     boolean alwaysReadsBack,
     List<StructModel> structs,
     Lifecycle lifecycle) {

@@ -15,12 +15,10 @@ import dev.tern.api.UpdateContext;
 import dev.tern.api.spi.ActorMethod.Kind;
 import dev.tern.api.spi.codec.Names;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.annotation.processing.ProcessingEnvironment;
 import javax.lang.model.element.Element;
@@ -116,8 +114,9 @@ final class ActorReader {
         methods.add(method);
       }
     }
-    Set<String> cleanRejecters =
-        mistakes.any() ? Set.of() : trees().map(this::readBodies).orElse(Set.of());
+    if (!mistakes.any()) {
+      trees().ifPresent(this::checkBodies);
+    }
     boolean alwaysReadsBack =
         !mistakes.any()
             && trees()
@@ -134,7 +133,6 @@ final class ActorReader {
                 actor,
                 instances,
                 methods,
-                cleanRejecters,
                 alwaysReadsBack,
                 types.structs(),
                 lifecycle));
@@ -151,42 +149,22 @@ final class ActorReader {
     }
   }
 
-  /** Checks the source, and returns the names of the updates that reject cleanly. */
-  private Set<String> readBodies(Trees trees) {
+  private void checkBodies(Trees trees) {
     SourceChecks checks = new SourceChecks(trees, types.structs().getFirst(), mistakes);
     types.structs().forEach(checks::checkInitializers);
-    Optional<ClosedWorld> world =
-        ClosedWorld.of(trees, environment.getElementUtils(), types.applicationTypes());
-    Set<String> clean = new HashSet<>();
     for (ExecutableElement method : ElementFilter.methodsIn(actor.getEnclosedElements())) {
       if (kindsOf(method).contains(Kind.QUERY)) {
         checks.checkQuery(method);
       } else if (method.getAnnotation(OnLoad.class) != null) {
         checks.checkOnLoad(method);
       } else if (method.getAnnotation(OnCreate.class) != null
-          || method.getAnnotation(OnDelete.class) != null) {
+          || method.getAnnotation(OnDelete.class) != null
+          || kindsOf(method).contains(Kind.UPDATE)) {
         checks.checkUpdate(method);
-      } else if (kindsOf(method).contains(Kind.UPDATE)) {
-        checks.checkUpdate(method);
-        ClosedWorld.Body body = new ClosedWorld.Body(trees.getTree(method), trees.getTree(actor));
-        if (world.isPresent() && RejectionProof.holds(world.get(), body, recordsOf(method))) {
-          clean.add(method.getSimpleName().toString());
-        }
       } else {
         checks.checkReachable(method);
       }
     }
-    return clean;
-  }
-
-  private static Set<String> recordsOf(ExecutableElement method) {
-    return method.getParameters().stream()
-        .filter(
-            each ->
-                each.asType() instanceof DeclaredType type
-                    && type.asElement().getKind() == ElementKind.RECORD)
-        .map(each -> each.getSimpleName().toString())
-        .collect(Collectors.toSet());
   }
 
   private ActorModel.Method method(ExecutableElement method, Kind kind) {

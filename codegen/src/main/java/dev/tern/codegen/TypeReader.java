@@ -59,13 +59,6 @@ final class TypeReader {
     this.mistakes = mistakes;
   }
 
-  /** The records, classes and enums that were read. */
-  Set<TypeElement> applicationTypes() {
-    Set<TypeElement> all = new LinkedHashSet<>(structs.keySet());
-    all.addAll(enums);
-    return all;
-  }
-
   List<StructModel> structs() {
     return List.copyOf(structs.values());
   }

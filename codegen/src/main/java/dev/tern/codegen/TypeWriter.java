@@ -101,14 +101,13 @@ final class TypeWriter {
     TypeName type = generic(TypedMethod.class, method.result().boxed());
     return FieldSpec.builder(type, method.constant(), PUBLIC, STATIC, FINAL)
         .initializer(
-            "new $T<>(INSTANCE, $S, $S, $L, $T.$L, $L,$W$T.of($L),$W$L)",
+            "new $T<>(INSTANCE, $S, $S, $L, $T.$L,$W$T.of($L),$W$L)",
             TypedMethod.class,
             method.name(),
             method.storedName(),
             method.id(),
             ActorMethod.Kind.class,
             method.kind(),
-            model.cleanRejecters().contains(method.name()),
             List.class,
             parameters,
             constants.codec(method.result()))

@@ -31,9 +31,6 @@ public interface ActorMethod {
 
   Kind kind();
 
-  /** Whether the compiler proved that the method throws {@code Rejected} only before any change. */
-  boolean rejectsCleanly();
-
   /** What the argument bytes hold, one value after another. */
   default List<Parameter> parameters() {
     return List.of();

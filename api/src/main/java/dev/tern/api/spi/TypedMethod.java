@@ -17,7 +17,6 @@ public record TypedMethod<R extends @Nullable Object>(
     String storedName,
     int id,
     Kind kind,
-    boolean rejectsCleanly,
     List<Parameter> parameters,
     Codec<R> codec)
     implements ActorMethod {

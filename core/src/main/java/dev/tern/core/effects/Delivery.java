@@ -67,11 +67,6 @@ public record Delivery(
     public Kind kind() {
       return Kind.QUERY;
     }
-
-    @Override
-    public boolean rejectsCleanly() {
-      return false;
-    }
   }
 
   /**

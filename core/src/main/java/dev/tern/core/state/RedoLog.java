@@ -108,6 +108,7 @@ final class RedoLog {
 
     void add(int at, byte[] result) {
       applied.set(at);
+      results.update(result.length);
       results.update(result);
     }
 

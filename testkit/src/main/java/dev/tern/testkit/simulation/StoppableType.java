@@ -27,7 +27,7 @@ final class StoppableType<A> implements ActorType<A> {
     boolean stopsSaving();
   }
 
-  private record Method(ActorType<?> type, String name, int id, Kind kind, boolean rejectsCleanly)
+  private record Method(ActorType<?> type, String name, int id, Kind kind)
       implements ActorMethod {}
 
   private final ActorType<A> plain;
@@ -38,7 +38,7 @@ final class StoppableType<A> implements ActorType<A> {
     this.plain = plain;
     this.judge = judge;
     for (ActorMethod it : plain.methods()) {
-      methods.put(it.id(), new Method(this, it.name(), it.id(), it.kind(), it.rejectsCleanly()));
+      methods.put(it.id(), new Method(this, it.name(), it.id(), it.kind()));
     }
   }
 

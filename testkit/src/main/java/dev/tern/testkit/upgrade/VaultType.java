@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One of the {@link Vaults} under the name that all share, which the compiler would not allow. */
 record VaultType<A>(ActorType<A> compiled, Instances instances) implements ActorType<A> {
   private record VaultUpdate(
-      ActorType<?> type, String name, int id, Kind kind, boolean rejectsCleanly)
+      ActorType<?> type, String name, int id, Kind kind)
       implements ActorMethod {}
 
   /** A build that has this class as an actor of each kind. */
@@ -57,7 +57,7 @@ record VaultType<A>(ActorType<A> compiled, Instances instances) implements Actor
   }
 
   private ActorMethod adopt(ActorMethod it) {
-    return new VaultUpdate(this, it.name(), it.id(), it.kind(), it.rejectsCleanly());
+    return new VaultUpdate(this, it.name(), it.id(), it.kind());
   }
 
   @Override

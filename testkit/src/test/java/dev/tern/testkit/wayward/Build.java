@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record Build(Instances instances) implements ActorType<Wayward> {
   private static final WaywardType TYPE = WaywardType.INSTANCE;
 
-  private record Method(ActorType<?> type, String name, int id, Kind kind, boolean rejectsCleanly)
+  private record Method(ActorType<?> type, String name, int id, Kind kind)
       implements ActorMethod {}
 
   /** The same call, as a client of this build makes it. */
@@ -47,7 +47,7 @@ public record Build(Instances instances) implements ActorType<Wayward> {
   public List<ActorMethod> methods() {
     return TYPE.methods().stream()
         .<ActorMethod>map(
-            it -> new Method(this, it.name(), it.id(), it.kind(), it.rejectsCleanly()))
+            it -> new Method(this, it.name(), it.id(), it.kind()))
         .toList();
   }
 
