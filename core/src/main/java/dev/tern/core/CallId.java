@@ -59,11 +59,6 @@ public record CallId(boolean named, long client, long sequence) {
     return new CallId(named, derived, sequence);
   }
 
-  /** Seeds the random numbers that the call's method draws. */
-  public long seed() {
-    return mix(client) + sequence;
-  }
-
   public static CallId read(Input in) {
     return new CallId(in.readBoolean(), in.readLong(), in.readVarLong());
   }
