@@ -6,7 +6,6 @@ import dev.tern.testkit.junit.SimulatedTern;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** "What an update asks for is saved with it": its state and its letters are of one run. */
 final class RedoKeepsOldLettersTest {
@@ -16,15 +15,38 @@ final class RedoKeepsOldLettersTest {
   private final PaymasterRef office = PaymasterRef.of(tern.in("virginia"), "office");
 
   @Test
-  @ExpectedToFail("D4")
   void anotherCallersRejectionDoesNotChangeWhoIsPaid() {
     assertThat(goldAfterPayingAll(true)).containsExactly(100L, 100L);
   }
 
-  /** A control, which passes. */
   @Test
   void withNoRejectionEachIsPaidOnce() {
     assertThat(goldAfterPayingAll(false)).containsExactly(100L, 100L);
+  }
+
+  @Test
+  void norWhatAQueryHasSeen() {
+    forgetOneOfTwo();
+    var seen = office.creditors();
+    var _ = office.complain();
+    tern.advance(Duration.ofSeconds(2));
+
+    assertThat(office.creditors().join()).isEqualTo(seen.join());
+  }
+
+  @Test
+  void aRejectionIsTrueOfTheStateThatIsSaved() {
+    forgetOneOfTwo();
+    var closed = office.close();
+    tern.advance(Duration.ofSeconds(2));
+
+    assertThat(closed.exceptionNow()).hasMessage("it owes " + office.creditors().join());
+  }
+
+  private void forgetOneOfTwo() {
+    office.debts().join();
+    var _ = office.owe(List.of("ana", "zoe"));
+    var _ = office.forgetOne();
   }
 
   private List<Long> goldAfterPayingAll(boolean withRejection) {

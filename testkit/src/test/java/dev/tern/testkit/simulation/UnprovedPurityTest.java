@@ -31,12 +31,12 @@ final class UnprovedPurityTest {
         "gold -= 30; bag.stream().mapToInt(String::length).max()"
             + ".orElseThrow(() -> new Rejected(\"no\"));",
         "var no = new Rejected(\"no\"); gold -= 30; Optional.empty().orElseThrow(() -> no);",
-        // A package is taken for a field of that name in any stored type.
+        // Another class throws for it.
         "gold -= 30; dev.tern.testkit.shop.Rules.requireAtLeast(gold, 80);",
         // A collection is not quite the JDK's.
         "gold -= 30; bag.add(\"sword\");",
         "if (recent.get(\"a\") == 0) throw new Rejected(\"no\");",
-        // The proof is not fooled by this one.
+        // The plain case.
         "gold -= 30; throw new Rejected(\"no\");"
       })
   void aRejectedUpdateChangesNothing(String body) {

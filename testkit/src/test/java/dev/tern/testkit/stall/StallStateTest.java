@@ -12,7 +12,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class StallStateTest {
   @TernTest(regions = "virginia")
-  @ExpectedToFail("U1")
   void anUpdateThatIsRejectedByOrElseThrowChangesNothing(SimulatedTern tern) {
     StallRef stall = StallRef.of(tern.in("virginia"), "ana");
     stall.earn(0).join();
@@ -28,7 +27,6 @@ final class StallStateTest {
   }
 
   @TernTest(regions = {"virginia", "sydney"})
-  @ExpectedToFail("U1")
   void norDoesItAtASequencer(SimulatedTern tern) {
     SharedStallRef stall = SharedStallRef.of(tern.in("virginia"), "guild");
     stall.earn(0).join();
