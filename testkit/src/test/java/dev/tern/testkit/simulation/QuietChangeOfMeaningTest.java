@@ -24,7 +24,6 @@ final class QuietChangeOfMeaningTest {
 
   /** "Turn it into a record: Nothing." */
   @Test
-  @ExpectedToFail("U6")
   void turningAClassIntoARecordKeepsEveryElementOfASet() {
     ActorType<?> before = bag("static class Sword { int edge = 5; }", "");
     ActorType<?> after = bag("record Sword(int edge) {}", "5");
@@ -34,7 +33,6 @@ final class QuietChangeOfMeaningTest {
 
   /** "Dropped: a field. The value is carried along unread." */
   @Test
-  @ExpectedToFail("U6")
   void droppingAComponentKeepsEveryElementOfASet() {
     ActorType<?> before = bag("record Sword(int edge, int serial) {}", "5, swords.size()");
     ActorType<?> after = bag("@Dropped(\"serial\") record Sword(int edge) {}", "5");
@@ -42,10 +40,18 @@ final class QuietChangeOfMeaningTest {
     assertKeepsThreeSwords(before, after);
   }
 
-  /** A name that is cut through the middle of an emoji is stored with a '?' in its place. */
   @Test
-  @ExpectedToFail("U9")
-  void aStringComesBackAsItWasStored() {
+  void givingAClassAnEqualsKeepsEveryElementOfASet() {
+    String equal =
+        "public boolean equals(Object it) { return true; } public int hashCode() { return 1; }";
+
+    assertKeepsThreeSwords(
+        bag("static class Sword {}", ""), bag("static class Sword { " + equal + " }", ""));
+  }
+
+  /** A name that is cut through the middle of an emoji has no form in UTF-8. */
+  @Test
+  void aStringThatWouldNotComeBackAsItIsIsNotStored() {
     ActorType<?> board =
         CompiledActors.type(
             "Board",
@@ -63,10 +69,27 @@ final class QuietChangeOfMeaningTest {
 
     List<Answer> answers = List.of(settled(score), settled(score), settled(score));
 
-    if (answers.getFirst() instanceof Answer.Confirmed) {
-      assertThat(answers).hasOnlyElementsOfType(Answer.Confirmed.class);
-      assertThat(answers).extracting(it -> result(score, it)).containsExactly(10, 20, 30);
-    }
+    assertThat(answers)
+        .allMatch(it -> it instanceof Answer.Rejected no && no.reason().contains("half an emoji"));
+  }
+
+  @Test
+  void remindersWhoseNamesDifferInHalfAnEmojiDoNotReplaceEachOther() {
+    ActorType<?> bell =
+        CompiledActors.type(
+            "Bell",
+            Instances.SINGLE,
+            """
+            @Update public void ring() {}
+            @Update public void wind(UpdateContext context) {
+              context.remind("a" + (char) 0xD83C, Duration.ofDays(1), BellRef.self().ring());
+              context.remind("a" + (char) 0xD83D, Duration.ofDays(1), BellRef.self().ring());
+            }
+            """);
+    scenario.deploy(new Catalog(List.of(bell)));
+
+    assertThat(settled(request(bell, "wind")))
+        .matches(it -> it instanceof Answer.Rejected no && no.reason().contains("half of a"));
   }
 
   /** The compiler itself advises this change, for a query that assigns a field. */
