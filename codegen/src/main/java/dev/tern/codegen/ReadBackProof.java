@@ -10,8 +10,8 @@ import javax.lang.model.util.ElementFilter;
 import javax.lang.model.util.Elements;
 
 /**
- * Proves that every state of an actor which can be written can also be read, because reading runs
- * none of the application's code on the values. Where it cannot, each save is read back.
+ * Proves that every state of an actor which can be written is read as it was, because neither runs
+ * any of the application's code on the values. Where it cannot, each save is read back.
  */
 final class ReadBackProof {
   private final Trees trees;
@@ -38,6 +38,8 @@ final class ReadBackProof {
     return !visited.add(name)
         || (trees.getTree(struct.element()) != null
             && constructible(struct)
+            && struct.element().getRecordComponents().stream()
+                .allMatch(it -> trees.getTree(it.getAccessor()) == null)
             && struct.members().stream().allMatch(member -> readable(member, struct)));
   }
 
@@ -81,19 +83,21 @@ final class ReadBackProof {
     };
   }
 
-  /** Filling a set or a map runs the hashCode, equals or compareTo of its keys. */
+  /**
+   * Filling a set or a map runs the hashCode, equals or compareTo of its keys, and keys that are
+   * collections may have been made equal in place.
+   */
   private boolean contentsReadable(ValueType.Container container) {
     boolean keyed = container.family() != Family.LIST && container.family() != Family.DEQUE;
-    return !(keyed && holdsStruct(container.arguments().getFirst()))
+    return !(keyed && isCompound(container.arguments().getFirst()))
         && container.arguments().stream().allMatch(this::readable);
   }
 
-  private static boolean holdsStruct(ValueType type) {
+  private static boolean isCompound(ValueType type) {
     return switch (type) {
-      case ValueType.Struct _ -> true;
-      case ValueType.Maybe(ValueType value) -> holdsStruct(value);
-      case ValueType.OrNull(ValueType value) -> holdsStruct(value);
-      case ValueType.Container it -> it.arguments().stream().anyMatch(ReadBackProof::holdsStruct);
+      case ValueType.Struct _, ValueType.Container _ -> true;
+      case ValueType.Maybe(ValueType value) -> isCompound(value);
+      case ValueType.OrNull(ValueType value) -> isCompound(value);
       default -> false;
     };
   }

@@ -84,7 +84,8 @@ public interface ActorType<A> {
   A readState(Input in);
 
   /**
-   * Whether the compiler proved that {@link #readState} takes all that {@link #writeState} gives.
+   * Whether the compiler proved that {@link #readState} takes all that {@link #writeState} gives,
+   * and changes none of it.
    */
   default boolean alwaysReadsBack() {
     return false;
