@@ -14,6 +14,7 @@ import dev.tern.api.spi.codec.ArrayCodecs;
 import dev.tern.api.spi.codec.Codec;
 import dev.tern.api.spi.codec.Codecs;
 import dev.tern.api.spi.codec.CollectionCodec;
+import dev.tern.api.spi.codec.Declarations;
 import dev.tern.api.spi.codec.EnumCodec;
 import dev.tern.api.spi.codec.MapCodec;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.Map;
  */
 final class Constants {
   private final ClassName owner;
+  private final List<StructModel> structs;
   private final NameAllocator names = new NameAllocator();
   private final List<FieldSpec> fields = new ArrayList<>();
   private final Map<ValueType, CodeBlock> codecs = new HashMap<>();
@@ -35,6 +37,7 @@ final class Constants {
 
   Constants(ActorModel model) {
     owner = model.type();
+    structs = model.structs();
     names.newName("INSTANCE");
     model.methods().forEach(method -> names.newName(method.constant()));
   }
@@ -77,20 +80,29 @@ final class Constants {
           wrap(type, "boxed", new ValueType.Primitive(primitive));
       case ValueType.Maybe(ValueType value) -> wrap(type, "optional", value);
       case ValueType.OrNull(ValueType value) -> wrap(type, "orNull", value);
-      case ValueType.Enumeration(ClassName name, List<String> stored, List<String> dropped) ->
+      case ValueType.Enumeration(ClassName name, List<String> spelled, List<String> stored, List<String> dropped) ->
           declareCodec(
               type,
               CodeBlock.of(
-                  "new $T<>($S, $T.values(),$W$L,$W$L)",
+                  "new $T<>($S, $T.values(),$W$L,$W$L,$W$L)",
                   EnumCodec.class,
                   name.simpleName(),
                   name,
+                  StoredNames.literal(spelled),
                   StoredNames.literal(stored),
                   StoredNames.literal(dropped)));
       case ValueType.Struct(ClassName name) ->
-          declareCodec(type, CodeBlock.of("new $T()", codecClass(name)));
+          declareCodec(type, CodeBlock.of("$T.requireFields($T.class,$W$L,$Wnew $T())", Declarations.class, name, StoredNames.literal(fieldsOf(name)), codecClass(name)));
       case ValueType.Container container -> container(container);
     };
+  }
+
+  private List<String> fieldsOf(ClassName struct) {
+    return structs.stream()
+        .filter(it -> it.name().equals(struct))
+        .flatMap(it -> it.members().stream())
+        .map(StructModel.Member::name)
+        .toList();
   }
 
   private CodeBlock container(ValueType.Container type) {

@@ -126,11 +126,11 @@ final class TypeReader {
   }
 
   private ValueType enumeration(TypeElement element) {
-    List<String> constants =
+    List<? extends Element> declared =
         element.getEnclosedElements().stream()
             .filter(it -> it.getKind() == ElementKind.ENUM_CONSTANT)
-            .map(StoredNames::of)
             .toList();
+    List<String> constants = declared.stream().map(StoredNames::of).toList();
     if (enums.add(element)) {
       constants.forEach(it -> StoredNames.checkNotDropped(it, element, mistakes));
       if (Set.copyOf(constants).size() < constants.size()) {
@@ -141,7 +141,7 @@ final class TypeReader {
       }
     }
     return new ValueType.Enumeration(
-        ClassName.get(element), constants, StoredNames.droppedBy(element));
+        ClassName.get(element), declared.stream().map(it -> it.getSimpleName().toString()).toList(), constants, StoredNames.droppedBy(element));
   }
 
   /** Reads the actor's own class, whose constructor takes these services. */

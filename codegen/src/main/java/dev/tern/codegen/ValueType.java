@@ -16,7 +16,7 @@ sealed interface ValueType {
       case Boxed(TypeName primitive) -> primitive.box();
       case PackedArray(TypeName element) -> ArrayTypeName.of(element);
       case Scalar scalar -> scalar.type();
-      case Enumeration(ClassName type, _, _) -> type;
+      case Enumeration(ClassName type, _, _, _) -> type;
       case Struct(ClassName type) -> type;
       case OrNull(ValueType value) -> value.java();
       case Maybe(ValueType value) ->
@@ -54,7 +54,7 @@ sealed interface ValueType {
   /** A class with a ready codec of the given name. */
   record Scalar(ClassName type, String codec) implements ValueType {}
 
-  record Enumeration(ClassName type, List<String> storedNames, List<String> dropped)
+  record Enumeration(ClassName type, List<String> spelled, List<String> storedNames, List<String> dropped)
       implements ValueType {}
 
   /** A record or plain class, whose fields are in a {@link StructModel}. */

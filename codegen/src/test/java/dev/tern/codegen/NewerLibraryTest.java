@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An enum or class in an actor's state comes from another jar, and that jar alone is replaced by a
@@ -30,7 +29,6 @@ class NewerLibraryTest {
       "class Purse { long gold; void loot() { gold++; } long worth() { return gold; } }";
 
   @Test
-  @ExpectedToFail("U8")
   void aStoredConstantKeepsItsMeaning() throws IOException {
     Compilation.Loaded<?> before = Compilation.of(HERO + ITEM + PURSE).load();
     byte[] saved = before.update(before.initialState(), "loot", new Output());
@@ -43,7 +41,6 @@ class NewerLibraryTest {
   }
 
   @Test
-  @ExpectedToFail("U8")
   void aNewFieldIsSaved() throws IOException {
     Compilation mixed =
         withNewer(
@@ -56,6 +53,13 @@ class NewerLibraryTest {
       byte[] saved = hero.update(hero.initialState(), "loot", new Output());
       assertThat(hero.query(saved, "worth")).isEqualTo(10L);
     }
+  }
+
+  @Test
+  void aLibraryThatStoresTheSameIsAccepted() throws IOException {
+    String cached = PURSE.replace("long gold;", "static int made; transient long sum; long gold;");
+
+    assertThat(loads(withNewer("Purse", cached))).isTrue();
   }
 
   private static Compilation withNewer(String name, String source) throws IOException {
@@ -76,4 +80,5 @@ class NewerLibraryTest {
       return false;
     }
   }
+
 }

@@ -15,8 +15,17 @@ public final class EnumCodec<E extends Enum<E>> implements Codec<E> {
   private final E[] constants;
   private final byte[][] names;
 
-  public EnumCodec(String name, E[] constants, List<String> storedNames, List<String> dropped) {
-    List<String> spelled = Arrays.stream(constants).map(Enum::name).toList();
+  /**
+   * @param spelled the constants as the compiler saw them, which {@code storedNames} follows
+   * @throws LinkageError if the enum has been replaced since
+   */
+  public EnumCodec(
+      String name,
+      E[] constants,
+      List<String> spelled,
+      List<String> storedNames,
+      List<String> dropped) {
+    Declarations.requireConstants(name, constants, spelled);
     this.shape = new Shape.EnumOf(name, spelled, storedNames, dropped);
     this.constants = constants;
     this.names = storedNames.stream().map(each -> each.getBytes(UTF_8)).toArray(byte[][]::new);
