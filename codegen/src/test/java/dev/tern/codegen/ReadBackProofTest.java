@@ -28,6 +28,8 @@ class ReadBackProofTest {
         "long gold; @OnLoad void check() { if (gold < 0) throw new Error(); }",
         "record Pet(int age) {} Set<List<Pet>> pets;",
         "record Pet(int age) {} Map<Pet, Long> prices;",
+        "record Pet(int age) { public int age() { return age + 1; } } Pet pet;",
+        "Set<List<String>> teams;",
         "Deque<String> turns;"
       })
   void readingMayObject(String members) {

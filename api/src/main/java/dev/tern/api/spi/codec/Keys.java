@@ -20,6 +20,6 @@ final class Keys {
   }
 
   private static boolean holdsStruct(Shape shape) {
-    return shape instanceof Shape.Struct || shape.arguments().stream().anyMatch(Keys::holdsStruct);
+    return shape.bare() instanceof Shape.Struct || shape.arguments().stream().anyMatch(Keys::holdsStruct);
   }
 }
