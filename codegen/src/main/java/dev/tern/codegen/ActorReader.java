@@ -98,7 +98,7 @@ final class ActorReader {
           "Make it a plain class that is not private");
       return Optional.empty();
     }
-    Lifecycle lifecycle = new LifecycleReader(actor, mistakes).read();
+    Lifecycle lifecycle = new LifecycleReader(environment.getElementUtils(), actor, mistakes).read();
     types.readActor(lifecycle.services());
     List<ActorModel.Method> methods = new ArrayList<>();
     for (ExecutableElement element : ElementFilter.methodsIn(actor.getEnclosedElements())) {

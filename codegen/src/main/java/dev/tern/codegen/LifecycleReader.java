@@ -11,21 +11,26 @@ import java.lang.annotation.Annotation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import javax.lang.model.element.ExecutableElement;
 import javax.lang.model.element.Modifier;
 import javax.lang.model.element.TypeElement;
 import javax.lang.model.element.VariableElement;
+import javax.lang.model.type.DeclaredType;
 import javax.lang.model.type.TypeKind;
 import javax.lang.model.util.ElementFilter;
+import javax.lang.model.util.Elements;
 
 /** Reads an actor's constructor, hooks and expiry, and reports those that cannot work. */
 final class LifecycleReader {
   private static final Duration LONGEST_EXPIRY = Duration.ofDays(100 * 365);
 
+  private final Elements elements;
   private final TypeElement actor;
   private final Mistakes mistakes;
 
-  LifecycleReader(TypeElement actor, Mistakes mistakes) {
+  LifecycleReader(Elements elements, TypeElement actor, Mistakes mistakes) {
+    this.elements = elements;
     this.actor = actor;
     this.mistakes = mistakes;
   }
@@ -52,10 +57,7 @@ final class LifecycleReader {
 
   private Optional<Lifecycle.Hook> hook(Class<? extends Annotation> annotation) {
     String label = "@" + annotation.getSimpleName();
-    List<ExecutableElement> marked =
-        ElementFilter.methodsIn(actor.getEnclosedElements()).stream()
-            .filter(method -> method.getAnnotation(annotation) != null)
-            .toList();
+    List<ExecutableElement> marked = marked(annotation);
     if (marked.isEmpty()) {
       return Optional.empty();
     }
@@ -67,7 +69,14 @@ final class LifecycleReader {
             && ActorReader.is(parameters.getFirst().asType(), UpdateContext.class);
     if (marked.size() > 1) {
       mistakes.report(
-          method, "There are two " + label + " methods", "Keep one, and call the other from it");
+          method, "There are two " + label + " methods", "Keep one, and call the other from it; or override the one that is inherited");
+    } else if (!method.getModifiers().contains(Modifier.PUBLIC)
+        && !elements.getPackageOf(method).equals(elements.getPackageOf(actor))) {
+      mistakes.report(
+          actor,
+          "Tern cannot call the %s method %s, which %s inherits from another package"
+              .formatted(label, name, actor.getSimpleName()),
+          "Make it public, or override it and mark that " + label);
     } else if (annotation == OnLoad.class && !parameters.isEmpty()) {
       mistakes.report(
           method,
@@ -85,9 +94,35 @@ final class LifecycleReader {
     return Optional.of(new Lifecycle.Hook(name, takesContext));
   }
 
+  /** Hooks are inherited with the fields that they look after. An override takes one's place. */
+  private List<ExecutableElement> marked(Class<? extends Annotation> annotation) {
+    List<ExecutableElement> all =
+        lineage(actor)
+            .flatMap(it -> ElementFilter.methodsIn(it.getEnclosedElements()).stream())
+            .filter(method -> method.getAnnotation(annotation) != null)
+            .toList();
+    return all.stream()
+        .filter(it -> all.stream().noneMatch(other -> elements.overrides(other, it, actor)))
+        .toList();
+  }
+
+  /** A class and its superclasses, the topmost first. */
+  private static Stream<TypeElement> lineage(TypeElement type) {
+    return type.getSuperclass() instanceof DeclaredType parent
+        ? Stream.concat(lineage((TypeElement) parent.asElement()), Stream.of(type))
+        : Stream.of(type);
+  }
+
   private long expiryMs() {
     Expires expires = actor.getAnnotation(Expires.class);
     if (expires == null) {
+      // Either guess could be wrong, and one of them would delete actors.
+      if (lineage(actor).anyMatch(it -> it.getAnnotation(Expires.class) != null)) {
+        mistakes.report(
+            actor,
+            actor.getSimpleName() + " extends a class that expires, and does not say if it does",
+            "Give it an @Expires of its own, or have both extend a plain class");
+      }
       return 0;
     }
     Duration unit = expires.unit().getDuration();

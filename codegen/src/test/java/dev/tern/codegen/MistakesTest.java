@@ -140,6 +140,33 @@ class MistakesTest {
                     .containsIgnoringCase("rename the newer one"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          | @OnCreate void hatch() {} | @OnCreate void roar() {} | override the one that is inherited
+          @Expires(after = 1, unit = java.time.temporal.ChronoUnit.DAYS) | int age; | int wings; | an @Expires of its own
+          """)
+  void whatAnActorCannotInheritIsReported(String mark, String beast, String dragon, String advice) {
+    assertThat(dragon(mark == null ? "" : mark, beast, dragon).complaints())
+        .singleElement()
+        .asString()
+        .contains(advice);
+  }
+
+  @Test
+  void anInheritedHookMayBeOverridden() {
+    assertThat(dragon("", "@OnLoad void wake() {}", "@OnLoad void wake() {}").complaints())
+        .isEmpty();
+  }
+
+  private static Compilation dragon(String mark, String beast, String dragon) {
+    return Compilation.of(
+        "%s @Actor(Instances.SINGLE) class Beast { %s } @Actor(Instances.SINGLE) class Dragon extends Beast { %s }"
+            .formatted(mark, beast, dragon));
+  }
+
   private static List<String> colliding(ToIntFunction<String> hash) {
     Map<Integer, String> seen = new HashMap<>();
     for (int i = 0; ; i++) {
