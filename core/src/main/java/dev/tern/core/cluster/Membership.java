@@ -262,11 +262,14 @@ public final class Membership extends ChartedRoutes implements Cluster {
       attendance.chartChanged(report);
       watchers.tell(report);
       abroad.chartChanged();
-      if (topology().lost(region())) {
-        holdings.close();
-      } else if (!gate.admitted()) {
+      boolean wasAdmitted = gate.admitted();
+      boolean lost = topology().lost(region());
+      if (!lost) {
         gate.judge();
-      } else if (report.news().assignment() != null) {
+      }
+      if (lost || gate.outdated()) {
+        holdings.close();
+      } else if (wasAdmitted && report.news().assignment() != null) {
         holdings.apply(chart.assignment());
       }
     }

@@ -27,8 +27,10 @@ final class SchemaComparison {
    *
    * @param carried whether the data only lies unused, and is whole when a build that knows it is
    *     back
+   * @param outdated whether the build would work on a dropped field in place of this one, which no
+   *     running host notices
    */
-  record Conflict(String problem, String remedy, boolean carried) {}
+  record Conflict(String problem, String remedy, boolean carried, boolean outdated) {}
 
   private final List<Conflict> conflicts = new ArrayList<>();
   private final Set<List<StructKey>> compared = new HashSet<>();
@@ -114,8 +116,7 @@ final class SchemaComparison {
       return;
     }
     compareDrops(path, now.name(), old.dropped(), now.dropped());
-    boolean carries =
-        isActor && now.fields().get().stream().noneMatch(it -> drops(old.dropped(), it.name()));
+    boolean outdated = now.fields().get().stream().anyMatch(it -> drops(old.dropped(), it.name()));
     for (Field field : old.fields().get()) {
       String at = path + "." + field.name();
       Optional<Field> same = named(now.fields().get(), Field::name, field.name());
@@ -128,7 +129,8 @@ final class SchemaComparison {
                     .formatted(at, field.shape().describe()),
                 "If you renamed it, mark the new field @RenamedFrom(\"%1$s\"). To give its values up, mark %2$s @Dropped(\"%1$s\")"
                     .formatted(field.name(), now.name()),
-                carries));
+                isActor && !outdated,
+                outdated));
       }
     }
   }
@@ -209,10 +211,10 @@ final class SchemaComparison {
   }
 
   private void carried(String problem, String remedy) {
-    conflicts.add(new Conflict(problem, remedy, true));
+    conflicts.add(new Conflict(problem, remedy, true, false));
   }
 
   private void stranded(String problem, String remedy) {
-    conflicts.add(new Conflict(problem, remedy, false));
+    conflicts.add(new Conflict(problem, remedy, false, false));
   }
 }

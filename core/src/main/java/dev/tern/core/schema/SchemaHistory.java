@@ -44,6 +44,26 @@ public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffec
     return found.isEmpty() ? "" : "The build would lose or strand stored data:" + found + wayBack;
   }
 
+  /**
+   * Why a build that was admitted must serve no longer, or nothing. By itself it refuses the actors
+   * that it cannot read or keep, but it cannot tell that a value has left one of its fields. That
+   * takes a release that moves the value and another that drops the field, so the build just before
+   * the latest always serves on.
+   */
+  public String objectionToServingOn(Schema build) {
+    if (deployed.size() < 2 || deployed.get(deployed.size() - 2) == build.fingerprint()) {
+      return "";
+    }
+    return conflicts(build)
+        .filter(Conflict::outdated)
+        .map(
+            it ->
+                it.problem()
+                    + ", and uses a field that has since been dropped, whose value may have moved there. It serves no more; start the node on the latest build.")
+        .findFirst()
+        .orElse("");
+  }
+
   /** What would lie unused under a build that there is no objection to. */
   public List<String> unusedBy(Schema build) {
     return conflicts(build).map(Conflict::problem).toList();

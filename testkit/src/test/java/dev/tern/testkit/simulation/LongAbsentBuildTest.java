@@ -16,12 +16,12 @@ import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine that was down for two releases comes back as it was, with its old disk and jar. */
 final class LongAbsentBuildTest {
@@ -43,7 +43,6 @@ final class LongAbsentBuildTest {
   private final SimClient client = west.connect(CallerSettings.defaults());
 
   @Test
-  @ExpectedToFail("U4")
   void aBuildThatTheClusterWouldRefuseConfirmsNothing() {
     assertThat(cluster.awaitReady(20_000)).isTrue();
     world.runForMs(3000);
@@ -64,6 +63,36 @@ final class LongAbsentBuildTest {
     assertThat(earnInAll())
         .as("after four confirmed updates, of which the third answered %s", meanwhile)
         .containsOnly(400L);
+  }
+
+  @Test
+  void norDoesOneThatWasOnlyCutOff() {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    world.runForMs(3000);
+    assertThat(earnInAll()).containsOnly(100L);
+    SimNode absent = west.nodes().getLast();
+    List<SimNode> others = west.nodes().subList(0, 2);
+    Links.Cut alone = (from, to) -> from.equals(absent.process()) != to.equals(absent.process());
+    cluster.links().add(alone);
+    restart(MOVING, others);
+    assertThat(earnInAll()).containsOnly(200L);
+    restart(MOVED, others);
+
+    cluster.links().remove(alone);
+    world.runForMs(60_000);
+
+    assertThat(earnInAll()).containsOnly(300L);
+    assertThat(absent.ready()).isFalse();
+    assertThat(absent.status().problem()).contains("Purse.coins", "latest build");
+  }
+
+  @Test
+  void aReleaseThatDropsOneFieldAndAddsAnotherStillRollsOutNodeByNode() {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+
+    restart(MOVED, west.nodes().subList(0, 1));
+
+    assertThat(west.nodes()).allMatch(SimNode::ready);
   }
 
   private void restart(ActorType<?> type, List<SimNode> nodes) {
