@@ -83,12 +83,13 @@ final class StructWriter {
   private MethodSpec shapeMethod() {
     return TypeWriter.override("shape", TypeName.get(Shape.class))
         .addStatement(
-            "return new $T($S, () -> $T.of($L),$W$L)",
+            "return new $T($S, () -> $T.of($L),$W$L, $L)",
             Shape.Struct.class,
             name.simpleName(),
             List.class,
             struct.members().stream().map(fields::get).collect(CodeBlock.joining(",$W")),
-            StoredNames.literal(StoredNames.droppedBy(struct.element())))
+            StoredNames.literal(StoredNames.droppedBy(struct.element())),
+            !struct.isRecord())
         .build();
   }
 

@@ -53,7 +53,7 @@ public final class Schema {
 
   private static void write(ActorType<?> type, ShapeTable shapes, Output out) {
     out.writeString(type.storedName()).writeByte(type.instances().ordinal());
-    shapes.writeStruct(type.state(), out);
+    shapes.writeActor(type.state(), out);
     out.writeList(
         type.methods().stream()
             .filter(it -> it.kind() == ActorMethod.Kind.UPDATE)

@@ -116,6 +116,13 @@ final class SchemaComparison {
       return;
     }
     compareDrops(path, now.name(), old.dropped(), now.dropped());
+    if (old.isClass() && !now.isClass()) {
+      stranded(
+          "%s is stored as a class, and this build makes it a record, in which a field that was added later would be zero and not its initial value"
+              .formatted(path),
+          "Keep %s a class, or add a field of another name for the record".formatted(now.name()));
+    }
+    compareNewFields(path, old, now);
     boolean outdated = now.fields().get().stream().anyMatch(it -> drops(old.dropped(), it.name()));
     for (Field field : old.fields().get()) {
       String at = path + "." + field.name();
@@ -131,6 +138,20 @@ final class SchemaComparison {
                     .formatted(field.name(), now.name()),
                 isActor && !outdated,
                 outdated));
+      }
+    }
+  }
+
+  private void compareNewFields(String path, Shape.Struct old, Shape.Struct now) {
+    for (Field field : now.fields().get()) {
+      for (String dropped : now.dropped()) {
+        if (Field.idOf(dropped) == Field.idOf(field.name())
+            && named(old.fields().get(), Field::name, field.name()).isEmpty()) {
+          stranded(
+              "The new field %s.%s would be stored under the id of the dropped \"%s\", and take over its values"
+                  .formatted(path, field.name(), dropped),
+              "Give it another name");
+        }
       }
     }
   }

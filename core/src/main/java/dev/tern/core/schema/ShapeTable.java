@@ -36,6 +36,9 @@ final class ShapeTable {
     }
   }
 
+  /** Goes before the name of a class within an actor. Schemas of earlier releases lack it. */
+  private static final String CLASS = "class ";
+
   private final Map<StructKey, Integer> written = new HashMap<>();
   private final List<Shape.Struct> read = new ArrayList<>();
 
@@ -49,7 +52,7 @@ final class ShapeTable {
         writeNames(it.storedNames(), begin(Kind.ENUM, out).writeString(it.name()));
         writeNames(it.dropped(), out);
       }
-      case Shape.Struct it -> writeStruct(it, begin(Kind.STRUCT, out));
+      case Shape.Struct it -> writeStruct(it, it.isClass() ? CLASS : "", begin(Kind.STRUCT, out));
       case Shape.ListOf it -> write(it.element(), begin(Kind.LIST, out));
       case Shape.SetOf it -> write(it.element(), begin(Kind.SET, out));
       case Shape.MapOf it -> {
@@ -61,11 +64,15 @@ final class ShapeTable {
     }
   }
 
-  void writeStruct(Shape.Struct struct, Output out) {
+  void writeActor(Shape.Struct state, Output out) {
+    writeStruct(state, "", out);
+  }
+
+  private void writeStruct(Shape.Struct struct, String prefix, Output out) {
     Integer earlier = written.putIfAbsent(new StructKey(struct), written.size());
     out.writeVarLong(earlier == null ? written.size() - 1 : earlier);
     if (earlier == null) {
-      writeNames(struct.dropped(), out.writeString(struct.name()));
+      writeNames(struct.dropped(), out.writeString(prefix + struct.name()));
       out.writeList(
           struct.fields().get().stream().sorted(Comparator.comparing(Field::storedName)).toList(),
           (field, _) -> write(field.shape(), out.writeString(field.storedName())));
@@ -97,9 +104,11 @@ final class ShapeTable {
       throw new Malformed("a schema refers to a struct that it has not described");
     }
     if (number == read.size()) {
-      String name = in.readString();
+      String spelled = in.readString();
+      boolean isClass = spelled.startsWith(CLASS);
+      String name = isClass ? spelled.substring(CLASS.length()) : spelled;
       List<Field> fields = new ArrayList<>();
-      read.add(new Shape.Struct(name, () -> fields, in.readList(Input::readString)));
+      read.add(new Shape.Struct(name, () -> fields, in.readList(Input::readString), isClass));
       fields.addAll(in.readList(_ -> Field.of(name, in.readString(), read(in))));
     }
     return read.get(number);

@@ -41,6 +41,8 @@ final class SchemaHistoryTest {
           record Bill(int gold) {} @Update void pay(Bill bill) {} | record Bill(int coins) {} @Update void pay(Bill bill) {} | Hero.pay(bill).gold
           @Dropped("gold") :: long gems;     | long gems; long gold;               | Keep @Dropped("gold") on Hero
           @Dropped("pay()") :: long gems;    | long gems; @Update void pay() {}    | Keep @Dropped("pay()") on Hero
+          static class Pet { int age; } Pet pet; | record Pet(int age) {} Pet pet; | Keep Pet a class
+          long wonFee;                       | @Dropped("wonFee") :: long epicOre; | Hero.epicOre would be stored under the id of the dropped "wonFee"
           @Dropped("*") ::                   | long gold;                          | Hero dropped "*"
           @Dropped("B") enum R { A } R r;    | enum R { A, B } R r;                | Keep @Dropped("B") on R
           """)

@@ -110,10 +110,15 @@ public sealed interface Shape {
     }
   }
 
-  /** A record or a plain class. Its fields are supplied lazily, as they may lead back to it. */
-  record Struct(String name, Supplier<List<Field>> fields, List<String> dropped) implements Shape {
+  /**
+   * A record or a plain class. Its fields are supplied lazily, as they may lead back to it.
+   *
+   * @param isClass whether a field that is not in the bytes has its initial value, and not zero
+   */
+  record Struct(String name, Supplier<List<Field>> fields, List<String> dropped, boolean isClass)
+      implements Shape {
     public Struct(String name, Supplier<List<Field>> fields) {
-      this(name, fields, List.of());
+      this(name, fields, List.of(), false);
     }
   }
 
