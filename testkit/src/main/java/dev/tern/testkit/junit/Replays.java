@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Catches updates that are not deterministic. Each is noted as it runs, and run again at the end
- * from its saved state. By then the real clock has moved, and so has whatever is static.
+ * from its saved state. By then the real clock has moved, and so has whatever is static. Also
+ * catches queries that change the state.
  */
 final class Replays {
   private static final long MOST_BYTES = 64 << 20;
@@ -101,6 +102,7 @@ final class Replays {
   private final List<Noted> noted = new ArrayList<>();
   private final ActorExceptions exceptions;
   private long bytes;
+  private @Nullable String changingQuery;
 
   Replays(ActorExceptions exceptions) {
     this.exceptions = exceptions;
@@ -113,6 +115,11 @@ final class Replays {
 
   /** Throws an {@link AssertionError} that names the first update to come out differently. */
   void check() {
+    if (changingQuery != null) {
+      throw new AssertionError(
+          "The query %s changed its actor's state. Have it work on a copy, or make it an @Update."
+              .formatted(changingQuery));
+    }
     long lastRanAtMs = System.currentTimeMillis();
     while (System.currentTimeMillis() == lastRanAtMs) {
       LockSupport.parkNanos(200_000);
@@ -165,6 +172,16 @@ final class Replays {
     private @Nullable Object pass(Object self, Method called, Object[] with) throws Throwable {
       if (called.getName().equals("invoke") && isNoted((int) with[1])) {
         note((A) with[0], (int) with[1], (Input) with[2], (Context) with[3], (Output) with[4]);
+        return null;
+      }
+      if (called.getName().equals("invoke")
+          && type.method((int) with[1]) instanceof ActorMethod method
+          && method.kind() == ActorMethod.Kind.QUERY) {
+        byte[] before = encode(type, (A) with[0]);
+        forward(type, called, with);
+        if (!Arrays.equals(before, encode(type, (A) with[0]))) {
+          changingQuery = type.name() + "." + method.name();
+        }
         return null;
       }
       // A host reaches a type through its methods too.

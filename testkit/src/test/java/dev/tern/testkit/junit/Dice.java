@@ -39,4 +39,10 @@ public class Dice {
   public long last() {
     return last;
   }
+
+  @Query
+  public long peek() {
+    Dice same = this;
+    return ++same.last;
+  }
 }

@@ -73,6 +73,11 @@ final class SimulatedTernTest {
         "threw only once");
   }
 
+  @Test
+  void soIsAQueryThatChangesTheState() {
+    assertFlagged(dice -> dice.peek().join(), "Dice.peek", "changed its actor's state");
+  }
+
   private static void assertFlagged(Consumer<DiceRef> play, String... words) {
     SimulatedTern tern = new SimulatedTern(List.of("virginia"), 1, 1);
     play.accept(DiceRef.of(tern.in("virginia"), "d"));

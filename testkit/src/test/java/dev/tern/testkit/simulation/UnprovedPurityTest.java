@@ -62,7 +62,7 @@ final class UnprovedPurityTest {
         "arrivals.subList(0, 1).clear();"
       })
   void aQueryChangesNothingThatIsSaved(String body) {
-    ActorType<?> queue = queue(Instances.SINGLE, body);
+    ActorType<?> queue = queue(Instances.SINGLE, body, 5000);
     scenario.deploy(new Catalog(List.of(queue)));
     scenario.settled(scenario.inWest, request(queue, "fill"));
 
@@ -74,9 +74,18 @@ final class UnprovedPurityTest {
   }
 
   @Test
-  @ExpectedToFail("U19")
   void aQueryDoesNotMakeTwoCopiesDifferAtOneVersion() {
-    ActorType<?> queue = queue(Instances.MULTI, "Collections.sort(arrivals);");
+    assertCopiesAgreeAfterASort(0);
+  }
+
+  @Test
+  @ExpectedToFail("U19")
+  void norTwoCopiesOfALargeState() {
+    assertCopiesAgreeAfterASort(5000);
+  }
+
+  private void assertCopiesAgreeAfterASort(int ballastBytes) {
+    ActorType<?> queue = queue(Instances.MULTI, "Collections.sort(arrivals);", ballastBytes);
     scenario.deploy(new Catalog(List.of(queue)));
     scenario.settled(scenario.inWest, request(queue, "fill"));
     Request first = request(queue, "first").withView(View.CONFIRMED);
@@ -118,19 +127,20 @@ final class UnprovedPurityTest {
             .formatted(act));
   }
 
-  private static ActorType<?> queue(Instances kind, String ranking) {
+  private static ActorType<?> queue(Instances kind, String ranking, int ballastBytes) {
     return CompiledActors.type(
         "Line",
         kind,
         """
         final List<String> arrivals = new ArrayList<>();
+        byte[] ballast = new byte[%d];
         long visits;
         @Update public void fill() { arrivals.add("zoe"); arrivals.add("ana"); }
         @Update public void visit() { visits++; }
         @Query public List<String> ranking() { %s return arrivals; }
         @Query public String first() { return arrivals.getFirst(); }
         """
-            .formatted(ranking));
+            .formatted(ballastBytes, ranking));
   }
 
   /** Makes calls in one turn, so that the actor does not rest between them. */
