@@ -2,6 +2,7 @@ package dev.tern.api.spi;
 
 import dev.tern.api.spi.codec.Codec;
 import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.UnknownFields;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public record TypedMethod<R extends @Nullable Object>(
     Input in = new Input(result);
     R value = codec.read(in, 0);
     in.expectEnd();
+    UnknownFields.carryNewer(in);
     return value;
   }
 
@@ -38,7 +40,7 @@ public record TypedMethod<R extends @Nullable Object>(
   public CompletableFuture<byte[]> encodeWhenDone(CompletableFuture<? extends R> task) {
     return task.thenApply(
         value -> {
-          Output out = new Output();
+          Output out = UnknownFields.carryingOutput();
           codec.write(value, out, 0);
           return out.toBytes();
         });

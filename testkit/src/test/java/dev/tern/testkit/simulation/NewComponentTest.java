@@ -10,6 +10,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.SimClient;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While two builds run, the older never loses a component that the newer gave to a record. */
 final class NewComponentTest {
@@ -34,6 +36,11 @@ final class NewComponentTest {
       @Task static java.util.concurrent.CompletableFuture<Long> fetch(TaskContext context, Sword given) {
         return KnightRef.of(context, "ana").wield(given).thenApply(_ -> 0L);
       }
+      @Query Sword sword() { return sword; }
+      @Task static java.util.concurrent.CompletableFuture<Long> handBack(TaskContext context) {
+        KnightRef ana = KnightRef.of(context, "ana");
+        return ana.sword().thenCompose(ana::wield).thenApply(_ -> 0L);
+      }
       @Query long edge() { return sword.edge(); }
       """;
   private static final String OLDER =
@@ -42,6 +49,10 @@ final class NewComponentTest {
           record Sword(long edge) {}
           Sword sword = new Sword(0);
           @Update void sharpen() { sword = new Sword(sword.edge() + 1); }
+          @Task static java.util.concurrent.CompletableFuture<Long> reforge(TaskContext context) {
+            KnightRef ana = KnightRef.of(context, "ana");
+            return ana.sword().thenCompose(it -> ana.wield(new Sword(it.edge()))).thenApply(_ -> 0L);
+          }
           """;
   private static final String NEWER =
       SHARED
@@ -180,6 +191,37 @@ final class NewComponentTest {
     deploy(scenario.west, NEWER);
     call(scenario.inWest, withSword("fetch"));
     assertThat(read("runes")).isEqualTo(7);
+  }
+
+  @Test
+  void anOlderCallerThatPassesARecordBackKeepsItsComponent() {
+    assertThat(runesAfterAnOlderTask("handBack")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("K11")
+  void soDoesOneThatPassesBackACopy() {
+    assertThat(runesAfterAnOlderTask("reforge")).isEqualTo(1);
+  }
+
+  @Test
+  void anOlderHostAnswersAQueryWithTheComponent() {
+    carveAndMeetAnOlderHost();
+    Request sword = request("ana", "sword");
+
+    Answer.Confirmed answer = (Answer.Confirmed) call(scenario.inWest, sword).getLast();
+
+    assertThat(((TypedMethod<?>) sword.method()).decode(requireNonNull(answer.result())))
+        .hasToString("Sword[edge=0, runes=1]");
+  }
+
+  private long runesAfterAnOlderTask(String task) {
+    deploy(scenario.west, NEWER);
+    deploy(scenario.east, OLDER);
+    call(scenario.inWest, request("ana", "carve"));
+    Request ofOlder = CompiledActors.request(type(OLDER), "bo", task, new Output());
+    assertThat(call(scenario.inEast, ofOlder).getLast()).isInstanceOf(Answer.Confirmed.class);
+    return read("runes");
   }
 
   private static void assertRefused(Answer answer) {

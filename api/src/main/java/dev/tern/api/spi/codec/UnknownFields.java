@@ -30,6 +30,9 @@ public final class UnknownFields {
     }
   }
 
+  /** Stands for the newer fields of all results, so that a value passed on loses none. */
+  private static final UnknownFields OF_RESULTS = new UnknownFields();
+
   private final IdentityHashMap<Object, Remainder> remainders = new IdentityHashMap<>();
 
   private int structsWithNewerFields;
@@ -64,6 +67,25 @@ public final class UnknownFields {
     }
   }
 
+  /** Has the newer fields of a result that was read stay with their objects. */
+  public static void carryNewer(Input result) {
+    if (result.unknownFields() instanceof UnknownFields all) {
+      all.remainders.forEach(
+          (struct, remainder) -> {
+            if (remainder.newer) {
+              CarriedFields.put(struct, remainder);
+            }
+          });
+    }
+  }
+
+  /** Where to encode values, any of which may have been a result that {@link #carryNewer} saw. */
+  public static Output carryingOutput() {
+    Output out = new Output();
+    out.setUnknownFields(OF_RESULTS);
+    return out;
+  }
+
   /** Whether a record or class within this actor had a newer field. */
   public boolean hasNewerWithin(Object actor) {
     return structsWithNewerFields > (of(actor) instanceof Remainder own && own.newer ? 1 : 0);
@@ -76,6 +98,6 @@ public final class UnknownFields {
   }
 
   @Nullable Remainder of(Object struct) {
-    return remainders.get(struct);
+    return equals(OF_RESULTS) ? CarriedFields.of(struct) : remainders.get(struct);
   }
 }
