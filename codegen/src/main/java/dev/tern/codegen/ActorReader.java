@@ -98,7 +98,8 @@ final class ActorReader {
           "Make it a plain class that is not private");
       return Optional.empty();
     }
-    Lifecycle lifecycle = new LifecycleReader(environment.getElementUtils(), actor, mistakes).read();
+    Lifecycle lifecycle =
+        new LifecycleReader(environment.getElementUtils(), actor, mistakes).read();
     types.readActor(lifecycle.services());
     List<ActorModel.Method> methods = new ArrayList<>();
     for (ExecutableElement element : ElementFilter.methodsIn(actor.getEnclosedElements())) {
@@ -129,13 +130,7 @@ final class ActorReader {
     return mistakes.any()
         ? Optional.empty()
         : Optional.of(
-            new ActorModel(
-                actor,
-                instances,
-                methods,
-                alwaysReadsBack,
-                types.structs(),
-                lifecycle));
+            new ActorModel(actor, instances, methods, alwaysReadsBack, types.structs(), lifecycle));
   }
 
   /**

@@ -80,7 +80,11 @@ final class Constants {
           wrap(type, "boxed", new ValueType.Primitive(primitive));
       case ValueType.Maybe(ValueType value) -> wrap(type, "optional", value);
       case ValueType.OrNull(ValueType value) -> wrap(type, "orNull", value);
-      case ValueType.Enumeration(ClassName name, List<String> spelled, List<String> stored, List<String> dropped) ->
+      case ValueType.Enumeration(
+              ClassName name,
+              List<String> spelled,
+              List<String> stored,
+              List<String> dropped) ->
           declareCodec(
               type,
               CodeBlock.of(
@@ -92,7 +96,14 @@ final class Constants {
                   StoredNames.literal(stored),
                   StoredNames.literal(dropped)));
       case ValueType.Struct(ClassName name) ->
-          declareCodec(type, CodeBlock.of("$T.requireFields($T.class,$W$L,$Wnew $T())", Declarations.class, name, StoredNames.literal(fieldsOf(name)), codecClass(name)));
+          declareCodec(
+              type,
+              CodeBlock.of(
+                  "$T.requireFields($T.class,$W$L,$Wnew $T())",
+                  Declarations.class,
+                  name,
+                  StoredNames.literal(fieldsOf(name)),
+                  codecClass(name)));
       case ValueType.Container container -> container(container);
     };
   }

@@ -69,7 +69,9 @@ final class LifecycleReader {
             && ActorReader.is(parameters.getFirst().asType(), UpdateContext.class);
     if (marked.size() > 1) {
       mistakes.report(
-          method, "There are two " + label + " methods", "Keep one, and call the other from it; or override the one that is inherited");
+          method,
+          "There are two " + label + " methods",
+          "Keep one, and call the other from it; or override the one that is inherited");
     } else if (!method.getModifiers().contains(Modifier.PUBLIC)
         && !elements.getPackageOf(method).equals(elements.getPackageOf(actor))) {
       mistakes.report(

@@ -141,7 +141,10 @@ final class TypeReader {
       }
     }
     return new ValueType.Enumeration(
-        ClassName.get(element), declared.stream().map(it -> it.getSimpleName().toString()).toList(), constants, StoredNames.droppedBy(element));
+        ClassName.get(element),
+        declared.stream().map(it -> it.getSimpleName().toString()).toList(),
+        constants,
+        StoredNames.droppedBy(element));
   }
 
   /** Reads the actor's own class, whose constructor takes these services. */

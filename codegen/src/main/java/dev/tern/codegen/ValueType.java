@@ -54,7 +54,8 @@ sealed interface ValueType {
   /** A class with a ready codec of the given name. */
   record Scalar(ClassName type, String codec) implements ValueType {}
 
-  record Enumeration(ClassName type, List<String> spelled, List<String> storedNames, List<String> dropped)
+  record Enumeration(
+      ClassName type, List<String> spelled, List<String> storedNames, List<String> dropped)
       implements ValueType {}
 
   /** A record or plain class, whose fields are in a {@link StructModel}. */

@@ -80,5 +80,4 @@ class NewerLibraryTest {
       return false;
     }
   }
-
 }

@@ -27,8 +27,7 @@ final class StoppableType<A> implements ActorType<A> {
     boolean stopsSaving();
   }
 
-  private record Method(ActorType<?> type, String name, int id, Kind kind)
-      implements ActorMethod {}
+  private record Method(ActorType<?> type, String name, int id, Kind kind) implements ActorMethod {}
 
   private final ActorType<A> plain;
   private final Judge judge;

@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One of the {@link Vaults} under the name that all share, which the compiler would not allow. */
 record VaultType<A>(ActorType<A> compiled, Instances instances) implements ActorType<A> {
-  private record VaultUpdate(
-      ActorType<?> type, String name, int id, Kind kind)
+  private record VaultUpdate(ActorType<?> type, String name, int id, Kind kind)
       implements ActorMethod {}
 
   /** A build that has this class as an actor of each kind. */

@@ -49,10 +49,6 @@ final class NewComponentTest {
           record Sword(long edge) {}
           Sword sword = new Sword(0);
           @Update void sharpen() { sword = new Sword(sword.edge() + 1); }
-          @Task static java.util.concurrent.CompletableFuture<Long> reforge(TaskContext context) {
-            KnightRef ana = KnightRef.of(context, "ana");
-            return ana.sword().thenCompose(it -> ana.wield(new Sword(it.edge()))).thenApply(_ -> 0L);
-          }
           """;
   private static final String NEWER =
       SHARED
@@ -193,15 +189,30 @@ final class NewComponentTest {
     assertThat(read("runes")).isEqualTo(7);
   }
 
+  /** The call may be refused, or keep the component. */
   @Test
-  void anOlderCallerThatPassesARecordBackKeepsItsComponent() {
-    assertThat(runesAfterAnOlderTask("handBack")).isEqualTo(1);
+  @ExpectedToFail("K11")
+  void anOlderClientThatPassesTheRecordBackDoesNotEraseIt() {
+    deploy(scenario.west, NEWER);
+    call(scenario.inWest, request("ana", "carve"));
+    Output sword = new Output();
+    writeInitialState(CompiledActors.type("Blade", Instances.SINGLE, "long edge = 5;"), sword);
+
+    call(scenario.inWest, CompiledActors.request(type(OLDER), "ana", "wield", sword));
+
+    assertThat(read("runes")).isEqualTo(1);
   }
 
   @Test
-  @ExpectedToFail("K11")
-  void soDoesOneThatPassesBackACopy() {
-    assertThat(runesAfterAnOlderTask("reforge")).isEqualTo(1);
+  void anOlderCallerThatPassesOnTheVeryRecordThatItReadKeepsItsComponent() {
+    deploy(scenario.west, NEWER);
+    deploy(scenario.east, OLDER);
+    call(scenario.inWest, request("ana", "carve"));
+
+    List<Answer> answers = call(scenario.inEast, request("bo", "handBack"));
+
+    assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(read("runes")).isEqualTo(1);
   }
 
   @Test
@@ -213,15 +224,6 @@ final class NewComponentTest {
 
     assertThat(((TypedMethod<?>) sword.method()).decode(requireNonNull(answer.result())))
         .hasToString("Sword[edge=0, runes=1]");
-  }
-
-  private long runesAfterAnOlderTask(String task) {
-    deploy(scenario.west, NEWER);
-    deploy(scenario.east, OLDER);
-    call(scenario.inWest, request("ana", "carve"));
-    Request ofOlder = CompiledActors.request(type(OLDER), "bo", task, new Output());
-    assertThat(call(scenario.inEast, ofOlder).getLast()).isInstanceOf(Answer.Confirmed.class);
-    return read("runes");
   }
 
   private static void assertRefused(Answer answer) {

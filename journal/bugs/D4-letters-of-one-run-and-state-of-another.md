@@ -1,0 +1,13 @@
+# D4. After an undo, an update's letters were of its first run and its state of its second
+
+**Showed** An update paid the first debt in a `HashMap`, and another call in the same commit was rejected. One player was paid twice, and another never.
+
+**Cause** An undo decodes the checkpoint and runs the good updates again, and a decoded map has another order. Only their results were compared.
+Letters, the answers of queries in between, and the rejection itself all came from the run that was thrown away.
+
+**Fix** All that an owner tells now holds for the run that is saved. Effects are compared along with results, and if they differ the pass starts again, saving after each update.
+A query takes a checkpoint first, so no undo goes back past it. A rejected update that followed good ones is decided again on the state that is kept.
+
+**Test** `RedoKeepsOldLettersTest`, with a case for each of the three. @D4@
+
+**Cost** A query that follows an update within one commit costs an encoding of the state. A rejected update that follows a good one runs twice.

@@ -1,0 +1,14 @@
+# U4. A node that came back with an old disk and an old jar confirmed updates that were then dropped
+
+**Showed** Two releases moved `gold` to `coins` and dropped `gold`, while one node was away. It came back on its old jar, and confirmed earnings into `gold`, which the next build never read.
+
+**Cause** A note on the disk admitted the build that the node last served with, however old. Nor was a running host ever judged again.
+
+**Fix** Every admitted host is judged whenever the record of schemas changes, and before it takes a shard. If its build uses a dropped field, lacks another, and is not the one
+just before the latest, it gives up its shards for good and says why. The note stays. Without it, a power cut in the middle of an upgrade that has no way back would keep
+every old node down, and a host already refuses each actor for which the other conflicts matter.
+
+**Test** `LongAbsentBuildTest`: a node that restarts, one that was only cut off, and a rollout that must go on. @U4@
+
+**Cost** Tern cannot see whether a value really moved. Nodes that are two schemas behind stop hosting even if the dropped field and the new one are unrelated.
+A region that is cut off during both releases serves on until it hears of them.
