@@ -12,6 +12,6 @@ An old host writes them into its queries' results.
 **Left** A caller that makes a new record from the old one, or reads JSON through an old node, still sends none. Its bytes are those of a record that it made itself, so no host can tell the two apart.
 The only cure is to refuse every update whose argument lacks a component, which stops all old clients of that update at each such upgrade. That was not built.
 
-**Test** `NewComponentTest`. @K11@ `anOlderClientThatPassesTheRecordBackDoesNotEraseIt`, whose caller makes its record, is still expected to fail.
+**Test** `NewComponentTest`. Its two new cases failed without the fix. `anOlderClientThatPassesTheRecordBackDoesNotEraseIt`, whose caller makes its record, is still expected to fail.
 
 **Cost** A weak entry for each such object, only while builds differ. A record that carries a newer field waits if it is passed to an old host.

@@ -8,6 +8,6 @@
 Strings and numbers that are listed twice are still taken as one: no build can change their `equals`, and states from before [U9](U9-half-an-emoji-was-stored-as-a-question-mark.md) may hold such twins.
 Collections as keys are read back at each save, since they can be made equal in place, and an `IdentityHashMap` is not saved.
 
-**Test** `QuietChangeOfMeaningTest`. Its first two cases failed before the fix.
+**Test** `QuietChangeOfMeaningTest`. Its three cases of swords failed without the fix. [D7](D7-a-class-that-became-a-record-lost-a-value.md) now refuses the build of the first.
 
 **Cost** Such an actor is refused until a build tells its keys apart again. An argument that lists one record twice in a set is invalid.

@@ -14,6 +14,7 @@ import dev.tern.core.Catalog;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.testkit.cluster.Wiring;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -71,6 +72,37 @@ final class QuietChangeOfMeaningTest {
 
     assertThat(answers)
         .allMatch(it -> it instanceof Answer.Rejected no && no.reason().contains("half an emoji"));
+  }
+
+  @Test
+  void suchAStringDoesNotMakeEachLaterRejectionRunAllTheUpdatesAgain() {
+    ActorType<?> board =
+        CompiledActors.type(
+            "Board",
+            Instances.SINGLE,
+            """
+            static class Runs { static long count; static void add() { count++; } }
+            String name;
+            @Update public void spoil() { name = "a" + (char) 0xD83C; }
+            @Update public void visit() { Runs.add(); }
+            @Update public void complain() { throw new Rejected("no"); }
+            @Query public long runs() { return Runs.count; }
+            """);
+    scenario.deploy(new Catalog(List.of(board)));
+    settled(request(board, "visit"));
+    List<Answer> visits = new ArrayList<>();
+
+    scenario.inWest.caller().call(request(board, "visit"), _ -> {});
+    scenario.inWest.caller().call(request(board, "spoil"), _ -> {});
+    for (int i = 0; i < 50; i++) {
+      scenario.inWest.caller().call(request(board, "visit"), visits::add);
+      scenario.inWest.caller().call(request(board, "complain"), _ -> {});
+    }
+    scenario.world.runForMs(2000);
+
+    assertThat(visits).hasSize(50).hasOnlyElementsOfType(Answer.Confirmed.class);
+    Request runs = request(board, "runs");
+    assertThat((Long) result(runs, settled(runs))).isLessThan(150);
   }
 
   @Test
