@@ -6,6 +6,6 @@
 
 **Fix** The seed is a hash of the actor, the call's id and the time.
 
-**Test** `SameDrawsTest`, of which three cases failed before the fix. @D2@
+**Test** `SameDrawsTest`, of which three cases failed before the fix. The first case, on three real nodes, now passes.
 
 **Cost** One SHA-256 for a call that asks for random numbers. While two releases run, a tentative draw can differ from the verdict, as it always may.

@@ -7,7 +7,7 @@ The proof read source without types. It was also fooled by a call into another c
 
 **Fix** Every rejection is undone. The proof and `rejectsCleanly()` are gone, with their test. See [why](../clean-rejections.md), and [D4](D4-letters-of-one-run-and-state-of-another.md).
 
-**Test** `RejectionBySupplierTest`, `StallStateTest` and `UnprovedPurityTest`, which failed before the fix. @U1@
+**Test** `RejectionBySupplierTest`, `StallStateTest` and `UnprovedPurityTest`, which failed before the fix. The first case, on a real node, now passes.
 
 **Cost** A rejection costs one decoding of the state. If good updates came since the last checkpoint, they and it run once more, with an encoding and a second decoding.
 That is microseconds for a lobby and milliseconds for a megabyte. Generated code changed, so actors and Java clients must be compiled again.
