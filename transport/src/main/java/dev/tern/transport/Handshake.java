@@ -77,9 +77,12 @@ final class Handshake {
     REFUSED
   }
 
-  record Reply(Verdict verdict, String reason) {
+  /**
+   * @param text in a welcome, the region of the node that gives it; otherwise the reason
+   */
+  record Reply(Verdict verdict, String text) {
     ByteBuf encode() {
-      return wrap(new Output().writeByte(verdict.ordinal()).writeString(reason));
+      return wrap(new Output().writeByte(verdict.ordinal()).writeString(text));
     }
 
     static Reply read(Input in) {

@@ -244,6 +244,20 @@ class TransportTest {
   }
 
   @Test
+  void aNodeSendsNothingToANodeOfAnotherRegionThanItDialled() throws Exception {
+    Party server = server(EAST);
+    Address address = server.endpoint.address();
+    Address misnamed = new Address("west", address.host(), address.port(), address.endpoint());
+    Party caller = client(WEST);
+
+    caller.send(misnamed, "for the west");
+    assertThat(Party.next(caller.disconnects)).isEqualTo(misnamed);
+    caller.send(address, "for the east");
+
+    assertThat(server.next()).isEqualTo("for the east");
+  }
+
+  @Test
   void anotherClusterAndAnUnknownEndpointAreDeclined() throws Exception {
     Party server = server(EAST);
     Address address = server.endpoint.address();

@@ -1,18 +1,15 @@
 package dev.tern.simulator.store;
 
+import static dev.tern.simulator.store.ScriptedStore.GROUP;
+import static dev.tern.simulator.store.ScriptedStore.failuresOf;
+import static dev.tern.simulator.store.ScriptedStore.leaderFirst;
+import static dev.tern.simulator.store.ScriptedStore.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Address;
 import dev.tern.simulator.disk.SimDisk;
-import dev.tern.store.raft.group.Health;
-import dev.tern.store.raft.group.scrub.ScrubSettings;
-import dev.tern.store.raft.wire.GroupView;
-import dev.tern.testkit.simulation.Report;
-import dev.tern.testkit.world.Mishaps;
-import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -21,9 +18,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store's known losses. Each must end in a wait for an operator, or in nothing being lost. */
 final class SilentLossesTest {
-  private static final int TIMINGS = 10;
-  private static final String GROUP = GroupView.nameOf(0);
-
   /** The damaged disk still shows how far its log went, which is further than any other does. */
   @Test
   @ExpectedToFail("S7")
@@ -175,7 +169,7 @@ final class SilentLossesTest {
             cluster.world.runForMs(250);
           }
 
-          assertThat(cluster.machines.stream().filter(SilentLossesTest::leads)).hasSizeLessThan(2);
+          assertThat(cluster.machines.stream().filter(ScriptedStore::leads)).hasSizeLessThan(2);
         });
   }
 
@@ -195,41 +189,5 @@ final class SilentLossesTest {
     machine.start();
     assertThat(cluster.world.runUntil(() -> !machine.status().endsWith("is down"), 1_000)).isTrue();
     machine.ask(node -> node.identity().nameSeeds(all));
-  }
-
-  private static boolean leads(StoreMachine machine) {
-    return machine.health().get(GROUP) instanceof Health it && it.phase() == Health.Phase.LEADING;
-  }
-
-  private static List<StoreMachine> leaderFirst(StoreCluster cluster) {
-    return cluster.machines.stream().sorted(Comparator.comparing(it -> !leads(it))).toList();
-  }
-
-  private static void play(BiConsumer<StoreCluster, StoreEpisodes> script) {
-    List<String> failures = failuresOf(script);
-    assertThat(failures).as("%d of %d timings fail", failures.size(), TIMINGS).isEmpty();
-  }
-
-  private static List<String> failuresOf(BiConsumer<StoreCluster, StoreEpisodes> script) {
-    long scrubMs = ScrubSettings.DEFAULT.intervalMs();
-    StoreShape shape =
-        new StoreShape(3, 1, false, List.of(0, 1), 12_000, 1 << 20, scrubMs, Mishaps.NONE);
-    List<String> failures = new ArrayList<>();
-    for (long seed = 1; seed <= TIMINGS; seed++) {
-      Report report =
-          StoreSimulation.run(
-              seed,
-              new World(seed),
-              shape,
-              cluster -> {
-                StoreEpisodes episodes = new StoreEpisodes(cluster);
-                episodes.begin();
-                script.accept(cluster, episodes);
-              });
-      if (report.failure() != null) {
-        failures.add("seed " + seed + ": " + report.failure().getMessage());
-      }
-    }
-    return failures;
   }
 }

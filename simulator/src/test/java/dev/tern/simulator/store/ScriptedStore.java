@@ -1,0 +1,59 @@
+package dev.tern.simulator.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.scrub.ScrubSettings;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Plays a script on a whole store of three nodes and one group, in several timings. */
+final class ScriptedStore {
+  static final String GROUP = GroupView.nameOf(0);
+
+  private static final int TIMINGS = 10;
+
+  private ScriptedStore() {}
+
+  static boolean leads(StoreMachine machine) {
+    return machine.health().get(GROUP) instanceof Health it && it.phase() == Health.Phase.LEADING;
+  }
+
+  static List<StoreMachine> leaderFirst(StoreCluster cluster) {
+    return cluster.machines.stream().sorted(Comparator.comparing(it -> !leads(it))).toList();
+  }
+
+  static void play(BiConsumer<StoreCluster, StoreEpisodes> script) {
+    List<String> failures = failuresOf(script);
+    assertThat(failures).as("%d of %d timings fail", failures.size(), TIMINGS).isEmpty();
+  }
+
+  static List<String> failuresOf(BiConsumer<StoreCluster, StoreEpisodes> script) {
+    long scrubMs = ScrubSettings.DEFAULT.intervalMs();
+    StoreShape shape =
+        new StoreShape(3, 1, false, List.of(0, 1), 12_000, 1 << 20, scrubMs, Mishaps.NONE);
+    List<String> failures = new ArrayList<>();
+    for (long seed = 1; seed <= TIMINGS; seed++) {
+      Report report =
+          StoreSimulation.run(
+              seed,
+              new World(seed),
+              shape,
+              cluster -> {
+                StoreEpisodes episodes = new StoreEpisodes(cluster);
+                episodes.begin();
+                script.accept(cluster, episodes);
+              });
+      if (report.failure() != null) {
+        failures.add("seed " + seed + ": " + report.failure().getMessage());
+      }
+    }
+    return failures;
+  }
+}
