@@ -1,9 +1,9 @@
 package dev.tern.store.raft.group;
 
+import static dev.tern.store.raft.group.LocalGroup.carriesEntriesAfter;
 import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.tern.store.raft.group.LocalGroup.Node;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A leader is elected in the middle of a move, and is deposed before it commits. Only one disk is
@@ -21,7 +20,6 @@ class InheritedMoveTest {
   @TempDir Path root;
 
   @Test
-  @ExpectedToFail("S2")
   void anEmptiedMemberWaitsForTheMemberThatIsBeingMovedAway() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
       group.tuning = GroupSettings::wideArea;
@@ -89,13 +87,5 @@ class InheritedMoveTest {
 
   private static long lastIndex(Node node) {
     return node.replica.health().lastLogIndex();
-  }
-
-  private static boolean carriesEntriesAfter(long index, Envelope message) {
-    return message.kind() == Envelope.Kind.APPEND
-        && Protobufs.parse(AppendEntriesRequest.parser(), message.body())
-            instanceof AppendEntriesRequest append
-        && append.getEntriesCount() > 0
-        && append.getPrevLogIndex() + append.getEntriesCount() > index;
   }
 }

@@ -2,6 +2,7 @@ package dev.tern.store.raft.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
@@ -61,6 +62,14 @@ final class LocalGroup implements AutoCloseable {
 
   static List<Address> addresses(List<Node> nodes) {
     return nodes.stream().map(node -> node.address).toList();
+  }
+
+  static boolean carriesEntriesAfter(long index, Envelope message) {
+    return message.kind() == Envelope.Kind.APPEND
+        && Protobufs.parse(AppendEntriesRequest.parser(), message.body())
+            instanceof AppendEntriesRequest append
+        && append.getEntriesCount() > 0
+        && append.getPrevLogIndex() + append.getEntriesCount() > index;
   }
 
   Node addNode() {
