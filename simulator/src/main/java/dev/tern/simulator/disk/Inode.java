@@ -79,6 +79,9 @@ sealed interface Inode extends BasicFileAttributes {
     /** What the disk is sure to hold, or null if that is all of it. */
     private byte @Nullable [] synced;
 
+    /** What is on the disk where an fsync failed, by sector. Reads show the cache instead. */
+    private final Map<Integer, byte[]> unwritten = new TreeMap<>();
+
     /** Where a sector begins that the disk will not give back until it is written, or -1. */
     private int badSectorAt = -1;
 
@@ -97,6 +100,7 @@ sealed interface Inode extends BasicFileAttributes {
 
     void write(int at, ByteBuffer source) {
       badSectorAt = touchesBadSector(at, source.remaining()) ? -1 : badSectorAt;
+      unwritten.keySet().removeIf(it -> at < it + SECTOR_BYTES && at + source.remaining() > it);
       resize(Math.max(bytes.length, at + source.remaining()));
       source.get(bytes, at, source.remaining());
     }
@@ -112,6 +116,18 @@ sealed interface Inode extends BasicFileAttributes {
       synced = null;
     }
 
+    /** As Linux does, it takes what it could not write for clean, so no later fsync writes it. */
+    void failToSync() {
+      byte[] old = Arrays.copyOf(synced == null ? bytes : synced, bytes.length);
+      for (int at = 0; at < old.length; at += SECTOR_BYTES) {
+        int end = Math.min(at + SECTOR_BYTES, old.length);
+        if (!Arrays.equals(old, at, end, bytes, at, end)) {
+          unwritten.putIfAbsent(at, Arrays.copyOfRange(old, at, end));
+        }
+      }
+      synced = null;
+    }
+
     void flip(int bit) {
       bytes[bit / 8] ^= (byte) (1 << bit % 8);
       if (synced != null && bit / 8 < synced.length) {
@@ -121,8 +137,21 @@ sealed interface Inode extends BasicFileAttributes {
 
     /** Keeps the old length or the new, and each sector old or new. Returns whether it had to. */
     boolean losePower(RandomGenerator random) {
+      boolean unsynced = synced != null || !unwritten.isEmpty();
+      tear(random);
+      unwritten.forEach(
+          (at, sector) -> {
+            if (at < bytes.length) {
+              System.arraycopy(sector, 0, bytes, at, Math.min(sector.length, bytes.length - at));
+            }
+          });
+      unwritten.clear();
+      return unsynced;
+    }
+
+    private void tear(RandomGenerator random) {
       if (synced == null) {
-        return false;
+        return;
       }
       byte[] left = Arrays.copyOf(synced, random.nextBoolean() ? synced.length : bytes.length);
       int written = Math.min(left.length, bytes.length);
@@ -133,7 +162,6 @@ sealed interface Inode extends BasicFileAttributes {
       }
       bytes = left;
       synced = null;
-      return true;
     }
 
     @Override

@@ -110,7 +110,7 @@ final class OpenFile extends FileChannel {
   public void force(boolean metadata) throws IOException {
     disk().beforeChange(false);
     switch (inode) {
-      case Inode.File file -> file.sync();
+      case Inode.File file -> disk().sync(file);
       case Inode.Folder folder -> disk().sync(folder);
     }
   }

@@ -35,6 +35,7 @@ public final class SimDisk {
   private Condition condition = Condition.SOUND;
   private @Nullable Mount mount;
   private int changesToCrash;
+  private boolean syncsFail;
   private Runnable crash = () -> {};
 
   public SimDisk() {
@@ -71,6 +72,11 @@ public final class SimDisk {
 
   public void setCondition(Condition next) {
     condition = next;
+  }
+
+  /** While they fail, what a file's fsync should have written is read back until a power cut. */
+  public void failSyncs(boolean failing) {
+    syncsFail = failing;
   }
 
   /** Runs {@code ending} in place of a later write, fsync or change of names, counting from 1. */
@@ -160,6 +166,14 @@ public final class SimDisk {
   private static Runnable set(Inode.Folder folder, String name, @Nullable Inode inode) {
     Inode before = inode == null ? folder.names.remove(name) : folder.names.put(name, inode);
     return () -> set(folder, name, before);
+  }
+
+  void sync(Inode.File file) throws IOException {
+    if (syncsFail) {
+      file.failToSync();
+      throw new IOException("Input/output error");
+    }
+    file.sync();
   }
 
   void sync(Inode.Folder folder) {

@@ -25,6 +25,7 @@ final class StoreEpisodes {
     DAMAGED_DISK,
     DAMAGED_IDENTITY,
     FULL_DISK,
+    FAILED_SYNCS_AND_A_POWER_CUT,
     DISK_FAILS_FOR_GOOD,
     ROT_BESIDE_AN_EMPTY_DISK,
     TWO_BAD_DISKS,
@@ -109,6 +110,7 @@ final class StoreEpisodes {
       case DAMAGED_DISK -> spoilOne(disks::damage);
       case DAMAGED_IDENTITY -> spoilOne(disks::damageIdentity);
       case FULL_DISK -> refuseWrites();
+      case FAILED_SYNCS_AND_A_POWER_CUT -> failSyncs();
       case DISK_FAILS_FOR_GOOD -> failForGood();
       case ROT_BESIDE_AN_EMPTY_DISK -> rotAllButOne();
       case TWO_BAD_DISKS -> spoilTwo();
@@ -196,6 +198,16 @@ final class StoreEpisodes {
     victims.forEach(disks::refuseWrites);
     cluster.runMs(1_000, 8_000);
     victims.forEach(victim -> victim.disk.setCondition(SimDisk.Condition.SOUND));
+  }
+
+  /** A hiccup of storage that all share. No disk is bad, so no operator may be needed. */
+  private void failSyncs() {
+    cluster.machines.forEach(machine -> machine.disk.failSyncs(true));
+    cluster.runMs(100, 3_000);
+    cluster.machines.forEach(machine -> machine.disk.failSyncs(false));
+    operator.heal();
+    cluster.machines.forEach(machine -> machine.halt(true));
+    startInAnyOrder();
   }
 
   /** The node lives on. Another restarts meanwhile, and a spare comes only after that. */
