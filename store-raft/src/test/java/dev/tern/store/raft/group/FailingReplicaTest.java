@@ -99,6 +99,19 @@ class FailingReplicaTest {
   }
 
   @Test
+  void anErrorWhileApplyingEndsTheRunAndItsMachineIsGivenNothingMore() {
+    Ledger hurt = failing.ledger;
+    int before = hurt.size();
+    hurt.heapRunsOut = true;
+
+    group.write(20);
+
+    group.await(() -> failing.ledger != hurt);
+    group.assertNothingLost(group.nodes);
+    assertThat(hurt.size()).isEqualTo(before + 1);
+  }
+
+  @Test
   void aCheckThatFailsOnTheLoopStopsTheReplicaAndItsCallersAreRefused() {
     CompletableFuture<Outcome> later = new CompletableFuture<>();
     leader.tell(

@@ -31,6 +31,9 @@ final class Ledger implements Machine {
   /** Runs once a snapshot has its index, while entries are still applied. */
   volatile Runnable beforeSave = () -> {};
 
+  /** Whether the heap runs out in the middle of the next entry. */
+  volatile boolean heapRunsOut;
+
   /** How much data it claims to hold. */
   volatile long sizeBytes;
 
@@ -73,6 +76,10 @@ final class Ledger implements Machine {
     }
     numbers.add(entry.readLong());
     appliedIndex = index;
+    if (heapRunsOut) {
+      heapRunsOut = false;
+      throw new OutOfMemoryError("Java heap space");
+    }
     return new Output().writeLong(numbers.size()).toBytes();
   }
 

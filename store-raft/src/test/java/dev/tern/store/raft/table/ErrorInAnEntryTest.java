@@ -1,6 +1,7 @@
 package dev.tern.store.raft.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.core.store.Commit.Operation;
@@ -8,25 +9,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heap runs out between two writes of a batch, while a snapshot is about to be taken. */
 class ErrorInAnEntryTest {
   @TempDir Path folder;
 
   @Test
-  @ExpectedToFail("S13")
   void halfABatchIsNeverFolded() throws IOException {
     try (BlockCache cache = new BlockCache(1 << 20, folder)) {
       try (Tables tables = open(cache)) {
         tables.apply(1, writer -> fence(writer));
         assertThatThrownBy(() -> tables.apply(2, writer -> writeHalf(tables, writer)))
             .isInstanceOf(OutOfMemoryError.class);
-        try {
-          tables.checkpoint(folder.resolve("snapshot"));
-        } catch (IOException refused) {
-          // As it is after any exception.
-        }
+        assertThatIOException().isThrownBy(() -> tables.checkpoint(folder.resolve("snapshot")));
+        assertThatIOException().isThrownBy(() -> tables.apply(2, writer -> fence(writer)));
       }
       try (Tables tables = open(cache)) {
         assertThat(tables.appliedIndex()).isLessThan(2);
