@@ -9,16 +9,18 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two disks of three are empty. */
 class EmptiedMajorityGapsTest {
   @TempDir Path root;
 
   /** The one damaged entry is in the snapshot too, so the survivor's disk still has everything. */
-  @Test
-  @ExpectedToFail("S10")
-  void anAcceptedLossGivesUpNothingThatTheSurvivorCanSalvage() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAcceptedLossGivesUpNothingThatTheSurvivorCanSalvage(boolean saidWhenAsked)
+      throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
       group.tuning = settings -> settings.withSnapshotLogBytes(128 << 10);
       Node survivor = group.start();
@@ -36,7 +38,9 @@ class EmptiedMajorityGapsTest {
       }
 
       group.nodes.forEach(Node::start);
-      group.assertWaits("accept-loss");
+      if (saidWhenAsked) {
+        group.assertWaits("accept-loss");
+      }
       survivor.tell(replica -> replica.acceptLoss(30_000));
 
       group.assertNothingLost(group.nodes);
@@ -45,7 +49,6 @@ class EmptiedMajorityGapsTest {
 
   /** Their processes have run since the founding, so they still take their disks for first ones. */
   @Test
-  @ExpectedToFail("S12")
   void foundersWhoseFoldersVanishUnderThemCountAsEmptied() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
       Node laggard = group.start();

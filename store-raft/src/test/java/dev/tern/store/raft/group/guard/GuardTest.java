@@ -245,9 +245,9 @@ class GuardTest {
         .isInstanceOf(Verdict.Mend.class);
     assertThat(guard.weigh(setAside, Map.of(B, EMPTY, C, EMPTY), false))
         .isInstanceOfSatisfying(
-            Verdict.Wait.class,
-            wait ->
-                assertThat(wait.reason())
+            Verdict.Mend.class,
+            mend ->
+                assertThat(mend.reason())
                     .contains("restore a backup")
                     .doesNotContain("accept-loss"));
   }
