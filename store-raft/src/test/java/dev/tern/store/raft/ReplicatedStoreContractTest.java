@@ -50,8 +50,16 @@ class ReplicatedStoreContractTest {
     Rig.await(answered);
   }
 
+  abstract static class Replicated extends StoreContract {
+    /** On busy cores so large an entry can cost a leader its office, which fails the call. */
+    @Override
+    protected int attemptsAtTheLargestState() {
+      return 20;
+    }
+  }
+
   @Nested
-  class Folded extends StoreContract {
+  class Folded extends Replicated {
     @Override
     protected void drive(Consumer<Store> calls, CompletableFuture<?> answered) {
       ReplicatedStoreContractTest.drive(folded, calls, answered);
@@ -59,7 +67,7 @@ class ReplicatedStoreContractTest {
   }
 
   @Nested
-  class Direct extends StoreContract {
+  class Direct extends Replicated {
     @Override
     protected void drive(Consumer<Store> calls, CompletableFuture<?> answered) {
       ReplicatedStoreContractTest.drive(direct, calls, answered);

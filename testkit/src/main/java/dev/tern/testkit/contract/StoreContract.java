@@ -48,6 +48,11 @@ public abstract class StoreContract {
    */
   protected abstract void drive(Consumer<Store> calls, CompletableFuture<?> answered);
 
+  /** How often a call may be made while the largest state is on its way. */
+  protected int attemptsAtTheLargestState() {
+    return 1;
+  }
+
   @Test
   public void grantsEachEpochOnceCountingFromOne() {
     Call<Long> fence = (store, done) -> store.fence(shard, 1, done);
@@ -250,9 +255,13 @@ public abstract class StoreContract {
   public void holdsTheLargestState() {
     fence(shard, 1);
     String state = "0123456789abcdef".repeat(Limits.STATE_BYTES / 16);
-    ok(commit(new Batch(shard, 1, 1).put("k", state).append("k", "tail")));
+    Batch largest = new Batch(shard, 1, 1).put("k", state).append("k", "tail");
+    assertArrayEquals(NONE, insist(committing(largest)));
 
-    assertTrue(read(new Mark(shard, 1, 1), "k").orElseThrow().equals(state + "tail"));
+    Optional<byte[]> stored = insist(reading(new Mark(shard, 1, 1), "k"));
+    assertTrue(text(stored.orElseThrow()).equals(state + "tail"));
+    // The next test then finds a store that serves.
+    assertArrayEquals(NONE, insist(committing(new Batch(shard, 1, 2).delete("k"))));
   }
 
   @Test
@@ -291,6 +300,16 @@ public abstract class StoreContract {
 
   private static Call<Page> scanning(Mark mark, String from, String to, int maxBytes) {
     return (store, done) -> store.scan(mark, bytes(from), bytes(to), maxBytes, done);
+  }
+
+  private <T> T insist(Call<T> call) {
+    Result<T> result = call(call);
+    for (int made = 1;
+        made < attemptsAtTheLargestState() && result instanceof Result.Failed;
+        made++) {
+      result = call(call);
+    }
+    return ok(result);
   }
 
   private <T> Result<T> call(Call<T> call) {

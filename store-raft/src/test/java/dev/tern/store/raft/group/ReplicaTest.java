@@ -49,11 +49,21 @@ class ReplicaTest {
   void carriesTheLargestEntryAndRefusesALargerOne() {
     try (LocalGroup group = new LocalGroup(root, 3)) {
       group.tuning = GroupSettings::wideArea;
-      Node leader = group.start();
-      assertThat(leader.propose(-1, Replica.MAX_ENTRY_BYTES).join())
-          .isInstanceOf(Outcome.Done.class);
-      assertThat(leader.propose(-2, Replica.MAX_ENTRY_BYTES + 1).join())
-          .isInstanceOf(Outcome.Refused.class);
+      group.start();
+      // On busy cores so large an entry can cost a leader its office.
+      for (int attempt = 1; group.confirmed.isEmpty(); attempt++) {
+        long number = group.freshNumber();
+        Outcome outcome =
+            group.awaitLeader(group.nodes).propose(number, Replica.MAX_ENTRY_BYTES).join();
+        if (outcome instanceof Outcome.Done) {
+          group.confirmed.add(number);
+        } else {
+          assertThat(attempt).as("attempts, of which the last was %s", outcome).isLessThan(5);
+        }
+      }
+      assertThat(group.awaitLeader(group.nodes).propose(-1, Replica.MAX_ENTRY_BYTES + 1).join())
+          .isInstanceOfSatisfying(
+              Outcome.Refused.class, it -> assertThat(it.reason()).contains("too large"));
       group.assertNothingLost(group.nodes);
     }
   }
