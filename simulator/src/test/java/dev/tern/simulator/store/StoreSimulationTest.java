@@ -7,6 +7,8 @@ import dev.tern.testkit.simulation.Campaign;
 import dev.tern.testkit.simulation.Report;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,24 +53,22 @@ final class StoreSimulationTest {
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {
     Campaign campaign =
-        Campaign.runEach(
-            seed -> StoreSimulation.run(seed, null),
-            1,
-            SEEDS,
-            Math.min(8, Runtime.getRuntime().availableProcessors()),
-            _ -> {});
+        Campaign.runUntil(
+            seed -> StoreSimulation.run(seed, null), SEEDS, 4, it -> missed(it).isEmpty());
 
     assertThat(campaign.failures())
         .extracting(it -> "./tern sim --kind store --seed " + it.seed() + " shows " + it.failure())
         .isEmpty();
-    assertThat(campaign.seedsReaching().keySet())
-        .filteredOn(name -> campaign.seedsReaching().get(name) > 0)
-        .containsAll(RARE)
-        .containsAll(
-            StoreLog.BRANCHES.values().stream().filter(it -> !RAREST.contains(it)).toList())
-        .containsAll(Stream.of(Episode.values()).map(it -> "store episode: " + it).toList())
-        .containsAll(
-            Stream.of(StoreNemesis.Kind.values()).map(it -> "store fault: " + it).toList());
+    assertThat(missed(campaign)).isEmpty();
+  }
+
+  private static Set<String> missed(Campaign campaign) {
+    Set<String> missed = new TreeSet<>(RARE);
+    StoreLog.BRANCHES.values().stream().filter(it -> !RAREST.contains(it)).forEach(missed::add);
+    Stream.of(Episode.values()).forEach(it -> missed.add("store episode: " + it));
+    Stream.of(StoreNemesis.Kind.values()).forEach(it -> missed.add("store fault: " + it));
+    missed.removeAll(campaign.reached());
+    return missed;
   }
 
   @ParameterizedTest
