@@ -230,7 +230,7 @@ final class StoreEpisodes {
     operator.require(failing + " kept its replicas", () -> {}, () -> failing.health().isEmpty());
     world.count("store: a failing node was relieved of its replicas");
     failing.halt(false);
-    cluster.machines.remove(failing);
+    cluster.retire(failing);
   }
 
   /** A log rots under a running node. Later no snapshot is whole, and no operator may be needed. */
@@ -380,14 +380,14 @@ final class StoreEpisodes {
     drained[0] = false; // A restart since then has ended the draining.
     operator.require(leaving + " was not drained", drain, () -> drained[0]);
     leaving.halt(false);
-    cluster.machines.remove(leaving);
+    cluster.retire(leaving);
   }
 
   /** A group that has restarted since waits for the lost node, until it is declared gone. */
   private void loseNode() {
     StoreMachine lost = cluster.any(cluster.machines);
     lost.halt(world.chance(0.5));
-    cluster.machines.remove(lost);
+    cluster.retire(lost);
     addNode();
     if (!operator.heals((int) cluster.shape.replaceAfterMs() + 8_000, () -> {})) {
       operator.heal(() -> operator.declareGone(lost));

@@ -25,6 +25,7 @@ final class StoreLog implements AutoCloseable {
   static final Map<String, String> BRANCHES =
       new TreeMap<>(
           Map.ofEntries(
+              Map.entry("it was seen to hold", "store: a disk was shown to be old"),
               Map.entry("Taking a replica", "store: a node took a replica"),
               Map.entry("Retiring the replica", "store: a replica was retired"),
               Map.entry(

@@ -3,6 +3,7 @@ package dev.tern.simulator.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.simulator.disk.SimDisk;
+import dev.tern.simulator.store.StoreEpisodes.Episode;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.store.raft.wire.GroupView;
@@ -166,6 +167,20 @@ final class OldDisksTest {
         });
   }
 
+  /** Otherwise one bad disk beside a power cut could need an operator. */
+  @Test
+  void noStormMakesASoundDiskLookOld() {
+    play(
+        (cluster, episodes) -> {
+          for (Episode episode : List.of(Episode.STORM, Episode.DRAIN_NODE, Episode.FULL_DISK)) {
+            episodes.play(episode);
+          }
+
+          assertThat(cluster.world.counters())
+              .doesNotContainKey("store: a disk was shown to be old");
+        });
+  }
+
   @Test
   void twoDisksFromBeforeTheThirdMemberWaitForIt() {
     run(
@@ -193,7 +208,9 @@ final class OldDisksTest {
 
           assertThat(two.getFirst().health().get(GROUP).detail()).contains("may have grown");
           cluster.machines.forEach(StoreMachine::start);
-          episodes.operator.heal();
+          // The third cannot know that it missed nothing, but the word gives nothing up.
+          assertThat(episodes.operator.heals(20_000, () -> {})).isFalse();
+          episodes.operator.heal(episodes.operator::acceptLoss);
         });
   }
 

@@ -18,26 +18,63 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store's known losses. Each must end in a wait for an operator, or in nothing being lost. */
 final class SilentLossesTest {
+  /** Members look at each other once a second, and save what they saw a second later. */
+  private static final int SEEN_SINCE_MS = 3_000;
+
   /** The damaged disk still shows how far its log went, which is further than any other does. */
   @Test
-  @ExpectedToFail("S7")
   void aDamagedDiskThatWasAheadStopsAnOldDiskAndALaggard() {
-    playOldDiskBeside(
-        (cluster, damaged) -> {
-          new DiskFaults(cluster).destroyLogs(damaged);
-          damaged.disk.flip("/store/" + GROUP + "/committed", 70);
-        });
+    playOldDiskBeside(0, SilentLossesTest::destroyLogsAndCommitMark);
+  }
+
+  private static void destroyLogsAndCommitMark(StoreCluster cluster, StoreMachine damaged) {
+    new DiskFaults(cluster).destroyLogs(damaged);
+    damaged.disk.flip("/store/" + GROUP + "/committed", 70);
   }
 
   @Test
   @ExpectedToFail("S7")
   void anEmptyDiskStopsAnOldDiskAndALaggard() {
-    playOldDiskBeside((_, emptied) -> emptied.disk = new SimDisk());
+    playOldDiskBeside(0, (_, emptied) -> emptied.disk = new SimDisk());
+  }
+
+  /** The laggard has seen that member hold more than the copy does. */
+  @Test
+  void aLaggardStopsADiskThatIsOlderThanItselfBesideAnEmptyOrDestroyedOne() {
+    playOldDiskBeside(SEEN_SINCE_MS, (_, emptied) -> emptied.disk = new SimDisk());
+    playOldDiskBeside(SEEN_SINCE_MS, SilentLossesTest::destroyLogsAndCommitMark);
+  }
+
+  @Test
+  void aLaggardStopsADiskThatIsOlderThanItselfThoughTheThirdMemberIsDeclaredGone() {
+    declareGoneBesideAnOldDisk(SEEN_SINCE_MS);
+  }
+
+  @Test
+  @ExpectedToFail("S6")
+  void declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing() {
+    declareGoneBesideAnOldDisk(0);
+  }
+
+  private static void declareGoneBesideAnOldDisk(int ageMs) {
+    play(
+        (cluster, episodes) -> {
+          List<StoreMachine> order = leaderFirst(cluster);
+          StoreMachine old = order.get(1);
+          SimDisk copy = old.disk.copy();
+          cluster.world.runForMs(ageMs);
+          order.getLast().halt(true);
+          cluster.world.runForMs(4_000);
+          order.forEach(machine -> machine.halt(false));
+          old.disk = copy;
+          order.subList(1, 3).forEach(StoreMachine::start);
+
+          episodes.operator.heals(20_000, () -> episodes.operator.declareGone(order.getFirst()));
+        });
   }
 
   /** The laggard knows of confirmed entries that both others lack, so a disk has gone back. */
   @Test
-  @ExpectedToFail("S7")
   void aLaggardStopsTwoDisksThatAreOlderThanItself() {
     play(
         (cluster, _) -> {
@@ -54,12 +91,14 @@ final class SilentLossesTest {
         });
   }
 
-  private static void playOldDiskBeside(BiConsumer<StoreCluster, StoreMachine> spoil) {
+  /** The copy is taken this long before the laggard is cut off. */
+  private static void playOldDiskBeside(int ageMs, BiConsumer<StoreCluster, StoreMachine> spoil) {
     play(
         (cluster, episodes) -> {
           List<StoreMachine> order = leaderFirst(cluster);
           StoreMachine old = order.get(1);
           SimDisk copy = old.disk.copy();
+          cluster.world.runForMs(ageMs);
           episodes.nemesis.isolate(order.get(2));
           cluster.world.runForMs(4_000);
           order.forEach(machine -> machine.halt(false));
@@ -79,16 +118,20 @@ final class SilentLossesTest {
 
   /** No operator says anything. The member that has every write is only started 2 s later. */
   @Test
-  @ExpectedToFail("S5")
   void twoOldDisksAndAReplacedMemberWaitForTheNodeThatReplacedIt() {
     play(
         (cluster, _) ->
             rollBackToBeforeAReplacement(cluster, it -> startWithAllListed(cluster, it)));
   }
 
-  /** Nothing names the newcomer, so the group goes on. Tern must not delete the only copy. */
   @Test
   @ExpectedToFail("S5")
+  void theyWaitForItThoughNoConfigurationNamesIt() {
+    play((cluster, _) -> rollBackToBeforeAReplacement(cluster, StoreMachine::start));
+  }
+
+  /** Nothing names the newcomer, so the group goes on. Tern must not delete the only copy. */
+  @Test
   void thatNodesReplicaIsNotDeleted() {
     List<Long> deleted = new ArrayList<>();
     failuresOf(
@@ -124,7 +167,6 @@ final class SilentLossesTest {
 
   /** The survivor is only down, and nobody has declared it gone. */
   @Test
-  @ExpectedToFail("S5")
   void anAcceptedLossDoesNotGoOnFromAReplacedMemberWhileItsReplacementIsDown() {
     play(
         (cluster, episodes) -> {
@@ -145,7 +187,6 @@ final class SilentLossesTest {
 
   /** Only one of the two members beyond the cut is declared gone. */
   @Test
-  @ExpectedToFail("S5")
   void aMemberThatWasDeclaredGoneLeadsNoSecondGroup() {
     play(
         (cluster, episodes) -> {

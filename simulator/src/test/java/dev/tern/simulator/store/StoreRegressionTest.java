@@ -560,7 +560,9 @@ final class StoreRegressionTest {
           cluster.world.runForMs(120_000);
           newcomer.start();
 
-          episodes.operator.heal();
+          // The newcomer cannot know that it missed nothing, but the word gives nothing up.
+          assertThat(episodes.operator.heals(20_000, () -> {})).isFalse();
+          episodes.operator.heal(episodes.operator::acceptLoss);
         });
   }
 

@@ -7,8 +7,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
 /**
- * Says that a replica began on an empty disk and has not caught up since. It is a file, since a
- * replica that restarts half filled has forgotten as much as before. Its methods block.
+ * Says that a replica began on an empty disk, or one shown to be old, and has not caught up since.
+ * It is a file, since a replica that restarts half filled has forgotten as much as before. Its
+ * methods block.
  */
 final class EmptiedMark {
   private static final String NAME = "emptied";
@@ -26,8 +27,7 @@ final class EmptiedMark {
     this.folder = folder;
     file = folder.resolve(NAME);
     if (emptiedNow && !Files.exists(folder.resolve(NEWCOMER))) {
-      Files.write(file, new byte[0]);
-      Folders.sync(folder);
+      set();
     }
     set = Files.exists(file);
     excused = Files.exists(folder.resolve(NEWCOMER));
@@ -45,6 +45,11 @@ final class EmptiedMark {
 
   boolean wasExcused() {
     return excused;
+  }
+
+  void set() throws IOException {
+    Files.write(file, new byte[0]);
+    Folders.sync(folder);
   }
 
   /** Turns the mark into a note that this replica is empty because it was never a member. */

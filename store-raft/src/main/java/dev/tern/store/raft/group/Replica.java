@@ -50,6 +50,9 @@ public interface Replica {
   /** The members, as far as this replica knows. */
   List<Address> members();
 
+  /** Whether its own log shows the group on other nodes. Call it on the loop. */
+  boolean sawItsRemoval();
+
   Health health();
 
   /** Runs the listener on the loop when the leader, the members or {@link #caughtUp} change. */

@@ -33,7 +33,8 @@ class GuardTest {
           false,
           0,
           false,
-          Position.NONE);
+          Position.NONE,
+          List.of());
 
   private final Guard guard = new Guard(A, THREE);
 
@@ -101,7 +102,8 @@ class GuardTest {
             false,
             0,
             false,
-            Position.NONE);
+            Position.NONE,
+            List.of());
     Standing excusing =
         new Standing(
             RETURNING,
@@ -114,7 +116,8 @@ class GuardTest {
             false,
             0,
             false,
-            Position.NONE);
+            Position.NONE,
+            List.of());
     assertThat(guard.weigh(damaged, Map.of(B, sound, C, sound), false))
         .isInstanceOf(Verdict.Admit.class);
     assertThat(guard.weigh(damaged, Map.of(B, sound, C, EMPTY), false))
@@ -142,7 +145,8 @@ class GuardTest {
             false,
             0,
             false,
-            Position.NONE);
+            Position.NONE,
+            List.of());
 
     assertThat(guard.weigh(old, Map.of(B, damaged), true)).isInstanceOf(Verdict.Mend.class);
     assertThat(guard.weigh(damaged, Map.of(B, old), true)).isInstanceOf(Verdict.Mend.class);
@@ -188,7 +192,8 @@ class GuardTest {
             true,
             0,
             false,
-            Position.NONE);
+            Position.NONE,
+            List.of());
 
     Verdict.Admit admit = (Verdict.Admit) guard.weigh(cut, Map.of(B, cut, C, EMPTY), false);
 
@@ -239,7 +244,8 @@ class GuardTest {
             true,
             0,
             false,
-            Position.NONE);
+            Position.NONE,
+            List.of());
 
     assertThat(guard.weigh(setAside, Map.of(B, setAside, C, EMPTY), false))
         .isInstanceOf(Verdict.Mend.class);
@@ -299,6 +305,39 @@ class GuardTest {
         .isInstanceOf(Verdict.Wait.class);
   }
 
+  @Test
+  void aDiskThatIsShownToBeOldCountsAsAnEmptyOne() {
+    Standing old = says(RETURNING, 4, 50, THREE);
+    Standing sound = says(RETURNING, 4, 80, THREE);
+    Standing witness = having(sound, new Sighting(A, new Position(4, 70)));
+
+    assertThat(guard.weigh(old, Map.of(B, witness, C, sound), true))
+        .isEqualTo(new Verdict.Admit(4, sound.log(), THREE, true));
+    assertThat(guard.weigh(sound, Map.of(B, witness, C, EMPTY), true))
+        .isInstanceOf(Verdict.Admit.class);
+    assertThat(guard.weigh(old, Map.of(B, witness, C, EMPTY), true))
+        .isInstanceOf(Verdict.Wait.class);
+    assertThat(guard.weigh(without(C, old), Map.of(B, witness), true))
+        .as("calling a member gone is no word that updates may be lost")
+        .isInstanceOf(Verdict.Wait.class);
+  }
+
+  private static Standing having(Standing it, Sighting sighting) {
+    return new Standing(
+        it.role(),
+        it.term(),
+        it.log(),
+        it.lost(),
+        false,
+        it.roster(),
+        it.gone(),
+        false,
+        0,
+        false,
+        Position.NONE,
+        List.of(sighting));
+  }
+
   private static Standing without(Address gone, Standing it) {
     return new Standing(
         it.role(),
@@ -311,7 +350,8 @@ class GuardTest {
         false,
         0,
         false,
-        Position.NONE);
+        Position.NONE,
+        List.of());
   }
 
   private static Standing accepting(Standing it) {
@@ -326,7 +366,8 @@ class GuardTest {
         true,
         0,
         false,
-        Position.NONE);
+        Position.NONE,
+        List.of());
   }
 
   private static Standing says(Role role, long term, long index, Roster roster) {
@@ -341,7 +382,8 @@ class GuardTest {
         false,
         0,
         false,
-        Position.NONE);
+        Position.NONE,
+        List.of());
   }
 
   private static Address at(int port) {
