@@ -78,7 +78,7 @@ final class Handshake {
   }
 
   /**
-   * @param text in a welcome, the region of the node that gives it; otherwise the reason
+   * @param text in a welcome to a node, the region of the node that gives it; otherwise the reason
    */
   record Reply(Verdict verdict, String text) {
     ByteBuf encode() {
