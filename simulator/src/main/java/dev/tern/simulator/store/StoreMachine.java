@@ -82,6 +82,8 @@ final class StoreMachine {
     world.trace(() -> this + " starts");
     process = new SimProcess(world, self.address().region(), self.name(), SimProcess.Role.NODE);
     SimProcess started = process;
+    // A start may then seem earlier than the last, which a replica must get over.
+    started.stepWallClock(world.random().nextInt(-60_000, 60_000));
     Path root = disk.mount();
     Loop loop = started.newLoop();
     loop.execute(

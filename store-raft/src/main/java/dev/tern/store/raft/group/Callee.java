@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
 import dev.tern.api.spi.Malformed;
+import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
 import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.guard.Guard;
@@ -308,18 +309,25 @@ final class Callee {
     private final Wire wire;
     private final Peer to;
     private final long id;
+    private final Address asker;
+    private final Occupants.Stamp stamp;
     private boolean sent;
 
     Reply(Wire wire, Envelope request) {
       this.wire = wire;
       to = request.replyTo();
       id = request.id();
+      asker = request.sender();
+      stamp = request.stamp();
     }
 
     void send(Message response) {
       sent = true;
       Kind kind = response instanceof ErrorResponse ? Kind.ERROR : Kind.RESPONSE;
-      wire.send(to, kind, id, out -> Protobufs.write(response, out));
+      // Its successor may have been told of a log without what this would acknowledge.
+      if (!wire.occupants().isReplaced(asker, stamp)) {
+        wire.send(to, kind, id, out -> Protobufs.write(response, out));
+      }
     }
 
     @Override

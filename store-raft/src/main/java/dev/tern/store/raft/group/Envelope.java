@@ -9,7 +9,14 @@ import dev.tern.core.port.Peer;
  *
  * @param id pairs a reply with its request
  */
-record Envelope(String group, Address sender, Kind kind, long id, Input body, Peer replyTo) {
+record Envelope(
+    String group,
+    Address sender,
+    Kind kind,
+    long id,
+    Input body,
+    Occupants.Stamp stamp,
+    Peer replyTo) {
   /** Ordinals are on the wire: add only at the end. */
   enum Kind {
     /** Asks for the replica's standing. */
@@ -34,14 +41,22 @@ record Envelope(String group, Address sender, Kind kind, long id, Input body, Pe
     /** Tells a member that the group has no leader, in case it has lost its replica. */
     NEEDED,
     /** Follows the answer to a heartbeat: no append with a lower id is still to be answered. */
-    ANSWERED_BELOW
+    ANSWERED_BELOW,
+    /**
+     * Answers any message from a replica whose address another has taken; see {@link Occupants}.
+     */
+    REPLACED
   }
 
   private static final Kind[] KINDS = Kind.values();
 
   static Envelope read(Peer from, Input message) {
     Input in = Sealed.open(message);
+    Occupants.Stamp stamp =
+        message.remaining() == 0
+            ? Occupants.Stamp.NONE
+            : Occupants.Stamp.read(Sealed.open(message));
     return new Envelope(
-        in.readString(), Address.read(in), in.readEnum(KINDS), in.readVarLong(), in, from);
+        in.readString(), Address.read(in), in.readEnum(KINDS), in.readVarLong(), in, stamp, from);
   }
 }

@@ -78,7 +78,16 @@ public final class Replicas {
     }
     GuardedReplica replica =
         new GuardedReplica(
-            new Wire(settings, self, loop, network, background, raft, owner, new DiskCounters()),
+            new Wire(
+                settings,
+                self,
+                loop,
+                network,
+                background,
+                raft,
+                owner,
+                new DiskCounters(),
+                new Occupants(self, loop)),
             opener,
             guarded);
     groups.put(settings.name(), replica);
@@ -108,7 +117,12 @@ public final class Replicas {
           .replyTo()
           .send(
               new Wire.Letter(
-                  envelope.group(), self, Envelope.Kind.ANSWER, envelope.id(), standing::write));
+                  envelope.group(),
+                  self,
+                  Envelope.Kind.ANSWER,
+                  envelope.id(),
+                  standing::write,
+                  Occupants.Stamp.NONE));
     }
   }
 }

@@ -25,8 +25,15 @@ record Wire(
     Background background,
     RaftLibrary raft,
     ReplicaOwner owner,
-    DiskCounters counters) {
-  record Letter(String group, Address sender, Kind kind, long id, Consumer<Output> body)
+    DiskCounters counters,
+    Occupants occupants) {
+  record Letter(
+      String group,
+      Address sender,
+      Kind kind,
+      long id,
+      Consumer<Output> body,
+      Occupants.Stamp stamp)
       implements Message {
     @Override
     public Protocol protocol() {
@@ -46,11 +53,12 @@ record Wire(
             sender.write(out.writeString(group));
             body.accept(out.writeByte(kind.ordinal()).writeVarLong(id));
           });
+      Sealed.write(message, stamp::write); // Apart, so that older nodes overlook it.
     }
   }
 
   Wire on(Loop other) {
-    return new Wire(settings, self, other, network, background, raft, owner, counters);
+    return new Wire(settings, self, other, network, background, raft, owner, counters, occupants);
   }
 
   boolean send(Address to, Kind kind, long id, Consumer<Output> body) {
@@ -58,7 +66,7 @@ record Wire(
   }
 
   boolean send(Peer to, Kind kind, long id, Consumer<Output> body) {
-    return to.send(new Letter(settings.name(), self, kind, id, body));
+    return to.send(new Letter(settings.name(), self, kind, id, body, occupants.stamp(kind)));
   }
 
   /** A start for a series of ids, such that no reply meant for an earlier run can match. */

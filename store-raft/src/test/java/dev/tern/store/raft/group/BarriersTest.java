@@ -3,6 +3,7 @@ package dev.tern.store.raft.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
 import dev.tern.store.raft.group.guard.Roster;
 import dev.tern.store.raft.group.jraft.RaftLibrary;
 import dev.tern.store.raft.group.log.Background;
@@ -71,15 +72,17 @@ class BarriersTest {
   private static Wire wire() {
     World world = new World(1);
     SimProcess process = new SimProcess(world, A.region(), "a", SimProcess.Role.NODE);
+    Loop loop = process.newLoop();
     return new Wire(
         GroupSettings.joining("test", Path.of("unused"), List.of(A)),
         A,
-        process.newLoop(),
+        loop,
         new Internet(world, new Links(world)).bind(process, A),
         Background.threads(),
         RaftLibrary.JRAFT,
         ReplicaOwner.NONE,
-        new DiskCounters());
+        new DiskCounters(),
+        new Occupants(A, loop));
   }
 
   private static Address at(int port) {

@@ -298,7 +298,10 @@ final class LocalGroup implements AutoCloseable {
     /** Sends a message in this node's name, of which its replica knows nothing. */
     void forge(Node to, Envelope.Kind kind, long id, Consumer<Output> body) {
       endpoint.execute(
-          () -> endpoint.peer(to.address).send(new Wire.Letter("test", address, kind, id, body)));
+          () ->
+              endpoint
+                  .peer(to.address)
+                  .send(new Wire.Letter("test", address, kind, id, body, Occupants.Stamp.NONE)));
     }
 
     void tell(Consumer<Replica> action) {

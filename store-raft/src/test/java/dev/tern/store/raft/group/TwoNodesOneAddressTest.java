@@ -16,11 +16,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A machine is cut off, is taken for dead, and is replaced at its address. It is still running. */
+@Execution(ExecutionMode.CONCURRENT)
 class TwoNodesOneAddressTest {
   private static final List<Address> MEMBERS =
       IntStream.range(1, 4).mapToObj(port -> new Address("here", "host", port, 1000)).toList();
@@ -32,9 +35,9 @@ class TwoNodesOneAddressTest {
   /** The sides of a partition. A message reaches whoever has its address on the sender's side. */
   private volatile List<Set<String>> sides = List.of(Set.of("a", "b", "c"));
 
-  @Test
-  @ExpectedToFail("S4")
-  void theReplacedNodeNoLongerCountsTowardsAMajority() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theReplacedNodeNoLongerCountsTowardsAMajority(boolean itsPartnerRestarts) {
     Node a = new Node("a", 0, true);
     Node b = new Node("b", 1, true);
     Node c = new Node("c", 2, true);
@@ -44,16 +47,22 @@ class TwoNodesOneAddressTest {
     sides = List.of(Set.of("a"), Set.of("new a", "b", "c"));
     Node newA = new Node("new a", 0, false);
     Await.until(newA.replica::caughtUp, () -> "the replacement to catch up");
+    if (itsPartnerRestarts) {
+      b.stop();
+      sides = List.of(Set.of("a", "b"), Set.of("b", "c"), Set.of("new a", "c"));
+      b = new Node("b", 1, false);
+      Await.until(b.replica::caughtUp, () -> "the partner to catch up");
+    }
     sides = List.of(Set.of("a", "b"), Set.of("new a", "c"));
     boolean oneSide = confirmsWithin(10, 2, a, b);
     boolean otherSide = confirmsWithin(10, 3, newA, c);
 
-    nodes.forEach(
-        node -> CompletableFuture.supplyAsync(node.replica::stop, loop::execute).join().join());
+    nodes.forEach(Node::stop);
     loop.close();
     assertThat(oneSide && otherSide)
         .as("both sides confirm: b has %s, and c has %s", b.ledger.numbers(), c.ledger.numbers())
         .isFalse();
+    assertThat(otherSide || itsPartnerRestarts).as("the replacement serves").isTrue();
   }
 
   private boolean confirmsWithin(int seconds, long number, Node... among) {
@@ -90,6 +99,11 @@ class TwoNodesOneAddressTest {
                   () -> new Replicas(loop, this, address).open(settings, opener), loop::execute)
               .join();
       nodes.add(this);
+    }
+
+    void stop() {
+      CompletableFuture.supplyAsync(replica::stop, loop::execute).join().join();
+      nodes.remove(this);
     }
 
     @Override
