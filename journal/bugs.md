@@ -241,11 +241,12 @@ These were found by reading.
 
 - **One old disk, one damaged disk and a lagging third** can still lose what was confirmed after the damaged disk's last sound batch was written, which includes that batch.
   If no batch of its log is left, that is about its last second, or more if its [commit mark](replica-guard.md#an-old-disk-beside-a-damaged-one) is damaged too.
+  The copy must also be newer than [the others' last sighting of that disk](bugs/S7-old-disk-beside-a-bad-one.md).
   If the newer disk is put back after such a loss, it is [kept aside](replica-guard.md#a-newer-disk-after-a-loss-that-nobody-noticed) once its terms contradict the leader's.
   They do not if the group has used the same term again, which takes the loss of every ballot that knew it, so that replica may diverge. And if the leader's log begins after the disk's last
   applied entry, a snapshot replaces the disk's contents without a word.
 - **A node that was declared gone and comes back can still lead a second group,** if the group had moved and went on from a log from before the move. It needs the vote of the member that the move brought in.
-  That member must have been out of reach when the group went on, or declared gone too, or not yet have received the change of members. The runbook says to stop such nodes first.
+  That member must have been unlisted and out of reach when the group went on, or declared gone too, or not yet have received the change of members. The runbook says to stop such nodes first.
 - The sequencer [remembers a key that an heir and a namesake share](receipts.md#a-key-that-two-regions-hold) for 20 minutes. If one of them applies it, and the other has accepted it too and stays
   cut off or down for longer, it is applied twice. A region whose shard clock stood still for that long could likewise call it lost.
 - An heir's host that hears nothing of a leave until the name has joined again does not mark its keys as shared, so a key that is sent to both regions could be applied twice.
@@ -265,11 +266,11 @@ These were found by reading.
 - A letter whose receiver stays out of reach is retried for
   ever, and keeps its sender awake. It cannot be rejected, for an earlier attempt may have got through.
 - Letters that keep multiplying around a ring of actors stall once each holds 8 MiB.
-- **The advice to accept a loss can still come too early:** when one step of a salvage takes more than four election timeouts; when two disks are empty and the third is damaged,
-  since no salvage is tried then; and when an emptied founder's neighbours both have logs that break off within the entries of its days alone. Nothing is lost or deleted
+- **The advice to accept a loss can still come too early:** when one step of a salvage takes more than four election timeouts,
+  and when an emptied founder's neighbours both have logs that break off within the entries of its days alone. Nothing is lost or deleted
   unless an operator follows it. A node's hint that two members came back empty also names the command when no copy is left.
 - **An accepted loss can give up more than it must** (store seed 8071913, on 7a708b64). If the emptied members hear from a node that the group has just left,
-  while the survivor is silent, they go on from that node's shorter log. The survivor's replica is then set aside and kept, but the group does not use it.
+  while the survivor is silent and not in their `store.seeds`, they go on from that node's shorter log. The survivor's replica is then set aside and kept, but the group does not use it.
 - **A second fault soon after a node's return may cost more than it did.** A busy shard now stays with its heir, so losing that heir can leave 400 shards to a node that is
   seconds old. On one saturated machine such a fault failed 12,094 calls, against at most 41 before ([the runs](failover-waits.md)). With CPU to spare, [a later run](warm-takeover.md) of such faults failed 30. The head start that the next coordinator has since been given has no test.
 - **An honest player's run can be stopped under a cut limit.** For 2 s after a stop, [runs like it get less time](runaway-code.md), down to 10 ms or twice the slowest that ended lately.

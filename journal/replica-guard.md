@@ -131,6 +131,8 @@ One false alarm is possible, and costs a copy: a crash after the machine has sav
 
 A group grows by one member at a time, so for a moment it has two. Two copies from that moment agree with each other and name nobody else. So restarted
 replicas that name fewer than three members ask every node onto which the group may have grown, as a lone one already did. They need not if one of them has kept running.
+A full group now [asks the listed nodes too](bugs/S5-old-disks-and-a-move.md). Members also [know an old disk by what they saw it hold](bugs/S7-old-disk-beside-a-bad-one.md),
+and [heed only one replica at each address](bugs/S4-two-nodes-at-one-address.md).
 
 ## Elections
 

@@ -6,6 +6,6 @@
 
 **Fix** On opening, the frames of the last segment that lie past the sync mark are written again before that fsync (`Segment.rewriteAfter`). Only that segment can have any: a failed append ends the run. The simulated disk can now fail an fsync in this way, and the seeds have an episode for it.
 
-**Test** `FailedSyncTest` fails in 10 timings of 10 without the fix. RERUN-S14 No real disk was made to fail.
+**Test** `FailedSyncTest` fails in 10 timings of 10 without the fix. Rerun on real processes, with a library that emulates the failure, the first case lost nothing. No real disk was made to fail.
 
 **Cost** At each opening, one more read of the last segment, and at most one write of it: 8 MiB and its last batch.

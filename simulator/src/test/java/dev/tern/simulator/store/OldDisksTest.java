@@ -43,6 +43,7 @@ final class OldDisksTest {
           long cutNanos = cluster.world.nanos();
           SimDisk newer = old.disk;
           old.disk = copy;
+          forgetSightings(cluster);
           new DiskFaults(cluster).destroyLogs(damaged);
           episodes.nemesis.calm();
           order.forEach(StoreMachine::start);
@@ -82,6 +83,7 @@ final class OldDisksTest {
           order.forEach(machine -> machine.halt(true));
           SimDisk newer = old.disk;
           old.disk = copy;
+          forgetSightings(cluster);
           new DiskFaults(cluster).destroyLogs(damaged);
           order.forEach(StoreMachine::start);
           cluster.world.runForMs(10_000);
@@ -115,6 +117,7 @@ final class OldDisksTest {
           order.forEach(machine -> machine.halt(true));
           SimDisk newer = old.disk;
           old.disk = copy;
+          forgetSightings(cluster);
           // As if all of that had taken less than a second.
           try {
             Files.write(
@@ -212,6 +215,21 @@ final class OldDisksTest {
           assertThat(episodes.operator.heals(20_000, () -> {})).isFalse();
           episodes.operator.heal(episodes.operator::acceptLoss);
         });
+  }
+
+  /** Leaves it to what a damaged disk knows of commits to show that another disk is old. */
+  private static void forgetSightings(StoreCluster cluster) {
+    for (StoreMachine machine : cluster.machines) {
+      machine
+          .disk
+          .files()
+          .forEach(
+              (path, file) -> {
+                if (path.endsWith("/sightings") && file.length > 0) {
+                  machine.disk.flip(path, 40);
+                }
+              });
+    }
   }
 
   private static List<StoreMachine> leaderFirst(StoreCluster cluster) {

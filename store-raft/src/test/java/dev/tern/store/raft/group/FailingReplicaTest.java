@@ -6,6 +6,7 @@ import dev.tern.core.Check;
 import dev.tern.store.raft.group.Health.Phase;
 import dev.tern.store.raft.group.LocalGroup.Node;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +87,23 @@ class FailingReplicaTest {
 
     failing.unwritable = false;
     group.assertNothingLost(group.nodes);
+  }
+
+  @Test
+  void aSyncMarkThatCannotBeWrittenIsReportedAndHoldsUpNoOtherMark() throws IOException {
+    Path folder = failing.folder.path();
+    failing.stop();
+    Path mark = folder.resolve("log/synced");
+    Files.delete(mark);
+    Files.createSymbolicLink(mark, folder.resolve("missing/synced"));
+    Files.delete(folder.resolve("committed"));
+    failing.start();
+
+    group.assertNothingLost(group.nodes);
+
+    group.await(
+        () -> failing.replica.health().disk().problem().contains("marks cannot be written"));
+    group.await(() -> Files.exists(folder.resolve("committed")));
   }
 
   @Test

@@ -1,0 +1,13 @@
+# S5. Disks from before a move went on without the node that the group moved to, and deleted its replica
+
+**Showed** C was replaced by N. Later A and B came back on copies from before that, C returned, and N started 2 s late. The three went on, and N deleted the last copy of their writes. `accept-loss` likewise went on from C while N was only down, and a member that was declared gone could lead a second group with N.
+
+**Cause** Only disks that named fewer than three members asked the listed nodes. A replica was deleted on any plan that left its node out.
+
+**Fix** In part. Whenever a majority has restarted, it hears from every node in `store.seeds` that has not denied having the group, and from the members in any neighbour's newer layout. A replica is deleted only if its own log shows the group on other nodes; otherwise it goes to `GROUP.kept/`.
+
+**Still open:** if fewer than two of the old members list N, and no neighbour knows of it, they still go on without it. N's replica is then kept, but the group does not use it. Refusing any move onto a node that not every member lists would mend that, and has not been tried.
+
+**Test** Four cases of `SilentLossesTest` fail without the fix and pass with it: `twoOldDisksAndAReplacedMember…`, `thatNodesReplicaIsNotDeleted`, `anAcceptedLossDoesNotGoOn…` and `aMemberThatWasDeclaredGone…`. `theyWaitForItThoughNoConfigurationNamesIt` is marked, for what is left.
+
+**Cost** After most of a group restarts, a dead node that is still in `store.seeds` must be taken off that list or declared gone, even if it is no member. The simulator's operator now takes retired nodes off the list. A replaced node that returns, and a failing disk that is relieved, keep their replicas and raise `TernDataKept`, so only an operator frees that space. So did some node in 155 of 1,500 runs that moved replicas during storms.

@@ -1,0 +1,13 @@
+# S7. An old disk beside an empty, damaged or old one lost in silence what the laggard lacked
+
+**Showed** `second` was confirmed, and a later confirmed read gave `["first"]`, while `tern status` found nothing wrong.
+
+**Cause** The guard took a restarted disk that looked sound for a witness.
+
+**Fix** In part. Once a second each member asks the others for a committed entry that they have on disk, and saves the answers (`Sightings`). A restarted member whose log ends before any sighting of it is an old copy, and counts as an emptied disk until it has caught up. So two bad disks wait for an operator, and one still heals by itself.
+
+**Still open:** a copy that is newer than the last sighting by any surviving disk looks sound. That is a copy from the laggard's last two seconds or later, beside a disk that is empty or old. From inside the group it is just like a restart, so it takes a witness outside, or a wait after every restart beside a bad disk.
+
+**Test** In `SilentLossesTest`, `aDamagedDiskThatWasAhead…` and `aLaggardStopsTwoDisks…` fail without the fix and pass with it, and `aLaggardStopsADiskThatIsOlderThanItselfBeside…` is new. `anEmptyDiskStopsAnOldDiskAndALaggard` stays marked. The first case, on real processes, takes its copy just before the laggard stops, and still loses. `OldDisksTest.noStormMakesASoundDiskLookOld` guards the other side; in 1,500 longer runs of its kind no sound disk was called old.
+
+**Cost** Two bad disks of which one is old now wait for `tern accept-loss` even if the third has everything, as two empty ones always did. In a cluster of several regions that is refused, so unless a newer disk is put back the region must be restored (S9). Two tests that expected two old disks to heal unaided now expect the wait, and then that nothing is lost. A busy replica asks two more questions and syncs one more small file each second; an idle one does neither. `Standing` has one more field at its end, which older nodes overlook.
