@@ -2,6 +2,7 @@ package dev.tern.api.spi;
 
 import dev.tern.api.spi.codec.Codec;
 import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.UnknownFields;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,6 @@ public record TypedMethod<R extends @Nullable Object>(
     String storedName,
     int id,
     Kind kind,
-    boolean rejectsCleanly,
     List<Parameter> parameters,
     Codec<R> codec)
     implements ActorMethod {
@@ -32,6 +32,7 @@ public record TypedMethod<R extends @Nullable Object>(
     Input in = new Input(result);
     R value = codec.read(in, 0);
     in.expectEnd();
+    UnknownFields.carryNewer(in);
     return value;
   }
 
@@ -39,7 +40,7 @@ public record TypedMethod<R extends @Nullable Object>(
   public CompletableFuture<byte[]> encodeWhenDone(CompletableFuture<? extends R> task) {
     return task.thenApply(
         value -> {
-          Output out = new Output();
+          Output out = UnknownFields.carryingOutput();
           codec.write(value, out, 0);
           return out.toBytes();
         });
