@@ -3,6 +3,7 @@ package dev.tern.simulator.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.simulator.disk.SimDisk;
+import dev.tern.simulator.store.StoreEpisodes.Episode;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.store.raft.wire.GroupView;
@@ -42,6 +43,7 @@ final class OldDisksTest {
           long cutNanos = cluster.world.nanos();
           SimDisk newer = old.disk;
           old.disk = copy;
+          forgetSightings(cluster);
           new DiskFaults(cluster).destroyLogs(damaged);
           episodes.nemesis.calm();
           order.forEach(StoreMachine::start);
@@ -81,6 +83,7 @@ final class OldDisksTest {
           order.forEach(machine -> machine.halt(true));
           SimDisk newer = old.disk;
           old.disk = copy;
+          forgetSightings(cluster);
           new DiskFaults(cluster).destroyLogs(damaged);
           order.forEach(StoreMachine::start);
           cluster.world.runForMs(10_000);
@@ -114,6 +117,7 @@ final class OldDisksTest {
           order.forEach(machine -> machine.halt(true));
           SimDisk newer = old.disk;
           old.disk = copy;
+          forgetSightings(cluster);
           // As if all of that had taken less than a second.
           try {
             Files.write(
@@ -166,6 +170,20 @@ final class OldDisksTest {
         });
   }
 
+  /** Otherwise one bad disk beside a power cut could need an operator. */
+  @Test
+  void noStormMakesASoundDiskLookOld() {
+    play(
+        (cluster, episodes) -> {
+          for (Episode episode : List.of(Episode.STORM, Episode.DRAIN_NODE, Episode.FULL_DISK)) {
+            episodes.play(episode);
+          }
+
+          assertThat(cluster.world.counters())
+              .doesNotContainKey("store: a disk was shown to be old");
+        });
+  }
+
   @Test
   void twoDisksFromBeforeTheThirdMemberWaitForIt() {
     run(
@@ -193,8 +211,25 @@ final class OldDisksTest {
 
           assertThat(two.getFirst().health().get(GROUP).detail()).contains("may have grown");
           cluster.machines.forEach(StoreMachine::start);
-          episodes.operator.heal();
+          // The third cannot know that it missed nothing, but the word gives nothing up.
+          assertThat(episodes.operator.heals(20_000, () -> {})).isFalse();
+          episodes.operator.heal(episodes.operator::acceptLoss);
         });
+  }
+
+  /** Leaves it to what a damaged disk knows of commits to show that another disk is old. */
+  private static void forgetSightings(StoreCluster cluster) {
+    for (StoreMachine machine : cluster.machines) {
+      machine
+          .disk
+          .files()
+          .forEach(
+              (path, file) -> {
+                if (path.endsWith("/sightings") && file.length > 0) {
+                  machine.disk.flip(path, 40);
+                }
+              });
+    }
   }
 
   private static List<StoreMachine> leaderFirst(StoreCluster cluster) {

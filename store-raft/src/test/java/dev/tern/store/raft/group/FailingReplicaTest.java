@@ -6,6 +6,7 @@ import dev.tern.core.Check;
 import dev.tern.store.raft.group.Health.Phase;
 import dev.tern.store.raft.group.LocalGroup.Node;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +90,23 @@ class FailingReplicaTest {
   }
 
   @Test
+  void aSyncMarkThatCannotBeWrittenIsReportedAndHoldsUpNoOtherMark() throws IOException {
+    Path folder = failing.folder.path();
+    failing.stop();
+    Path mark = folder.resolve("log/synced");
+    Files.delete(mark);
+    Files.createSymbolicLink(mark, folder.resolve("missing/synced"));
+    Files.delete(folder.resolve("committed"));
+    failing.start();
+
+    group.assertNothingLost(group.nodes);
+
+    group.await(
+        () -> failing.replica.health().disk().problem().contains("marks cannot be written"));
+    group.await(() -> Files.exists(folder.resolve("committed")));
+  }
+
+  @Test
   void aCheckThatFailsWhileApplyingStopsTheReplicaAndConfirmsNothing() {
     leader.buggy = true;
 
@@ -96,6 +114,19 @@ class FailingReplicaTest {
 
     leader.buggy = false;
     assertStaysStopped(leader, "the ledger is wrong");
+  }
+
+  @Test
+  void anErrorWhileApplyingEndsTheRunAndItsMachineIsGivenNothingMore() {
+    Ledger hurt = failing.ledger;
+    int before = hurt.size();
+    hurt.heapRunsOut = true;
+
+    group.write(20);
+
+    group.await(() -> failing.ledger != hurt);
+    group.assertNothingLost(group.nodes);
+    assertThat(hurt.size()).isEqualTo(before + 1);
   }
 
   @Test
