@@ -23,6 +23,7 @@ final class Deliveries {
   private static final int VERDICT_BYTES = 8;
 
   private static final int MAX_WATCHERS = 16;
+  private static final int WATCHED_UPDATE_BYTES = 160;
 
   private record Unsent(VerdictRun run, @Nullable Account account) {}
 
@@ -37,6 +38,10 @@ final class Deliveries {
     this.shard = shard;
     this.id = id;
     this.conveyor = new Conveyor(shard, BYTES_A_MS);
+  }
+
+  long weightBytes() {
+    return (long) WATCHED_UPDATE_BYTES * watchers.size();
   }
 
   /** Sends one update's verdict to a peer, when it comes. */

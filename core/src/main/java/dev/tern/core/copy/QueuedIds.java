@@ -8,7 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The numbered ids in a journal, as ranges, so that millions from one client take a few bytes. */
 final class QueuedIds {
+  private static final int CLIENT_BYTES = 128;
+  private static final int RANGE_BYTES = 96;
+
   private final Long2ObjectOpenHashMap<Ranges> clients = new Long2ObjectOpenHashMap<>(2);
+  private long lowerRanges;
+
+  long weightBytes() {
+    return (long) CLIENT_BYTES * clients.size() + RANGE_BYTES * lowerRanges;
+  }
 
   void add(CallId id) {
     clients.computeIfAbsent(id.client(), _ -> new Ranges()).add(id.sequence());
@@ -56,7 +64,7 @@ final class QueuedIds {
     }
   }
 
-  private static final class Ranges {
+  private final class Ranges {
     /** The highest range, kept apart because nearly every new number extends it. */
     private Range top = new Range(0, 0);
 
@@ -85,6 +93,7 @@ final class QueuedIds {
       range.start = Math.min(end, range.end);
       if (range.start == range.end && range != top) {
         lowerByEnd.remove(range.end);
+        lowerRanges--;
       }
       return range.start;
     }
@@ -105,8 +114,8 @@ final class QueuedIds {
     }
 
     private void file(Range range) {
-      if (range.start < range.end) {
-        lowerByEnd.put(range.end, range);
+      if (range.start < range.end && lowerByEnd.put(range.end, range) == null) {
+        lowerRanges++;
       }
     }
   }

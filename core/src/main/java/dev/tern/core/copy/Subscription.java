@@ -179,7 +179,7 @@ final class Subscription {
   /**
    * With no better idea, the region's own shard is asked. It finds the sequencer, or becomes it.
    */
-  private int region() {
+  int region() {
     Cluster cluster = shard.site().cluster();
     return sequencer.region() == 0
         ? cluster.region()

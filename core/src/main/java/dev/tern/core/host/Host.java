@@ -24,6 +24,7 @@ import dev.tern.core.recovery.RecoveryMessage;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.shard.Budget;
 import dev.tern.core.shard.Chores;
+import dev.tern.core.shard.CopyMemory;
 import dev.tern.core.shard.Outbox;
 import dev.tern.core.shard.Reads;
 import dev.tern.core.shard.ServingTime;
@@ -94,6 +95,7 @@ public final class Host implements Tenant {
             new Shelf(memory * 3 / 4),
             // A quarter for the filters in use, and as much for those that sweeps are building.
             new Budget(memory / 2),
+            new CopyMemory(loop, chores, memory / 4),
             new Budget(Math.min(memory / 16, MOST_LINGERING_BYTES)),
             new Budget(memory / 16),
             new Budget(working),

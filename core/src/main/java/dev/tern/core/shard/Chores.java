@@ -21,10 +21,15 @@ public final class Chores {
   /** A visit that sends or reads something weighs as much as this many that only look. */
   private static final int VISITS_AN_ACTION = 20;
 
+  /** All the slices of one turn, unless a single one takes longer. */
+  private static final long SLICES_NANOS = 1_000_000;
+
   private final Loop loop;
   private final LongSupplier actions;
   private final ArrayDeque<Chore> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> slices = new ArrayDeque<>();
   private boolean scheduled;
+  private boolean slicing;
 
   /** {@code actions} is a running count of the host's messages and reads. */
   public Chores(Loop loop, LongSupplier actions) {
@@ -37,6 +42,15 @@ public final class Chores {
     schedule();
   }
 
+  /**
+   * Runs a short piece of some long work in a later turn. However many actors have such work, they
+   * take turns, and the network is read in between.
+   */
+  public void addSlice(Runnable slice) {
+    slices.add(slice);
+    scheduleSlices();
+  }
+
   public int size() {
     return waiting.size();
   }
@@ -45,6 +59,26 @@ public final class Chores {
     if (!scheduled && !waiting.isEmpty()) {
       scheduled = true;
       loop.scheduleMs(PERIOD_MS, this::round);
+    }
+  }
+
+  private void scheduleSlices() {
+    if (!slicing && !slices.isEmpty()) {
+      slicing = true;
+      loop.schedule(0, this::runSlices);
+    }
+  }
+
+  private void runSlices() {
+    long endNanos = loop.nanos() + SLICES_NANOS;
+    int due = slices.size();
+    try {
+      do {
+        slices.remove().run();
+      } while (--due > 0 && loop.nanos() < endNanos);
+    } finally {
+      slicing = false;
+      scheduleSlices();
     }
   }
 

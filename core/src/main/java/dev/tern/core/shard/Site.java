@@ -16,6 +16,7 @@ import dev.tern.core.store.Store;
  * @param ofLookUps and {@code ofClaims} tell whether the directory has stopped answering them
  * @param resting holds the actors that are idle in memory
  * @param keyFilters bounds the filters of stored keys, which take their room from the idle actors
+ * @param copyMemory bounds the copies that cannot rest, which take their room from them too
  * @param lingering bounds the large actors that stay decoded between calls
  * @param queued bounds the tentative updates held in memory; beyond it they spill to the journal
  * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
@@ -39,6 +40,7 @@ public record Site(
     Quarantine quarantine,
     Shelf resting,
     Budget keyFilters,
+    CopyMemory copyMemory,
     Budget lingering,
     Budget queued,
     Budget unconfirmed,

@@ -96,6 +96,7 @@ public final class Stats {
     ARCHIVE_READ,
     BATCH_RESENT,
     BATCH_SPILLED,
+    COPY_FELL_DORMANT,
     PUSH_FROM_TAIL,
     PUSH_FROM_SNAPSHOT,
     PUSH_HEAVY,

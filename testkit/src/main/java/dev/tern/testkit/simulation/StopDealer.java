@@ -24,7 +24,7 @@ final class StopDealer implements StoppableType.Judge {
   /** Codecs that are stopped again and again are not taken for chance, and rightly so. */
   private static final long CODEC_GAP_MS = 1500;
 
-  private static final Class<?> COPY_RUNS = coreClass("dev.tern.core.copy.TentativeView");
+  private static final Class<?> COPY_RUNS = coreClass("dev.tern.core.copy.Draft");
   private static final Class<?> UNDO_RUNS = coreClass("dev.tern.core.state.RedoLog");
 
   private final World world;

@@ -72,7 +72,6 @@ final class LongBacklogTest {
   }
 
   @Test
-  @ExpectedToFail("L1")
   void aLongJournalIsConfirmedAfterItsHostCrashed() {
     Effort.LOOPS.clear();
     SimCluster cluster =

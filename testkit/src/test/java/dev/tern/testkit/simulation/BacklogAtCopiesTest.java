@@ -49,7 +49,6 @@ final class BacklogAtCopiesTest {
           });
 
   @Test
-  @ExpectedToFail("M2")
   void everyViewHasAllTheRegionsUpdatesWhileASpilledJournalDrainsFromASlowDisk() {
     int ticks = 200;
     scenario.deploy(new Catalog(List.of(TickerType.INSTANCE)));

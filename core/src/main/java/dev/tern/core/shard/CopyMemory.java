@@ -1,0 +1,137 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.port.Loop;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory of a host's copies that wait for their sequencers, and so cannot rest.
+ *
+ * <p>As it fills, first those that are idle and get no verdicts fall dormant: all but their names
+ * is in the store, and is read again when there is room and reason. Then copies with an old backlog
+ * take no more updates, and at last none does. What a shard's last owner left begins dormant too,
+ * so a host can take over any number of journals.
+ */
+public final class CopyMemory implements Chores.Chore {
+  /** A copy that has entries in the outbox, and is not in memory. */
+  public interface Sleeper {
+    /** False once a call has woken it, or its shard is lost. */
+    boolean dormant();
+
+    boolean worthWaking(long nowMs);
+
+    void wake();
+
+    /** Whether it was woken just now, and has yet to be read. */
+    boolean loading(long nowMs);
+  }
+
+  private static final Answer.Refused FULL =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "this host has no memory for more that awaits a sequencer; try again later");
+
+  /** So that even a tiny host can take the largest call. */
+  private static final long LEAST_LIMIT_BYTES = 32 << 20;
+
+  private static final int LOOKS_A_ROUND = 512;
+  private static final int MOST_LOADS = 128;
+
+  /** However full the host is, so that no backlog can keep the others from their verdicts. */
+  private static final int WAKES_ONE_EVERY_MS = 1000;
+
+  private final Chores chores;
+  private final long shareBytes;
+  private final Budget awake;
+  private final Budget names;
+  private final ArrayDeque<Sleeper> sleepers = new ArrayDeque<>();
+  private final ArrayDeque<Sleeper> loads = new ArrayDeque<>();
+
+  /** What a copy is expected to weigh before it has been read, going by the last few. */
+  private long likelyBytes = 2 << 20;
+
+  private long wokeAtMs;
+  private boolean enlisted;
+
+  public CopyMemory(Loop loop, Chores chores, long shareBytes) {
+    this.chores = chores;
+    this.shareBytes = shareBytes;
+    this.awake = new Budget(Math.max(shareBytes, LEAST_LIMIT_BYTES));
+    this.names = new Budget(awake.limitBytes() / 2);
+    this.wokeAtMs = loop.millis();
+  }
+
+  /** For the copies that are in memory. */
+  public Budget awake() {
+    return awake;
+  }
+
+  /** For what is left of the dormant ones. */
+  public Budget names() {
+    return names;
+  }
+
+  /** The room that idle actors must leave for both. */
+  public long claimedBytes() {
+    return Math.min(awake.usedBytes() + names.usedBytes(), shareBytes);
+  }
+
+  /** Whether copies that can should give their memory back. */
+  public boolean crowded() {
+    return awake.usedBytes() > shareBytes / 2;
+  }
+
+  /** Null if a copy may be brought into memory; otherwise why not. */
+  public Answer.@Nullable Refused refusalToLoad() {
+    return awake.exceeded() ? FULL : null;
+  }
+
+  /**
+   * Null if a copy may take another update; otherwise why not.
+   *
+   * @param ownBytes what it holds under bounds of its own. One copy always has room for that.
+   * @param stuck whether its sequencer is not keeping up, so that the update would stay for long
+   */
+  public Answer.@Nullable Refused refusalToGrow(long ownBytes, boolean stuck) {
+    long limitBytes = stuck ? awake.limitBytes() / 4 * 3 : awake.limitBytes();
+    return awake.usedBytes() - ownBytes > limitBytes || (stuck && names.exceeded()) ? FULL : null;
+  }
+
+  /** Hears what a dormant copy turned out to weigh. */
+  public void loaded(long bytes) {
+    likelyBytes = Math.max(bytes, likelyBytes - likelyBytes / 8);
+  }
+
+  public void add(Sleeper sleeper) {
+    sleepers.add(sleeper);
+    if (!enlisted) {
+      enlisted = true;
+      chores.add(this);
+    }
+  }
+
+  @Override
+  public boolean attend(long nowMs) {
+    loads.removeIf(it -> !it.loading(nowMs));
+    for (int looks = Math.min(sleepers.size(), LOOKS_A_ROUND); looks > 0; looks--) {
+      Sleeper next = sleepers.remove();
+      if (next.dormant() && hasRoomToWake(nowMs) && next.worthWaking(nowMs)) {
+        wokeAtMs = nowMs;
+        loads.add(next);
+        next.wake();
+      } else if (next.dormant()) {
+        sleepers.add(next);
+      }
+    }
+    enlisted = !sleepers.isEmpty() || !loads.isEmpty();
+    return enlisted;
+  }
+
+  /** They leave an eighth to the calls. */
+  private boolean hasRoomToWake(long nowMs) {
+    long expectedBytes = awake.usedBytes() + loads.size() * likelyBytes;
+    return loads.size() < MOST_LOADS
+        && (expectedBytes < awake.limitBytes() / 8 * 7 || nowMs - wokeAtMs >= WAKES_ONE_EVERY_MS);
+  }
+}

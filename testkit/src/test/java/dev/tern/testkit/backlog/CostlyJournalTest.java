@@ -1,0 +1,85 @@
+package dev.tern.testkit.backlog;
+
+import static dev.tern.testkit.backlog.VaultCluster.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A copy's journal of updates that take 5 ms each must not hold up the loop that it is on. */
+final class CostlyJournalTest {
+  private static final int SHORT_WAIT_MS = 150;
+
+  private final VaultCluster vaults = new VaultCluster(1 << 30);
+
+  @Test
+  void oneLongBatchIsRebasedInSlices() {
+    vaults.partition();
+    List<Answer> last = audit(1000);
+    vaults.submit(vaults.atHome, VaultRef.Requests.enter(KEY));
+    vaults.slowDownAway();
+    vaults.heal();
+
+    assertThat(vaults.longestBystanderWaitMs(10_000)).isLessThan(SHORT_WAIT_MS);
+    assertThat(last.getLast()).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aShortQueueIsRebasedInSlicesToo() {
+    vaults.partition();
+    audit(120);
+    vaults.submit(vaults.atHome, VaultRef.Requests.enter(KEY));
+    vaults.slowDownAway();
+    vaults.heal();
+
+    for (int i = 0; i < 300; i++) {
+      long beganMs = vaults.world.millis();
+      assertThat(vaults.entries(View.TENTATIVE)).isBetween(121L, 122L);
+      assertThat(vaults.world.millis() - beganMs).isLessThan(SHORT_WAIT_MS);
+      vaults.world.runForMs(10);
+    }
+    assertThat(vaults.entries(View.TENTATIVE)).isEqualTo(122);
+  }
+
+  @Test
+  void anUndoRepeatsOnlyAFewOfTheUpdatesBeforeIt() {
+    vaults.partition();
+    vaults.slowDownAway();
+    for (int i = 0; i < 250; i++) {
+      vaults.ask(VaultRef.Requests.audit(KEY));
+    }
+
+    long beganMs = vaults.world.millis();
+    assertThat(vaults.ask(VaultRef.Requests.stumble(KEY))).isInstanceOf(Answer.Tentative.class);
+    assertThat(vaults.world.millis() - beganMs).isLessThan(SHORT_WAIT_MS);
+    assertThat(vaults.entries(View.TENTATIVE)).isEqualTo(251);
+  }
+
+  @Test
+  void aSuccessorShowsTheConfirmedViewAtOnceAndTheTentativeOneWhenItIsWhole() {
+    vaults.partition();
+    audit(2000);
+    vaults.restartAway();
+    vaults.slowDownAway();
+    vaults.world.runForMs(6000);
+
+    assertThat(vaults.entries(View.CONFIRMED)).isEqualTo(1);
+    assertThat(vaults.ask(VaultRef.Requests.entries(KEY))).isInstanceOf(Answer.Refused.class);
+    assertThat(vaults.longestBystanderWaitMs(15_000)).isLessThan(SHORT_WAIT_MS);
+    assertThat(vaults.entries(View.TENTATIVE)).isEqualTo(2001);
+    assertThat(vaults.ask(VaultRef.Requests.enter(KEY))).isInstanceOf(Answer.Tentative.class);
+  }
+
+  /** Returns the answers to the last. */
+  private List<Answer> audit(int times) {
+    List<Answer> last = List.of();
+    for (int i = 0; i < times; i++) {
+      last = vaults.submit(vaults.away, VaultRef.Requests.audit(KEY));
+    }
+    vaults.world.runForMs(1000);
+    assertThat(last).singleElement().isInstanceOf(Answer.Tentative.class);
+    return last;
+  }
+}
