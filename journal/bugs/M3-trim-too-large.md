@@ -1,0 +1,12 @@
+# M3. After a long partition, one save deleted too many batches, and the shard failed in every epoch
+
+**Showed** 100,000 updates of an actor with a key of 1,000 bytes, each a batch of its own, and a store that stalled as they drained. The shard failed 21 times, through a restart of all nodes.
+
+**Cause** A copy deletes the batches of all the verdicts that it takes in one commit. The sequencer bounds the verdicts that a region has yet to take by their weight, which left out those deletions.
+
+**Fix** Each batch weighs on its page of verdicts as much as a key. That also bounds the pages that a stint writes, and that the sequencer deletes for one acknowledgement.
+Several acknowledgements could still meet in one commit, so one that finds the batch full is dropped, and comes again.
+
+**Test** `OversizedTrimTest`, the case that first showed it. It failed before, and passes now. The dropped acknowledgement has no test of its own.
+
+**Cost** A backlog of many small batches drains in more, smaller pushes. Pages that an earlier build has stored keep their old weights, so a shard that is failing in this way already is not healed.

@@ -1,0 +1,19 @@
+# M4. A cut-off region kept every updated copy in memory, until its nodes died
+
+**Showed** Players of a cut-off region each updated a lobby of their own. A node with 256 MiB of heap died after 61,898 updates of 30 bytes.
+
+**Cause** A copy with anything in its journal never rests, and no budget counted it. Nor did any count the index of a spilled journal, the callers who await a verdict, or cold copies that wait for their sequencer.
+A shard's next owner loaded all such copies at once.
+
+**Fix** Each copy that cannot rest is charged to the host's `CopyMemory`, a quarter of `host.memory_mib`, which idle actors make room for.
+- From half of it on, a copy that is idle and gets no verdicts falls *dormant*: only its name stays, and the rest is read again as after a failover. A call wakes it, and so does the link's return, as far as there is room.
+- From three quarters on, a copy whose sequencer is not keeping up takes no more updates. The rest is for those whose sequencers are.
+- When it is full, no copy is loaded or takes an update. The refusal says why.
+
+The journals that a shard's last owner left begin dormant, so a host can take over any number of them.
+
+**Test** `CopyMemoryTest`: a burst that is refused, 15,000 copies that are all accepted and confirmed, and their takeover. All failed before.
+RERUN-M4
+
+**Cost** A dormant copy needs the region's store to serve again, and its callers hear their verdicts only when they next ask, within 4 s. Dormant names may take an eighth of `host.memory_mib`, at about 230 bytes each;
+beyond that, updates that would have to wait are refused. After a failover, journals that nobody calls are taken up at 5,000 a second at most. A copy's weight is an estimate: three times its state for each view.
