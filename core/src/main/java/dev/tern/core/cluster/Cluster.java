@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a host knows of its own region and the others. */
 public interface Cluster extends Routes {
+  /** After this much silence a region counts as cut off, and nothing more is queued for it. */
+  long OUTAGE_MS = 1500;
+
   /** The host believed to own a shard in another region, or null if none is known. */
   @Nullable Peer owner(int region, int shard);
 
@@ -13,6 +16,9 @@ public interface Cluster extends Routes {
    * heartbeat. Under 700 ms on a healthy link; it keeps growing while either direction is cut.
    */
   long silenceMs(int region, int shard);
+
+  /** When, by the loop's clock, such a silence last ended that had lasted {@link #OUTAGE_MS}. */
+  long outageEndedAtMs(int region, int shard);
 
   /**
    * Whether a region has answered this host at all. Until then, it may have been silent for long.

@@ -16,6 +16,7 @@ final class Counterpart {
   private @Nullable Peer peer;
   private boolean pinged;
   private long echoedAtMs = Pace.NEVER;
+  private long outageEndedAtMs = Pace.NEVER;
   private long heardAtMs = Pace.NEVER;
   private long sentAtMs = Pace.NEVER;
   private long theirSentMs;
@@ -50,17 +51,29 @@ final class Counterpart {
     return echoedAtMs;
   }
 
+  boolean outOfReach(long nowMs) {
+    return pinged && nowMs - echoedAtMs >= Cluster.OUTAGE_MS;
+  }
+
+  long outageEndedAtMs() {
+    return outageEndedAtMs;
+  }
+
   long sentAtMs() {
     return sentAtMs;
   }
 
   void heard(Ping ping, long nowMs) {
+    boolean wasOutOfReach = outOfReach(nowMs);
     heardAtMs = nowMs;
     theirSentMs = ping.sentMs();
     if (ping.heldMs() != Ping.NO_ECHO) {
       // An echo waits up to one period for its ride. Any longer means that our pings stopped
       // arriving.
       echoedAtMs = Math.max(echoedAtMs, nowMs - Math.max(0, ping.heldMs() - Pace.HEARTBEAT_MS));
+    }
+    if (wasOutOfReach && !outOfReach(nowMs)) {
+      outageEndedAtMs = nowMs;
     }
     if (ping.kind() == Ping.Kind.QUESTION || nowMs - toldAtMs > LOST_MS) {
       told = ping.known();

@@ -23,6 +23,7 @@ final class FarRegion {
   private Map<Address, Counterpart> hosts = Map.of();
   private List<Counterpart> pinged = List.of();
   private long echoedAtMs;
+  private long outageEndedAtMs = Pace.NEVER;
   private long roundTripMs = -1;
 
   FarRegion(int id, Network network, long nowMs) {
@@ -64,6 +65,12 @@ final class FarRegion {
     return echoedAtMs;
   }
 
+  /** When an outage last ended, of the shard's owner, an earlier owner or the whole region. */
+  long outageEndedAtMs(int shard) {
+    Counterpart owner = owners[shard];
+    return Math.max(outageEndedAtMs, owner == null ? Pace.NEVER : owner.outageEndedAtMs());
+  }
+
   /** -1 until measured. */
   long roundTripMs() {
     return roundTripMs;
@@ -73,7 +80,11 @@ final class FarRegion {
     from.heard(ping, nowMs);
     long sampleMs = nowMs - ping.echoedMs() - ping.heldMs();
     if (ping.heldMs() != Ping.NO_ECHO) {
+      boolean wasOutOfReach = nowMs - echoedAtMs >= Cluster.OUTAGE_MS;
       echoedAtMs = Math.max(echoedAtMs, from.echoedAtMs());
+      if (wasOutOfReach && nowMs - echoedAtMs < Cluster.OUTAGE_MS) {
+        outageEndedAtMs = nowMs;
+      }
       if (sampleMs >= 0 && sampleMs < LONGEST_ROUND_TRIP_MS) {
         // Queues only ever add to a sample, so the estimate falls at once and rises slowly.
         roundTripMs =
@@ -107,6 +118,10 @@ final class FarRegion {
             .filter(Objects::nonNull)
             .distinct()
             .toList();
+    // A silent host's shards may have gone to one that has never been silent.
+    if (pinged.stream().anyMatch(host -> host.outOfReach(nowMs))) {
+      outageEndedAtMs = nowMs;
+    }
     hosts.values().forEach(host -> host.setPinged(next.contains(host), nowMs));
     pinged = next;
   }

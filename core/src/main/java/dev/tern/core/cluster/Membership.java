@@ -193,6 +193,12 @@ public final class Membership extends ChartedRoutes implements Cluster {
   }
 
   @Override
+  public long outageEndedAtMs(int region, int shard) {
+    FarRegion far = region == region() ? null : abroad.region(region);
+    return far == null ? Pace.NEVER : far.outageEndedAtMs(shard);
+  }
+
+  @Override
   public boolean heardFrom(int region) {
     return region == region()
         || (abroad.region(region) instanceof FarRegion far && far.roundTripMs() >= 0);

@@ -12,14 +12,20 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A copy's standing with its sequencer. Both sides keep it durably, so a cached prefix stays
- * current through failovers with no traffic, and a copy loaded from the store can serve at once.
+ * A copy's standing with its sequencer. Both sides keep it durably, so pushes go on through
+ * failovers with no traffic, and a copy loaded from the store can serve at once.
+ *
+ * <p>After a failover or an outage, some may have been missed. The copy is then in doubt, and says
+ * that it is stale. When it is next called it asks again under a higher number, and the push that
+ * bears that number ends the doubt.
  */
 final class Subscription {
   /** How long a cold copy's callers wait for the sequencer before they get the cached prefix. */
   private static final int COLD_WAIT_MS = 900;
 
   private static final int GAP_REPORT_EVERY_MS = 300;
+
+  private static final long NOT_BEHIND = -1;
 
   private final Shard shard;
   private final ActorId id;
@@ -40,6 +46,18 @@ final class Subscription {
   /** Whether the first push has come, and callers cannot be shown it yet. */
   private boolean settling;
 
+  /** The last ticket at which a push for this copy may have been dropped. */
+  private long droppedPush;
+
+  /** Whether the copy is asking in order to end its doubt, and whether callers wait for that. */
+  private boolean renewing;
+
+  private boolean mayHaveGoneBack;
+
+  /** From the push that ends a doubt until it is shown, when what is shown was last current. */
+  private long shownCurrentAtWallS = NOT_BEHIND;
+
+  private long askedUnder;
   private long askedAtMs;
   private @Nullable Peer askedHost;
   private long nextGapReportMs = Long.MIN_VALUE;
@@ -54,6 +72,7 @@ final class Subscription {
     number = header.subscription();
     current = number != 0;
     currentAtWallS = header.currentAtWallS();
+    droppedPush = shard.lapses().lastDroppedPush();
   }
 
   long number() {
@@ -65,7 +84,7 @@ final class Subscription {
   }
 
   boolean awaited() {
-    return number != 0 && !current;
+    return number != 0 && (!current || renewing);
   }
 
   Location sequencer() {
@@ -89,7 +108,32 @@ final class Subscription {
     }
   }
 
+  /** Asks whether anything was missed, if that is in doubt and the sequencer can be asked. */
+  void renewIfInDoubt(long version) {
+    if (current && !renewing && inDoubt() && reachable()) {
+      renewing = true;
+      // An earlier host may have shown a state that it had not saved.
+      mayHaveGoneBack =
+          number < shard.ticketBeforeEpoch() && shard.site().cluster().heardFrom(region());
+      askedAtMs = shard.site().loop().millis();
+      retry.restart(askedAtMs);
+      ask(version);
+    }
+  }
+
+  /** Stops asking. A subscription that stands is kept. */
+  void giveUp() {
+    if (current) {
+      renewing = false;
+      mayHaveGoneBack = false;
+    } else {
+      end();
+    }
+  }
+
   void end() {
+    renewing = false;
+    mayHaveGoneBack = false;
     currentAtWallS = currentAtWallS();
     number = 0;
     current = false;
@@ -99,12 +143,26 @@ final class Subscription {
   boolean confirm(long pushedUnder) {
     boolean changed = pushedUnder > number || (pushedUnder == number && !current);
     if (changed) {
+      if (!catchingUp()) {
+        shownCurrentAtWallS = currentAtWallS;
+      }
       settling |= !current;
       number = pushedUnder;
       current = true;
+      renewing &= inDoubt();
     }
     currentAtWallS = currentAtWallS();
     return changed;
+  }
+
+  /** Whether the push that ended a doubt has yet to be shown. */
+  boolean catchingUp() {
+    return shownCurrentAtWallS != NOT_BEHIND;
+  }
+
+  void caughtUp() {
+    shownCurrentAtWallS = NOT_BEHIND;
+    mayHaveGoneBack &= renewing;
   }
 
   boolean settling() {
@@ -123,23 +181,39 @@ final class Subscription {
     if (!current && currentAtWallS == 0 && FirstContact.underWay(shard, sequencer.region())) {
       return true;
     }
-    return (settling || (!current && reachable()))
+    return (settling || ((!current || mayHaveGoneBack) && reachable()))
         && shard.site().loop().millis() - askedAtMs < COLD_WAIT_MS;
   }
 
-  /**
-   * For how long the copy may have been missing confirmed updates. Unless this host saw the silence
-   * begin, that is ever since the cache was last known to be current.
-   */
+  /** At most for how long what the copy shows has been missing confirmed updates. */
   long staleMs() {
-    if (current && shard.site().cluster().heardFrom(region())) {
-      return shard.site().links().outageMs(region(), shard.number());
-    }
-    return Math.max(1, shard.site().loop().wallMs() - 1000 * currentAtWallS);
+    return catchingUp() ? sinceMs(shownCurrentAtWallS) : receivedStaleMs();
+  }
+
+  /**
+   * Unless the copy was current when this host saw the silence begin, that is ever since the cache
+   * was last known to be current.
+   */
+  private long receivedStaleMs() {
+    return current && !inDoubt() && shard.site().cluster().heardFrom(region())
+        ? shard.site().links().outageMs(region(), shard.number())
+        : sinceMs(currentAtWallS);
+  }
+
+  private long sinceMs(long wallS) {
+    return Math.max(1, shard.site().loop().wallMs() - 1000 * wallS);
+  }
+
+  private boolean inDoubt() {
+    return number < lastLapse();
+  }
+
+  private long lastLapse() {
+    return Math.max(droppedPush, shard.lapses().lastOutage(region()));
   }
 
   long currentAtWallS() {
-    return staleMs() == 0 ? shard.site().loop().wallMs() / 1000 : currentAtWallS;
+    return receivedStaleMs() == 0 ? shard.site().loop().wallMs() / 1000 : currentAtWallS;
   }
 
   void pursue(long nowMs, long version) {
@@ -160,7 +234,11 @@ final class Subscription {
 
   void ask(long version) {
     askedHost = host();
-    send(new Subscribe(id, number, version));
+    askedUnder = Math.max(askedUnder, number);
+    if (askedUnder < lastLapse()) {
+      askedUnder = shard.nextTicket();
+    }
+    send(new Subscribe(id, askedUnder, version));
   }
 
   /** What was sent to an earlier host of the sequencer's shard may be lost. */

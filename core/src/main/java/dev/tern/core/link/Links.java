@@ -7,9 +7,6 @@ import java.util.function.Consumer;
 
 /** One host's way to the owners of its shards in every region, its own included. */
 public final class Links {
-  /** After this much silence a region counts as cut off, and nothing more is queued for it. */
-  private static final long UNREACHABLE_AFTER_MS = 1500;
-
   private final Loop loop;
   private final Cluster cluster;
   private final Consumer<Envelope> local;
@@ -44,7 +41,7 @@ public final class Links {
       return 0;
     }
     long silenceMs = cluster.silenceMs(region, shard);
-    return silenceMs < UNREACHABLE_AFTER_MS ? 0 : silenceMs;
+    return silenceMs < Cluster.OUTAGE_MS ? 0 : silenceMs;
   }
 
   /** A running count of messages, by which background work paces itself. */

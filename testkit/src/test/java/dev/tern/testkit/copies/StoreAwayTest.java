@@ -72,7 +72,6 @@ final class StoreAwayTest {
 
   /** Each read is a call of its own, as over HTTP. To say that it is stale would do. */
   @Test
-  @ExpectedToFail("M14")
   void aSuccessorDoesNotShowAnOlderPrefixAsCurrent() {
     Links.Cut stall = storeGoesAway();
     ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
@@ -86,7 +85,6 @@ final class StoreAwayTest {
 
   /** The store is well here. A copy that has been cut off says so only until the link is back. */
   @Test
-  @ExpectedToFail("M14")
   void copiesDoNotClaimToBeCurrentBeforeTheyHaveCaughtUp() {
     publishToAll(ticker.farClient, 1);
     publishToAll(ticker.client, 1);
@@ -112,6 +110,45 @@ final class StoreAwayTest {
     }
 
     assertThat(lastMs[0]).as("ms after healing at which an old view last looked current").isZero();
+  }
+
+  @Test
+  void aFailoverInsideACutDoesNotStartTheCountAgain() {
+    ticker.cut((from, to) -> !from.region().equals(to.region()));
+    world.runForMs(10_000);
+    owner().crash();
+    world.runForMs(4000);
+
+    assertThat(((Answer.Confirmed) read()).staleMs()).isGreaterThanOrEqualTo(14_000);
+  }
+
+  /** So many updates wait that the tentative view is rebased in the background. */
+  @Test
+  void aTentativeViewSaysHowStaleItIsUntilItHasCaughtUpAfterACut() {
+    Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
+    for (int i = 0; i < 1000; i++) {
+      ticker.submit(ticker.tick(false));
+      world.runForMs(10);
+    }
+    ticker.cluster.links().remove(partition);
+
+    for (Answer view = read(); TickerCluster.valueOf(view) < 30; view = read()) {
+      assertThat(((Answer.Tentative) view).staleMs()).isBetween(10_000L, 20_000L);
+    }
+    world.runForMs(10_000);
+    assertThat(((Answer.Confirmed) read()).staleMs()).isZero();
+  }
+
+  @Test
+  void aCopyWhosePushWasDroppedWhileTheStoreWasAwayDoesNotClaimToBeCurrent() {
+    world.runForMs(33 * 60_000);
+    Links.Cut stall = storeGoesAway();
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
+    world.runForMs(9000);
+    ticker.cluster.links().remove(stall);
+
+    assertThat(msOfFreshLookingViewsBelow(30)).as("ms for which it was shown").isZero();
   }
 
   private void publishToAll(SimClient client, long headline) {

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -34,9 +33,8 @@ final class TwoCopiesInOneRegionTest {
   private final SimProcess host = hostOf(key);
   private long acknowledged;
 
-  @BeforeEach
-  void bothRegionsHaveACopy() {
-    ticker.call(ticker.farClient, TickerRef.Requests.publish(key, 0));
+  private void createActorThrough(SimClient creator) {
+    ticker.call(creator, TickerRef.Requests.publish(key, 0));
     ticker.world.runForMs(2000);
     ticker.call(reader, TickerRef.Requests.headline(key));
     ticker.world.runForMs(2000);
@@ -45,6 +43,8 @@ final class TwoCopiesInOneRegionTest {
   @Test
   @ExpectedToFail("M10")
   void theHostsHeartbeatsStopReachingTheCoordinator() {
+    // A successor first asks the sequencer, and the way to a far one would hide the overlap.
+    createActorThrough(writer);
     ticker.cut((from, to) -> from == host && to == coordinator);
     ticker.cut(
         (from, to) ->
@@ -57,6 +57,7 @@ final class TwoCopiesInOneRegionTest {
   @Test
   @ExpectedToFail("M10")
   void aRegionSplitsAndItsStoreIsOnTheSmallerSide() {
+    createActorThrough(ticker.farClient);
     Set<SimProcess> withStore =
         Set.of(coordinator, ticker.near.store().process(), writer.process());
     ticker.cut(

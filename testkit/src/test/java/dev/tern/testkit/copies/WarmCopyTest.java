@@ -149,7 +149,8 @@ final class WarmCopyTest {
 
     assertThat(TickerCluster.valueOf(confirmed)).isEqualTo(7);
     assertThat(TickerCluster.valueOf(view)).isZero();
-    assertThat(((Answer.Tentative) view).staleMs()).isBetween(3000L, 10_000L);
+    // It has lacked the news for 10 s, and cannot know that this did not come as the cut began.
+    assertThat(((Answer.Tentative) view).staleMs()).isBetween(10_000L, 45_000L);
   }
 
   @Test

@@ -1,0 +1,42 @@
+package dev.tern.core.shard;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
+/**
+ * When a shard's copies may have missed pushes. Times are {@linkplain Shard#nextTicket tickets}, as
+ * subscriptions are, so even a copy that was only in the store meanwhile can tell.
+ */
+public final class Lapses {
+  private record Outage(long endedAtMs, long ticket) {}
+
+  private final Shard shard;
+  private final long openedAtMs;
+  private final Int2ObjectOpenHashMap<Outage> outages = new Int2ObjectOpenHashMap<>(0);
+  private long droppedPush;
+
+  Lapses(Shard shard) {
+    this.shard = shard;
+    this.openedAtMs = shard.site().loop().millis();
+  }
+
+  /** A ticket above all those of earlier epochs, and of before a region was last out of reach. */
+  public long lastOutage(int region) {
+    long endedAtMs = shard.site().cluster().outageEndedAtMs(region, shard.number());
+    Outage last = outages.isEmpty() ? null : outages.get(region);
+    if (endedAtMs > (last == null ? openedAtMs : last.endedAtMs())) {
+      last = new Outage(endedAtMs, shard.nextTicket());
+      outages.put(region, last);
+    }
+    return last == null ? shard.ticketBeforeEpoch() : last.ticket();
+  }
+
+  /** Notes that a push was not taken, because its copy could not be loaded. */
+  public void dropPush() {
+    droppedPush = shard.nextTicket();
+  }
+
+  /** The ticket of that moment, or 0. */
+  public long lastDroppedPush() {
+    return droppedPush;
+  }
+}
