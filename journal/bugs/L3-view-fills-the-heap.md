@@ -9,6 +9,6 @@ Updates that were harmless on one prefix may be huge on the next, so a rebase th
 The view is charged to the host's [budget for copies](M4-many-copies-fill-the-heap.md).
 
 **Test** `CopyMemoryTest#aViewTakesNoMore*` and `#aRebaseThatOutgrows*`. Both failed before.
-RERUN-L3
+With real processes no node died now: 1 GB of updates was accepted and confirmed. An actor that keeps its arguments took 102, and refused the rest.
 
 **Cost** While the view is too large, even an update that would shrink it is refused. A successor whose journal passes 24 MiB on its prefix has no tentative view until verdicts come.

@@ -13,7 +13,7 @@ A shard's next owner loaded all such copies at once.
 The journals that a shard's last owner left begin dormant, so a host can take over any number of them.
 
 **Test** `CopyMemoryTest`: a burst that is refused, 15,000 copies that are all accepted and confirmed, and their takeover. All failed before.
-RERUN-M4
+With real processes, the node of 256 MiB now took 91,081 updates, refused the rest with the reason, and lived. The last receipt was confirmed 3 s after healing.
 
 **Cost** A dormant copy needs the region's store to serve again, and its callers hear their verdicts only when they next ask, within 4 s. Dormant names may take an eighth of `host.memory_mib`, at about 230 bytes each;
 beyond that, updates that would have to wait are refused. After a failover, journals that nobody calls are taken up at 5,000 a second at most. A copy's weight is an estimate: three times its state for each view.

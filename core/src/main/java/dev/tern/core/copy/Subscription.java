@@ -29,6 +29,7 @@ final class Subscription {
 
   private final Shard shard;
   private final ActorId id;
+  private final long activatedAtMs;
   private final Retry retry = new Retry();
   private Location sequencer = Location.UNKNOWN;
 
@@ -46,8 +47,8 @@ final class Subscription {
   /** Whether the first push has come, and callers cannot be shown it yet. */
   private boolean settling;
 
-  /** The last ticket at which a push for this copy may have been dropped. */
-  private long droppedPush;
+  /** The last ticket at which a push for this copy may have been dropped or held up. */
+  private long missedPush;
 
   /** Whether the copy is asking in order to end its doubt, and whether callers wait for that. */
   private boolean renewing;
@@ -65,6 +66,7 @@ final class Subscription {
   Subscription(Shard shard, ActorId id) {
     this.shard = shard;
     this.id = id;
+    this.activatedAtMs = shard.site().loop().millis();
   }
 
   void restore(CopyHeader header) {
@@ -72,7 +74,9 @@ final class Subscription {
     number = header.subscription();
     current = number != 0;
     currentAtWallS = header.currentAtWallS();
-    droppedPush = shard.lapses().lastDroppedPush();
+    // Pushes may have waited all this while for the store.
+    boolean loadedLate = shard.site().loop().millis() - activatedAtMs >= Cluster.OUTAGE_MS;
+    missedPush = loadedLate ? shard.nextTicket() : shard.lapses().lastDroppedPush();
   }
 
   long number() {
@@ -209,7 +213,7 @@ final class Subscription {
   }
 
   private long lastLapse() {
-    return Math.max(droppedPush, shard.lapses().lastOutage(region()));
+    return Math.max(missedPush, shard.lapses().lastOutage(region()));
   }
 
   long currentAtWallS() {

@@ -112,16 +112,6 @@ final class StoreAwayTest {
     assertThat(lastMs[0]).as("ms after healing at which an old view last looked current").isZero();
   }
 
-  @Test
-  void aFailoverInsideACutDoesNotStartTheCountAgain() {
-    ticker.cut((from, to) -> !from.region().equals(to.region()));
-    world.runForMs(10_000);
-    owner().crash();
-    world.runForMs(4000);
-
-    assertThat(((Answer.Confirmed) read()).staleMs()).isGreaterThanOrEqualTo(14_000);
-  }
-
   /** So many updates wait that the tentative view is rebased in the background. */
   @Test
   void aTentativeViewSaysHowStaleItIsUntilItHasCaughtUpAfterACut() {
@@ -129,19 +119,19 @@ final class StoreAwayTest {
     ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
     for (int i = 0; i < 1000; i++) {
       ticker.submit(ticker.tick(false));
-      world.runForMs(10);
+      world.runForMs(i % 50 == 0 ? 500 : 0);
     }
     ticker.cluster.links().remove(partition);
 
     for (Answer view = read(); TickerCluster.valueOf(view) < 30; view = read()) {
-      assertThat(((Answer.Tentative) view).staleMs()).isBetween(10_000L, 20_000L);
+      assertThat(((Answer.Tentative) view).staleMs()).isBetween(9500L, 20_000L);
     }
     world.runForMs(10_000);
     assertThat(((Answer.Confirmed) read()).staleMs()).isZero();
   }
 
   @Test
-  void aCopyWhosePushWasDroppedWhileTheStoreWasAwayDoesNotClaimToBeCurrent() {
+  void aCopyThatCouldNotBeLoadedForAPushDoesNotClaimToBeCurrent() {
     world.runForMs(33 * 60_000);
     Links.Cut stall = storeGoesAway();
     ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));

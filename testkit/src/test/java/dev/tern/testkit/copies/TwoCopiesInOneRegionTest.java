@@ -20,52 +20,34 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * may be refused, but must not be shown a view that lacks an update which the second was told of.
  */
 final class TwoCopiesInOneRegionTest {
-  private final TickerCluster ticker = new TickerCluster(1, 3);
-  private final SimClient writer = ticker.near.connect(CallerSettings.defaults());
-  private final SimClient reader = ticker.client;
-  private final SimProcess coordinator =
-      nodeNamed(requireNonNull(ticker.near.nodes().getFirst().status().coordinator()).host());
-  private final String key =
-      Stream.iterate("t", it -> it + "t")
-          .filter(it -> hostOf(it) != coordinator)
-          .findFirst()
-          .orElseThrow();
-  private final SimProcess host = hostOf(key);
-  private long acknowledged;
-
-  private void createActorThrough(SimClient creator) {
-    ticker.call(creator, TickerRef.Requests.publish(key, 0));
-    ticker.world.runForMs(2000);
-    ticker.call(reader, TickerRef.Requests.headline(key));
-    ticker.world.runForMs(2000);
-  }
-
+  /** The overlap is short, and shows only at some moments between two heartbeats. */
   @Test
   @ExpectedToFail("M10")
   void theHostsHeartbeatsStopReachingTheCoordinator() {
-    // A successor first asks the sequencer, and the way to a far one would hide the overlap.
-    createActorThrough(writer);
-    ticker.cut((from, to) -> from == host && to == coordinator);
-    ticker.cut(
-        (from, to) ->
-            from == reader.process() ? to != host : to == reader.process() && from != host);
+    for (int afterMs = 0; afterMs < 400; afterMs += 25) {
+      Stage it = new Stage();
+      SimProcess reader = it.reader.process();
+      it.ticker.world.runForMs(afterMs);
+      it.ticker.cut((from, to) -> from == it.host && to == it.coordinator);
+      it.ticker.cut((from, to) -> from == reader ? to != it.host : to == reader && from != it.host);
 
-    assertThat(staleViewsAtMs(5000)).isEmpty();
+      assertThat(it.staleViewsAtMs(5000)).isEmpty();
+    }
   }
 
   /** As with PostgreSQL, or with more hosts than a group has replicas. */
   @Test
   @ExpectedToFail("M10")
   void aRegionSplitsAndItsStoreIsOnTheSmallerSide() {
-    createActorThrough(ticker.farClient);
+    Stage it = new Stage();
     Set<SimProcess> withStore =
-        Set.of(coordinator, ticker.near.store().process(), writer.process());
-    ticker.cut(
+        Set.of(it.coordinator, it.ticker.near.store().process(), it.writer.process());
+    it.ticker.cut(
         (from, to) ->
             from.region().equals(to.region())
                 && withStore.contains(from) != withStore.contains(to));
 
-    List<Long> stale = staleViewsAtMs(120_000);
+    List<Long> stale = it.staleViewsAtMs(120_000);
     assertThat(stale.size())
         .as(
             "stale views, from %s to %s ms",
@@ -73,46 +55,69 @@ final class TwoCopiesInOneRegionTest {
         .isZero();
   }
 
-  private List<Long> staleViewsAtMs(long forMs) {
-    List<Long> stale = new ArrayList<>();
-    for (long ms = 50; ms <= forMs; ms += 50) {
-      long now = ms;
-      long owed = acknowledged;
-      writer
-          .caller()
-          .call(
-              TickerRef.Requests.publish(key, now),
-              answer -> {
-                if (answer instanceof Answer.Tentative it && it.epoch() > 1) {
-                  acknowledged = Math.max(acknowledged, now);
-                }
-              });
-      reader
-          .caller()
-          .call(
-              TickerRef.Requests.headline(key),
-              answer -> {
-                if (!(answer instanceof Answer.Refused) && TickerCluster.valueOf(answer) < owed) {
-                  stale.add(now);
-                }
-              });
-      ticker.world.runForMs(50);
+  private static final class Stage {
+    private final TickerCluster ticker = new TickerCluster(1, 3);
+    private final SimClient writer = ticker.near.connect(CallerSettings.defaults());
+    private final SimClient reader = ticker.client;
+    private final SimProcess coordinator =
+        nodeNamed(requireNonNull(ticker.near.nodes().getFirst().status().coordinator()).host());
+    private final String key =
+        Stream.iterate("t", it -> it + "t")
+            .filter(it -> hostOf(it) != coordinator)
+            .findFirst()
+            .orElseThrow();
+    private final SimProcess host = hostOf(key);
+    private long acknowledged;
+
+    /** Both regions have a copy. */
+    Stage() {
+      ticker.call(ticker.farClient, TickerRef.Requests.publish(key, 0));
+      ticker.world.runForMs(2000);
+      ticker.call(reader, TickerRef.Requests.headline(key));
+      ticker.world.runForMs(2000);
     }
-    assertThat(ticker.near.store().grantNanos(ActorId.of(TickerType.INSTANCE.id(), key).shard()))
-        .as("the shard's epochs")
-        .hasSizeGreaterThan(1);
-    return stale;
-  }
 
-  private SimProcess hostOf(String actor) {
-    return nodeNamed(ticker.ownerOf(ActorId.of(TickerType.INSTANCE.id(), actor)));
-  }
+    private List<Long> staleViewsAtMs(long forMs) {
+      List<Long> stale = new ArrayList<>();
+      for (long ms = 50; ms <= forMs; ms += 50) {
+        long now = ms;
+        long owed = acknowledged;
+        writer
+            .caller()
+            .call(
+                TickerRef.Requests.publish(key, now),
+                answer -> {
+                  if (answer instanceof Answer.Tentative it && it.epoch() > 1) {
+                    acknowledged = Math.max(acknowledged, now);
+                  }
+                });
+        reader
+            .caller()
+            .call(
+                TickerRef.Requests.headline(key),
+                answer -> {
+                  if (!(answer instanceof Answer.Refused) && TickerCluster.valueOf(answer) < owed) {
+                    stale.add(now);
+                  }
+                });
+        ticker.world.runForMs(50);
+      }
+      assertThat(ticker.near.store().grantNanos(ActorId.of(TickerType.INSTANCE.id(), key).shard()))
+          .as("the shard's epochs")
+          .hasSizeGreaterThan(1);
+      return stale;
+    }
 
-  private SimProcess nodeNamed(String name) {
-    return ticker.near.nodes().stream()
-        .filter(it -> it.name().equals(name))
-        .findAny()
-        .orElseThrow()
-        .process();
+    private SimProcess hostOf(String actor) {
+      return nodeNamed(ticker.ownerOf(ActorId.of(TickerType.INSTANCE.id(), actor)));
+    }
+
+    private SimProcess nodeNamed(String name) {
+      return ticker.near.nodes().stream()
+          .filter(it -> it.name().equals(name))
+          .findAny()
+          .orElseThrow()
+          .process();
+    }
   }
 }
