@@ -25,7 +25,8 @@ final class TwoCopiesInOneRegionTest {
   @ExpectedToFail("M10")
   void theHostsHeartbeatsStopReachingTheCoordinator() {
     for (int afterMs = 0; afterMs < 400; afterMs += 25) {
-      Stage it = new Stage();
+      // A successor first asks the sequencer, and the way to a far one would hide the overlap.
+      Stage it = new Stage(true);
       SimProcess reader = it.reader.process();
       it.ticker.world.runForMs(afterMs);
       it.ticker.cut((from, to) -> from == it.host && to == it.coordinator);
@@ -39,7 +40,7 @@ final class TwoCopiesInOneRegionTest {
   @Test
   @ExpectedToFail("M10")
   void aRegionSplitsAndItsStoreIsOnTheSmallerSide() {
-    Stage it = new Stage();
+    Stage it = new Stage(false);
     Set<SimProcess> withStore =
         Set.of(it.coordinator, it.ticker.near.store().process(), it.writer.process());
     it.ticker.cut(
@@ -70,8 +71,8 @@ final class TwoCopiesInOneRegionTest {
     private long acknowledged;
 
     /** Both regions have a copy. */
-    Stage() {
-      ticker.call(ticker.farClient, TickerRef.Requests.publish(key, 0));
+    Stage(boolean sequencerIsNear) {
+      ticker.call(sequencerIsNear ? writer : ticker.farClient, TickerRef.Requests.publish(key, 0));
       ticker.world.runForMs(2000);
       ticker.call(reader, TickerRef.Requests.headline(key));
       ticker.world.runForMs(2000);
