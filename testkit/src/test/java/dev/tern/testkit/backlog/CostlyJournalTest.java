@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +14,7 @@ final class CostlyJournalTest {
   private static final int SHORT_WAIT_MS = 150;
 
   private final VaultCluster vaults = new VaultCluster(1 << 30);
+  private final List<Long> versionsBehind = new ArrayList<>();
 
   @Test
   void oneLongBatchIsRebasedInSlices() {
@@ -34,13 +36,24 @@ final class CostlyJournalTest {
     vaults.slowDownAway();
     vaults.heal();
 
-    for (int i = 0; i < 300; i++) {
-      long beganMs = vaults.world.millis();
-      assertThat(vaults.entries(View.TENTATIVE)).isBetween(121L, 122L);
-      assertThat(vaults.world.millis() - beganMs).isLessThan(SHORT_WAIT_MS);
-      vaults.world.runForMs(10);
+    for (int i = 0; i < 100; i++) {
+      vaults.submit(vaults.away, VaultRef.Requests.entries(KEY));
+      assertThat(vaults.longestBystanderWaitMs(20)).isLessThan(SHORT_WAIT_MS);
     }
     assertThat(vaults.entries(View.TENTATIVE)).isEqualTo(122);
+  }
+
+  @Test
+  void callsWaitForTheRebaseOfAShortQueueAndAreNotShownAViewFromBeforeTheirVerdicts() {
+    vaults.slowDownAway();
+    for (int i = 0; i < 200; i++) {
+      vaults.submit(vaults.atHome, VaultRef.Requests.enter(KEY));
+      vaults.away.caller().call(VaultRef.Requests.audit(KEY), this::readAfter);
+      vaults.world.runForMs(20);
+    }
+    vaults.world.runForMs(3000);
+
+    assertThat(versionsBehind).hasSize(200).allMatch(it -> it <= 0);
   }
 
   @Test
@@ -70,6 +83,22 @@ final class CostlyJournalTest {
     assertThat(vaults.longestBystanderWaitMs(15_000)).isLessThan(SHORT_WAIT_MS);
     assertThat(vaults.entries(View.TENTATIVE)).isEqualTo(2001);
     assertThat(vaults.ask(VaultRef.Requests.enter(KEY))).isInstanceOf(Answer.Tentative.class);
+  }
+
+  private void readAfter(Answer answer) {
+    if (answer instanceof Answer.Confirmed verdict) {
+      vaults
+          .away
+          .caller()
+          .callOnce(
+              VaultRef.Requests.entries(KEY),
+              false,
+              view -> versionsBehind.add(verdict.version() - versionOf(view)));
+    }
+  }
+
+  private static long versionOf(Answer view) {
+    return view instanceof Answer.Tentative it ? it.version() : ((Answer.Confirmed) view).version();
   }
 
   /** Returns the answers to the last. */
