@@ -15,7 +15,7 @@ A tentative view that has yet to be rebased keeps the staleness that the copy ha
 
 **Test** `StoreAwayTest#aSuccessorDoesNot*`, `#copiesDoNotClaim*`, `#aTentativeViewSays*` and `#aCopyThatCouldNotBeLoaded*`. All failed before. Only the check of the promises shows (c).
 `WarmCopyTest#aViewThatCannotRead*` asked for at most 10 s of a view that had lacked an update for just over 10 s, which is an understatement. It now asks for at least 10 s, and at most the time since the partition began.
-RERUN-M14
+`./tern promises links store`, run twice, now held "views do not go back" in 105,644 reads, and the truth of `staleMs` in 3,665.
 
 **Cost** After a shard has moved, the first call to each of its copies waits a round trip to the sequencer, and each side saves a header. We did not measure that under load.
 After an outage nothing waits, but the first answers carry a `staleMs`, which for a quiet actor may be far too large: it counts from the copy's last save.
