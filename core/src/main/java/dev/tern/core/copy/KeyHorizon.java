@@ -76,7 +76,6 @@ public final class KeyHorizon {
     }
   }
 
-  /** A copy with anything in its journal is always active, though it may not be loaded. */
   public void serve(int region, AwaitJournals request) {
     Question question = new Question(request.ticket(), new HashMap<>());
     copies.active().forEach(copy -> question.awaited().put(copy.id(), UNLOADED));
@@ -99,6 +98,11 @@ public final class KeyHorizon {
     if (!question.equals(questions.get(region))) {
       return;
     }
+    if (copies.anyDormantUpdates()) {
+      // A copy with a journal is active or dormant, and only an active one can say how far it is.
+      shard.schedule(LOOKS_EVERY_MS, () -> startAgain(region, question));
+      return;
+    }
     question.awaited().entrySet().removeIf(this::resolved);
     if (question.awaited().isEmpty()) {
       questions.remove(region);
@@ -106,6 +110,12 @@ public final class KeyHorizon {
       shard.afterCommit(() -> shard.send(region, new JournalsResolved(question.ticket())));
     } else {
       shard.schedule(LOOKS_EVERY_MS, () -> answerWhenResolved(region, question));
+    }
+  }
+
+  private void startAgain(int region, Question question) {
+    if (question.equals(questions.get(region))) {
+      serve(region, new AwaitJournals(question.ticket()));
     }
   }
 
