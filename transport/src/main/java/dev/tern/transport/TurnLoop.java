@@ -41,6 +41,18 @@ final class TurnLoop extends SingleThreadIoEventLoop {
     };
   }
 
+  /** Netty would only try to log what ends a loop, and leave the process running without it. */
+  @Override
+  protected void run() {
+    try {
+      super.run();
+    } catch (RuntimeException | Error e) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+      throw e;
+    }
+  }
+
   /**
    * Gives timers and tasks as long as the sockets have just had. A slice alone would starve them on
    * a loop that is behind, and among them are the deadlines and the responses.

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterAll;
@@ -123,6 +124,35 @@ class RateLimitsIT {
     // The first request on each connection may come before the token is known.
     assertThat(count(got, "HTTP/1.1 200"))
         .isBetween(1L, CONNECTIONS + CALLS_A_SECOND * (1 + secondsSince(startNanos)));
+  }
+
+  @Test
+  void aPlayerGetsOneShareWithAnyNumberOfTokens() {
+    List<String> requests =
+        IntStream.range(0, 200)
+            .mapToObj(i -> mint(token("collector", "badge" + i)))
+            .collect(Collectors.toCollection(ArrayList::new));
+    requests.add(requests.removeLast().replaceFirst("\r\n", "\r\nConnection: close\r\n"));
+    long startNanos = System.nanoTime();
+
+    String got = exchange("127.0.0.10", String.join("", requests));
+
+    assertThat(count(got, "HTTP/1.1 200"))
+        .isBetween(1L, 1 + CALLS_A_SECOND * (1 + secondsSince(startNanos)));
+  }
+
+  @Test
+  void aBodyOfUnknownLengthIsChargedForAllItsBytes() {
+    String token = token("chunky");
+    String chunked =
+        mint(token).replaceFirst("\r\n", "\r\nTransfer-Encoding: chunked\r\n")
+            + "100000\r\n"
+            + " ".repeat(0x100000)
+            + "\r\n0\r\n\r\n";
+    String last = mint(token).replaceFirst("\r\n", "\r\nConnection: close\r\n");
+
+    // That is 25 seconds' worth.
+    assertThat(exchange("127.0.0.11", mint(token) + chunked + last)).contains(LIMITED);
   }
 
   @Test

@@ -5,8 +5,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The bytes of calls and watches that each player has in hand on one loop. A host refuses everyone
- * once it holds too much, so one player must not be able to bring it there.
+ * What each player has on one loop: the bytes of all that it has in hand, and the numbers that it
+ * has brought to copies. A host or a copy refuses everyone once it holds too much, so one player
+ * must not be able to bring it there.
  */
 public final class Allowances {
   static final Answer USED_UP =
@@ -14,14 +15,21 @@ public final class Allowances {
           Answer.Cause.OVERLOADED,
           "this subject has too many calls and watches open; let some end first");
 
+  static final Answer TOO_MANY_NUMBERS =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "this subject has used too many clients or sockets in the last 20 minutes; keep one open");
+
   private static final long MOST_BYTES = 4 << 20;
   private static final int CALL_OVERHEAD_BYTES = 2048;
 
   private final Map<String, Long> bytesOf = new HashMap<>();
 
+  final ClientNumbers numbers = new ClientNumbers();
+
   /** Returns the weight to give back once the call is answered, or 0 if there is no room. */
-  int take(String subject, int argumentBytes) {
-    int weight = CALL_OVERHEAD_BYTES + argumentBytes;
+  int take(String subject, int weightBytes) {
+    int weight = CALL_OVERHEAD_BYTES + weightBytes;
     if (bytesOf.getOrDefault(subject, 0L) + weight > MOST_BYTES) {
       return 0;
     }

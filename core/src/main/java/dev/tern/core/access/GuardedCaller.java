@@ -49,13 +49,23 @@ public final class GuardedCaller implements Tern {
   /** A call that has no order among others. */
   @Override
   public void call(Request request, Consumer<Answer> given) {
-    call(request, caller.newStream(), given);
+    if (admits(request, given)) {
+      start(request, caller.newStream(), given);
+    }
   }
 
   /** See {@link Caller#call(Request, UpdateStream, Consumer)}. */
   public void call(Request request, UpdateStream stream, Consumer<Answer> given) {
-    Consumer<Answer> listener =
-        admits(request, given) ? charging(request.arguments().length, given) : null;
+    boolean toCopy =
+        request.method().kind() == ActorMethod.Kind.UPDATE
+            && request.method().type().instances() == Instances.MULTI;
+    if (admits(request, given) && (!toCopy || admitsNumber(stream.id(), given))) {
+      start(request, stream, given);
+    }
+  }
+
+  private void start(Request request, UpdateStream stream, Consumer<Answer> given) {
+    Consumer<Answer> listener = charging(request.arguments().length, given);
     if (listener == null) {
       return;
     }
@@ -136,7 +146,8 @@ public final class GuardedCaller implements Tern {
     try {
       UpdateReceipt own = scope.own(receipt);
       String inward = permitted(own).token();
-      if (charging(0, given) instanceof Consumer<Answer> listener) {
+      if ((own.id().named() || admitsNumber(own.id().client(), given))
+          && charging(0, given) instanceof Consumer<Answer> listener) {
         ask.accept(inward, outward(own.id(), listener));
       }
     } catch (Invalid e) {
@@ -171,6 +182,16 @@ public final class GuardedCaller implements Tern {
       decline(listener, objection);
     }
     return objection == null;
+  }
+
+  private boolean admitsNumber(long number, Consumer<Answer> listener) {
+    boolean fits =
+        Role.SERVICE.isHeldBy(pass.identity())
+            || allowances.numbers.admits(pass.identity().subject(), number, loop.millis());
+    if (!fits) {
+      decline(listener, Allowances.TOO_MANY_NUMBERS);
+    }
+    return fits;
   }
 
   /** Holds a player's allowance until the first answer. Null if it is used up. */

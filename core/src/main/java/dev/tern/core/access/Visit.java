@@ -1,15 +1,21 @@
 package dev.tern.core.access;
 
+import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.call.Question;
+import dev.tern.core.call.CallMessage.Ask;
+import dev.tern.core.call.CallMessage.Await;
+import dev.tern.core.call.CallMessage.Call;
+import dev.tern.core.call.CallMessage.Inquiry;
+import dev.tern.core.call.CallMessage.Track;
 import dev.tern.core.call.StreamPosition;
-import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
@@ -27,6 +33,17 @@ import org.jspecify.annotations.Nullable;
 public final class Visit implements Peer {
   /** A verdict for an id that was forgotten is dropped, and the client asks for it in a while. */
   private static final int IDS_KEPT = 4096;
+
+  /** A single-instance actor keeps every outcome from the client's floor up, in its header. */
+  private static final int MOST_ABOVE_FLOOR = 512;
+
+  private static final Answer FLOOR_TOO_LOW =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "this client has too many updates of the actor open; let the oldest end first");
+
+  private static final Answer NO_UPDATES =
+      new Answer.Invalid(Answer.Flaw.FORBIDDEN, "no rule lets this subject update the actor");
 
   private final Loop loop;
   private final Policy policy;
@@ -102,10 +119,18 @@ public final class Visit implements Peer {
       return message;
     }
     CallMessage sent = CallMessage.read(copy);
-    CallMessage screened = screen(sent);
-    if (screened == null) {
+    if (!(sent instanceof Ask ask)) {
+      throw new Malformed("only nodes may send " + sent.getClass().getSimpleName());
+    }
+    Answer objection = objectionOfRules(ask);
+    if (objection == null && !Role.SERVICE.isHeldBy(pass.identity())) {
+      objection = objectionOfLimits(ask);
+    }
+    if (objection != null) {
+      ask.decline(client, objection);
       return null;
     }
+    CallMessage screened = scoped(ask);
     if (screened == sent) {
       return message;
     }
@@ -114,101 +139,102 @@ public final class Visit implements Peer {
     return new Input(out.array(), 0, out.size());
   }
 
-  private @Nullable CallMessage screen(CallMessage message) {
-    return switch (message) {
-      case CallMessage.Call call -> screen(call);
-      case CallMessage.Inquiry inquiry -> screen(inquiry);
-      case CallMessage.Track track -> screen(track);
-      case CallMessage.Await await -> screen(await);
-      default -> throw new Malformed("only nodes may send " + message.getClass().getSimpleName());
+  /** Each await earns one change at most, so a watch is judged anew for every value. */
+  private @Nullable Answer objectionOfRules(Ask ask) {
+    return switch (ask) {
+      case Call it -> objection(it.actor(), it.method(), it.arguments(), it.moveHere());
+      case Await it ->
+          objection(it.actor(), it.question().method(), it.question().arguments(), false);
+      case Inquiry it ->
+          policy.catalog().method(it.actor(), it.receipt().method()) instanceof ActorMethod method
+              ? policy.objectionToInquiry(pass, method, it.actor().key(), loop.wallMs())
+              : policy.catalog().lacking(it.actor());
+      // A track writes to the actor's copy, so it is only for those who may update that actor.
+      case Track it ->
+          !lapsed() && policy.allowsAnUpdate(pass.identity(), it.actor()) ? null : NO_UPDATES;
     };
   }
 
-  private @Nullable CallMessage screen(CallMessage.Call call) {
-    ActorMethod method = policy.catalog().method(call.actor(), call.method());
-    if (method == null) {
-      return decline(call.ticket(), policy.catalog().lacking(call.actor()));
-    }
-    Answer objection =
-        policy.objection(
-            pass, method, call.actor().key(), call.arguments(), call.moveHere(), loop.wallMs());
-    if (objection != null || !charge(call.ticket(), call.arguments().length)) {
-      return decline(call.ticket(), objection != null ? objection : Allowances.USED_UP);
-    }
-    if (scope.isShared() || method.kind() == ActorMethod.Kind.QUERY) {
-      return call;
-    }
-    CallMessage.Call scoped = call.withId(inward(call.id()));
-    return call.position() instanceof StreamPosition position
-        ? scoped.withPosition(position.inStream(inwardOfClient(position.stream())))
-        : scoped;
+  private @Nullable Answer objection(ActorId actor, int methodId, byte[] arguments, boolean moves) {
+    return policy.catalog().method(actor, methodId) instanceof ActorMethod method
+        ? policy.objection(pass, method, actor.key(), arguments, moves, loop.wallMs())
+        : policy.catalog().lacking(actor);
   }
 
-  private @Nullable CallMessage screen(CallMessage.Inquiry inquiry) {
-    UpdateReceipt receipt = inquiry.receipt();
-    ActorMethod method = policy.catalog().method(receipt.actor(), receipt.method());
-    Answer objection =
-        method == null
-            ? policy.catalog().lacking(receipt.actor())
-            : policy.objectionToInquiry(pass, method, receipt.actor().key(), loop.wallMs());
-    if (objection != null || !charge(inquiry.ticket(), 0)) {
-      return decline(inquiry.ticket(), objection != null ? objection : Allowances.USED_UP);
+  /** Charges a player for what may go on. */
+  private @Nullable Answer objectionOfLimits(Ask ask) {
+    boolean toCopy =
+        policy.catalog().type(ask.actor().type()) instanceof ActorType<?> type
+            && type.instances() == Instances.MULTI;
+    if (toCopy && !numbersFit(ask)) {
+      return Allowances.TOO_MANY_NUMBERS;
     }
-    return new CallMessage.Inquiry(inquiry.ticket(), receipt.withId(inward(receipt.id())));
+    if (!toCopy
+        && ask instanceof Call call
+        && !call.id().named()
+        && call.id().sequence() - call.floor() >= MOST_ABOVE_FLOOR) {
+      return FLOOR_TOO_LOW;
+    }
+    boolean charged =
+        switch (ask) {
+          case Call it -> chargeUntilReply(it.ticket(), it);
+          case Inquiry it -> chargeUntilReply(it.ticket(), it);
+          case Track it -> chargeBriefly(it);
+          case Await it -> watches.admits(it);
+        };
+    return charged ? null : Allowances.USED_UP;
   }
 
-  /** Each await earns one change at most, so a watch is judged anew for every value. */
-  private @Nullable CallMessage screen(CallMessage.Await await) {
-    Question asked = await.question();
-    ActorMethod method = policy.catalog().method(asked.actor(), asked.method());
-    Answer objection =
-        method == null
-            ? policy.catalog().lacking(asked.actor())
-            : policy.objection(
-                pass, method, asked.actor().key(), asked.arguments(), false, loop.wallMs());
-    if (objection == null && (Role.SERVICE.isHeldBy(pass.identity()) || watches.admits(await))) {
-      return await;
-    }
-    client.send(
-        CallMessage.Change.ending(
-            await.watch(), objection != null ? objection : Allowances.USED_UP));
-    return null;
+  private boolean numbersFit(Ask ask) {
+    return switch (ask) {
+      case Call it ->
+          isQuery(it)
+              || ((it.id().named() || fits(it.id().client()))
+                  && (it.position() == null || fits(it.position().stream())));
+      case Inquiry it -> it.receipt().id().named() || fits(it.receipt().id().client());
+      case Track it -> fits(it.client());
+      case Await _ -> true;
+    };
   }
 
-  /** A track writes to the actor's copy, so it is only for those who may update that actor. */
-  private @Nullable CallMessage screen(CallMessage.Track track) {
-    if (lapsed() || !policy.allowsAnUpdate(pass.identity(), track.actor())) {
-      return null;
-    }
-    long inward = inward(CallId.numbered(track.client(), 0)).client();
-    return new CallMessage.Track(
-        track.region(),
-        track.actor(),
-        inward,
-        track.from(),
-        track.to(),
-        track.except(),
-        track.issuedAtS(),
-        track.laterFrom());
+  private boolean fits(long number) {
+    return allowances.numbers.admits(subject(), number, loop.millis());
   }
 
-  private boolean charge(long ticket, int argumentBytes) {
-    if (Role.SERVICE.isHeldBy(pass.identity())) {
-      return true;
-    }
-    if (weights.containsKey(ticket)) {
-      return false;
-    }
-    int weight = allowances.take(pass.identity().subject(), argumentBytes);
+  private boolean chargeUntilReply(long ticket, Ask ask) {
+    int weight = weights.containsKey(ticket) ? 0 : allowances.take(subject(), ask.weightBytes());
     if (weight > 0) {
       weights.put(ticket, weight);
     }
     return weight > 0;
   }
 
-  private @Nullable CallMessage decline(long ticket, Answer objection) {
-    client.send(new CallMessage.Reply(ticket, objection, 0));
-    return null;
+  /** A track has no reply, so it is charged for as long as a call can be. */
+  private boolean chargeBriefly(Track track) {
+    int weight = allowances.take(subject(), track.weightBytes());
+    if (weight > 0) {
+      loop.scheduleMs(CallMessage.REPLY_WITHIN_MS, () -> allowances.giveBack(subject(), weight));
+    }
+    return weight > 0;
+  }
+
+  /** The message with its ids as hosts know them. */
+  private CallMessage scoped(Ask ask) {
+    return switch (ask) {
+      case Call it when scope.isShared() || isQuery(it) -> it;
+      case Call it when it.position() instanceof StreamPosition position ->
+          it.withId(inward(it.id()))
+              .withPosition(position.inStream(inwardOfClient(position.stream())));
+      case Call it -> it.withId(inward(it.id()));
+      case Inquiry it -> new Inquiry(it.ticket(), it.receipt().withId(inward(it.receipt().id())));
+      case Track it -> it.withClient(inward(CallId.numbered(it.client(), 0)).client());
+      case Await it -> it;
+    };
+  }
+
+  private boolean isQuery(Call call) {
+    return policy.catalog().method(call.actor(), call.method()) instanceof ActorMethod method
+        && method.kind() == ActorMethod.Kind.QUERY;
   }
 
   /** A client's stream has the same number as the client. */

@@ -221,6 +221,11 @@ public final class Caller implements Tern {
     return () -> {};
   }
 
+  /** Bounds the latest values of all watches together. Past that, one whose value grows ends. */
+  public void limitWatchedValues(long mostBytes) {
+    watches.limitValues(mostBytes);
+  }
+
   @Override
   public String mintKey() {
     return ActorId.mintKey(birthRegion(routes.region(), routes.topology()), loop.random());

@@ -79,6 +79,11 @@ public final class UpdateStream {
     }
   }
 
+  /** The number by which copies know the stream. */
+  public long id() {
+    return id;
+  }
+
   /** About what the keys without a verdict take. Whoever fills a socket's stream answers for it. */
   public long heldBytes() {
     return (long) BYTES_A_KEY * keys.size();

@@ -1,6 +1,7 @@
 package dev.tern.core.caller;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.Mark;
@@ -27,12 +28,19 @@ final class Watches {
   /** For a host whose build lacks the query, as it may for a while in an upgrade. */
   private static final long SLOW_RETRY_MS = 1000;
 
+  private static final Answer NO_ROOM =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "this node holds too many large watched values; close some watches");
+
   private final Loop loop;
   private final Routes routes;
   private final Courier courier;
   private final Map<Question, Shared> byQuestion = new LinkedHashMap<>();
   private final Map<Long, Shared> byId = new LinkedHashMap<>();
   private int listeners;
+  private long valueBytes;
+  private long mostValueBytes = Long.MAX_VALUE;
 
   Watches(Loop loop, Routes routes, Courier courier) {
     this.loop = loop;
@@ -42,6 +50,10 @@ final class Watches {
 
   int count() {
     return listeners;
+  }
+
+  void limitValues(long mostBytes) {
+    mostValueBytes = mostBytes;
   }
 
   /** Returns the way to stop. */
@@ -144,6 +156,12 @@ final class Watches {
     }
 
     private void spread(Change change) {
+      int growthBytes = Answers.payloadBytes(change.answer()) - latestBytes();
+      if (growthBytes > 0 && valueBytes > mostValueBytes) {
+        end(NO_ROOM);
+        return;
+      }
+      valueBytes += growthBytes;
       latest = change;
       seen = change.mark();
       for (Listener listener : List.copyOf(audience)) {
@@ -199,8 +217,13 @@ final class Watches {
           cancelRenewal();
           byQuestion.remove(question);
           byId.remove(id);
+          valueBytes -= latestBytes();
         }
       }
+    }
+
+    private int latestBytes() {
+      return latest == null ? 0 : Answers.payloadBytes(latest.answer());
     }
 
     private void cancelRenewal() {

@@ -39,7 +39,7 @@ record LeaveRequest(
               chart.learn(latest);
               decide(latest, attemptsLeft);
             }
-            case Result.Failed<Topology>(String reason) ->
+            case Result.Failed<Topology>(String reason, _) ->
                 fail(
                     "The directory did not answer ("
                         + reason

@@ -23,6 +23,9 @@ import java.util.function.Consumer;
 final class Archive {
   private static final int READ_BYTES = 1 << 20;
 
+  /** An excerpt ends with the page that takes it to this many runs. */
+  private static final int READ_RUNS = 1024;
+
   /** What the archive holds of one client's numbers from {@code start} up to {@code end}. */
   static final class Excerpt {
     final Runs runs = new Runs();
@@ -41,15 +44,24 @@ final class Archive {
     }
   }
 
+  private interface Scanner {
+    void scan(byte[] from, byte[] to, int maxBytes, Consumer<Store.Page> then);
+  }
+
   private final Shard shard;
   private final ActorId id;
   private final Activation activation;
+  private final Runnable emptied;
   private final List<Excerpt> reading = new ArrayList<>(0);
 
-  Archive(Shard shard, ActorId id, Activation activation) {
+  /**
+   * {@code emptied} hears that a sweep has left nothing of an extent, so the header has changed.
+   */
+  Archive(Shard shard, ActorId id, Activation activation, Runnable emptied) {
     this.shard = shard;
     this.id = id;
     this.activation = activation;
+    this.emptied = emptied;
   }
 
   static void readPage(byte[] page, Runs into) {
@@ -90,7 +102,7 @@ final class Archive {
     for (Extent extent : account.extents()) {
       if (extent.overlaps(start, end)) {
         excerpt.readsLeft++;
-        scan(account, extent, start, end, page -> take(excerpt, page));
+        scan(shard::scanInTurn, account, extent, start, end, page -> take(excerpt, page));
       }
     }
   }
@@ -112,6 +124,7 @@ final class Archive {
     extent.sweeping = !extent.isEmpty() && (whole || wholePagesEnd > startBefore);
     if (extent.sweeping) {
       scan(
+          shard::scan,
           account,
           extent,
           startBefore,
@@ -122,6 +135,9 @@ final class Archive {
                 delete(page, whole && extent.end == endBefore ? endBefore : wholePagesEnd);
             extent.start = extent.start == startBefore ? reached : extent.start;
             sweep(account, extent, obsoleteBelow);
+            if (extent.isEmpty()) {
+              emptied.run();
+            }
           });
     }
   }
@@ -137,7 +153,14 @@ final class Archive {
   }
 
   private void take(Excerpt excerpt, Store.Page page) {
-    page.entries().forEach(entry -> readPage(entry.value(), excerpt.runs));
+    int runsBefore = excerpt.runs.list().size();
+    for (Store.Entry entry : page.entries()) {
+      if (excerpt.runs.list().size() - runsBefore >= READ_RUNS) {
+        excerpt.end = Math.min(excerpt.end, Keys.archivedSpan(entry.key()));
+        break;
+      }
+      readPage(entry.value(), excerpt.runs);
+    }
     excerpt.end = Math.min(excerpt.end, reachOf(page));
     if (--excerpt.readsLeft == 0) {
       // One waiter may archive what the next must see, so the excerpt stays open meanwhile.
@@ -149,11 +172,12 @@ final class Archive {
   }
 
   /** A scan sees only what is confirmed, so it waits for all that has been written. */
-  private void scan(Account account, Extent extent, long from, long to, Consumer<Store.Page> then) {
+  private void scan(
+      Scanner by, Account account, Extent extent, long from, long to, Consumer<Store.Page> then) {
     Consumer<Store.Page> pinned = activation.pinned(then);
     byte[] first = Keys.archive(id, account.client, extent.confirmations, from);
     byte[] beyond = Keys.archive(id, account.client, extent.confirmations, to);
-    shard.afterCommit(() -> shard.scan(first, beyond, READ_BYTES, pinned));
+    shard.afterCommit(() -> by.scan(first, beyond, READ_BYTES, pinned));
   }
 
   private void append(List<VerdictRun> runs, boolean confirmations) {

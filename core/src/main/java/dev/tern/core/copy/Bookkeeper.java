@@ -14,7 +14,6 @@ import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
-import dev.tern.core.state.Image;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,6 +36,10 @@ final class Bookkeeper {
   private static final int PAGES_A_TRACK = 32;
 
   private static final int VERDICTS_A_TRACK = PAGES_A_TRACK * VerdictRun.SPAN;
+  private static final int RUNS_A_TRACK = 1024;
+
+  /** What a track holds while it waits for the archive, beyond its own weight. */
+  private static final int READING_BYTES = 3000;
 
   private static final Answer LATE_REPEAT =
       new Answer.InDoubt("this is a late repeat of a call that its client has finished with");
@@ -47,10 +50,11 @@ final class Bookkeeper {
   private final Deliveries deliveries;
   private final Archive archive;
   private final Saves saves;
+  private final ArchiveSweep sweep;
   private Accounts accounts = new Accounts(1);
 
-  /** Whether the outbox holds the mark that keeps the copy awake until its archive is swept. */
-  private boolean marked;
+  /** Whether any account had pages in the archive at the last save. */
+  private boolean hasArchive;
 
   /** Whether a journaled update has had its verdict since the last save. */
   private boolean dequeued;
@@ -61,23 +65,35 @@ final class Bookkeeper {
       Activation activation,
       QueuedIds queued,
       Deliveries deliveries,
-      Saves saves) {
+      Saves saves,
+      ArchiveSweep sweep) {
     this.shard = shard;
     this.id = id;
     this.queued = queued;
     this.deliveries = deliveries;
-    this.archive = new Archive(shard, id, activation);
+    this.archive = new Archive(shard, id, activation, saves::soon);
     this.saves = saves;
+    this.sweep = sweep;
   }
 
   void restore(Accounts stored) {
     accounts = stored;
-    marked = stored.anyArchived();
+    hasArchive = stored.anyArchived();
   }
 
-  /** Whether the copy must be saved now and then, so that what has expired is deleted. */
-  boolean hasArchive() {
-    return marked;
+  /** Has what has expired of the archive deleted, which a save does. */
+  void tidy() {
+    if (hasArchive) {
+      saves.soon();
+    }
+  }
+
+  /** Earlier builds kept a copy that had an archive awake, by a mark in the outbox. */
+  void dropOutboxMark() {
+    if (hasArchive) {
+      sweep.notePages();
+      shard.delete(Keys.outbox(Keys.Role.COPY, id));
+    }
   }
 
   /** Whether a client has an account, or may open one. */
@@ -104,7 +120,7 @@ final class Bookkeeper {
 
   /** Whether all that is known of an update is in memory, so that it needs no {@link #lookUp}. */
   boolean atHand(CallId call) {
-    return !marked
+    return !hasArchive
         || !(accounts.find(call.client()) instanceof Account account)
         || !account.mayHaveArchived(call.sequence());
   }
@@ -147,7 +163,7 @@ final class Bookkeeper {
 
   /** Sends a client the verdicts that it asks for, as far as there are any. */
   void track(Track track, Peer from) {
-    if (!admits(track.client())) {
+    if (track.onlyFloor() ? accounts.find(track.client()) == null : !admits(track.client())) {
       return;
     }
     long floor = track.onlyFloor() ? track.from() : 0;
@@ -166,6 +182,7 @@ final class Bookkeeper {
       deliveries.add(VerdictRun.bare(Kind.UNKNOWN, first, (int) count), account);
     }
     replay(track, account, start, null);
+    deliveries.release();
   }
 
   /** The accounts as they are to be saved, once what they need not hold has gone elsewhere. */
@@ -185,22 +202,29 @@ final class Bookkeeper {
       List<VerdictRun> overflow = archives ? account.takeOverflow(mostInHeader) : List.of();
       if (!overflow.isEmpty()) {
         archive.add(overflow);
+        sweep.notePages();
       }
       if (forgets && account.hasArchived()) {
         archive.sweep(account);
       }
     }
     accounts.shedResults();
-    mark(accounts.anyArchived());
+    hasArchive = accounts.anyArchived();
     return accounts;
   }
 
   private void replay(Track track, Account account, long start, @Nullable Excerpt excerpt) {
+    // The track may have waited among many, for the copy or for its archive.
+    if (shard.site().tracking().exceeded()) {
+      return;
+    }
     Runs archived = excerpt == null ? null : excerpt.runs;
     long last = Math.min(track.to(), Long.MAX_VALUE - 1);
     long number = Math.max(start, account.floor());
-    boolean decidedAny = false;
-    for (int steps = 0; number <= last && steps < VERDICTS_A_TRACK; steps++) {
+    int runs = 0;
+    for (int steps = 0;
+        number <= last && steps < VERDICTS_A_TRACK && runs < RUNS_A_TRACK;
+        steps++) {
       long endOfQueued = queued.endOfRun(CallId.numbered(account.client, number));
       if (endOfQueued > number || retried(track, number)) {
         number = Math.max(endOfQueued, number + 1);
@@ -220,28 +244,28 @@ final class Bookkeeper {
       } else {
         run = missing(track, account, archived, number, last);
         decide(run);
-        decidedAny = true;
+        saves.beforeTelling();
       }
+      runs++;
       steps += run.count() - 1;
       number = run.end();
     }
-    // These verdicts leave with this batch, and a late repeat must find them there.
-    if (decidedAny) {
-      saves.now();
-    }
-    deliveries.release();
   }
 
   private void replayFromArchive(Track track, Account account, long start) {
+    int bytes = READING_BYTES + track.weightBytes();
+    shard.tracking().take(bytes);
     account.tracking = true;
     archive.read(
         account,
         start,
         PAGES_A_TRACK,
         excerpt -> {
+          shard.tracking().take(-bytes);
           account.tracking = false;
           if (accounts.find(account.client) == account) {
             replay(track, account, start, excerpt);
+            deliveries.release();
           }
         });
   }
@@ -279,14 +303,5 @@ final class Bookkeeper {
 
   private static boolean retried(Track track, long number) {
     return Collections.binarySearch(track.except(), number) >= 0;
-  }
-
-  private void mark(boolean archived) {
-    if (archived && !marked) {
-      shard.put(Keys.outbox(Keys.Role.COPY, id), Image.NO_BYTES);
-    } else if (marked && !archived) {
-      shard.delete(Keys.outbox(Keys.Role.COPY, id));
-    }
-    marked = archived;
   }
 }

@@ -22,6 +22,9 @@ final class Deliveries {
   /** What a verdict weighs beyond its payload, by the work that it is for a client. */
   private static final int VERDICT_BYTES = 8;
 
+  /** What a run holds beyond its payloads until it is sent. */
+  private static final int RUN_BYTES = 200;
+
   private static final int MAX_WATCHERS = 16;
 
   private record Unsent(VerdictRun run, @Nullable Account account) {}
@@ -32,6 +35,7 @@ final class Deliveries {
   private final Map<CallId, List<Peer>> watchers = new HashMap<>();
   private int numberedWatchers;
   private List<Unsent> unsent = new ArrayList<>();
+  private boolean held;
 
   Deliveries(Shard shard, ActorId id) {
     this.shard = shard;
@@ -53,12 +57,22 @@ final class Deliveries {
 
   /** Queues a run until the next {@link #release}. A named update has no account. */
   void add(VerdictRun run, @Nullable Account account) {
+    shard.tracking().take(RUN_BYTES + run.payloads().length);
     unsent.add(new Unsent(run, account));
+  }
+
+  /** While they are held, {@link #release} sends nothing. */
+  void hold(boolean holds) {
+    held = holds;
+  }
+
+  boolean held() {
+    return held;
   }
 
   /** Sends what is queued once the open batch is confirmed, and returns about how long it takes. */
   int release() {
-    if (unsent.isEmpty()) {
+    if (unsent.isEmpty() || held) {
       return 0;
     }
     List<Unsent> released = unsent;
@@ -73,6 +87,7 @@ final class Deliveries {
   }
 
   private void deliver(Unsent it) {
+    shard.tracking().take(-RUN_BYTES - it.run().payloads().length);
     if (it.account() instanceof Account account && account.peer != null) {
       account.peer.send(new CallMessage.Verdicts(id, it.run()));
     }

@@ -78,9 +78,8 @@ record Inquiries(
       attempt.answer(Bookkeeper.TOO_MANY_CLIENTS);
     } else {
       receipts.lose(call, receipt.method());
-      // Not paced, because a late repeat of the update must find the rejection from now on.
-      saves.now();
-      attempt.answerAfterCommit(VerdictRun.LOST);
+      saves.beforeTelling();
+      saves.tell(attempt, VerdictRun.LOST);
     }
   }
 }

@@ -1,8 +1,10 @@
 package dev.tern.core.copy;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Pace;
 import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Shard;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,11 +66,30 @@ final class Saves {
     pace.request();
   }
 
+  /**
+   * As {@link #soon}, for a verdict that the copy has given itself. A late repeat of its update
+   * must find it in any later epoch, so no verdict is told until this one is saved.
+   */
+  void beforeTelling() {
+    deliveries.hold(true);
+    soon();
+  }
+
+  /** Holds a verdict that is on record until that record is confirmed. */
+  void tell(Attempt attempt, Answer verdict) {
+    if (deliveries.held()) {
+      then(() -> attempt.answer(verdict));
+    } else {
+      attempt.answerAfterCommit(verdict);
+    }
+  }
+
   void now() {
     dirty = false;
     heavy = false;
     deadlineMs = NO_DEADLINE;
     headerBytes = write.getAsInt();
+    deliveries.hold(false);
     deliveries.release();
     waiting.forEach(shard::afterCommit);
     waiting.clear();

@@ -97,6 +97,7 @@ public final class Host implements Tenant {
             new Budget(Math.min(memory / 16, MOST_LINGERING_BYTES)),
             new Budget(memory / 16),
             new Budget(working),
+            new Budget(LEAST_WORKING_BYTES),
             new Output(4096),
             settings.leaseMs(),
             settings.thresholds());

@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Holds a shard's calls to keys that name a region of which the host has not heard, while the
- * directory is asked. If there is no such region, no sequencer would ever give a verdict. But it
- * may have only just joined, and then an update that was refused could be overtaken.
+ * Holds a shard's calls and inquiries about keys that name a region of which the host has not
+ * heard, while the directory is asked. If there is no such region, no sequencer would ever give a
+ * verdict. But it may have only just joined, and then an update that was refused could be
+ * overtaken.
  */
 final class UnknownRegions {
   private static final int WAIT_MS = 1000;
@@ -27,46 +28,46 @@ final class UnknownRegions {
           Answer.Cause.REGION_UNREACHABLE,
           "the key names a region that this one has not heard of; use a key as it was minted");
 
+  private record Held(Attempt attempt, Consumer<Attempt> resume) {}
+
   private final Shard shard;
-  private final Consumer<Attempt> resume;
 
   /** By region, in order of arrival. An empty list stands for a recent refusal. */
-  private final Int2ObjectOpenHashMap<List<Attempt>> held = new Int2ObjectOpenHashMap<>(1);
+  private final Int2ObjectOpenHashMap<List<Held>> held = new Int2ObjectOpenHashMap<>(1);
 
   /** The highest id that the directory has vouched for. Ids are given out in turn. */
   private int joined;
 
-  UnknownRegions(Shard shard, Consumer<Attempt> resume) {
+  UnknownRegions(Shard shard) {
     this.shard = shard;
-    this.resume = resume;
   }
 
   /** Whether a call may go on now. If not, it is refused or resumed within a second. */
-  boolean admits(Attempt attempt) {
+  boolean admits(Attempt attempt, Consumer<Attempt> resume) {
     int region = attempt.call().actor().birthRegion();
     if (known(region)) {
       // The topology may have come first, and this call must not pass those that wait.
-      if (!held.isEmpty() && held.get(region) instanceof List<Attempt> earlier) {
+      if (!held.isEmpty() && held.get(region) instanceof List<Held> earlier) {
         release(region, earlier);
       }
       return true;
     }
-    List<Attempt> waiting = held.get(region);
+    List<Held> waiting = held.get(region);
     if (waiting == null && held.size() < MOST_REGIONS) {
-      ask(region, new ArrayList<>(List.of(attempt)));
+      ask(region, new ArrayList<>(List.of(new Held(attempt, resume))));
     } else if (waiting == null || waiting.isEmpty()) {
       attempt.answer(UNHEARD_OF);
     } else {
-      waiting.add(attempt);
+      waiting.add(new Held(attempt, resume));
     }
     return false;
   }
 
-  private boolean known(int region) {
+  boolean known(int region) {
     return !shard.site().cluster().topology().lacks(region) || region <= joined;
   }
 
-  private void ask(int region, List<Attempt> waiting) {
+  private void ask(int region, List<Held> waiting) {
     held.put(region, waiting);
     shard.schedule(WAIT_MS, () -> release(region, waiting));
     shard.schedule(WAIT_MS + REFUSE_FOR_MS, () -> held.remove(region));
@@ -81,14 +82,14 @@ final class UnknownRegions {
             });
   }
 
-  private void release(int region, List<Attempt> waiting) {
-    List<Attempt> released = List.copyOf(waiting);
+  private void release(int region, List<Held> waiting) {
+    List<Held> released = List.copyOf(waiting);
     waiting.clear();
-    for (Attempt attempt : released) {
+    for (Held it : released) {
       if (!known(region)) {
-        attempt.answer(UNHEARD_OF);
-      } else if (!attempt.answered()) {
-        resume.accept(attempt);
+        it.attempt().answer(UNHEARD_OF);
+      } else if (!it.attempt().answered()) {
+        it.resume().accept(it.attempt());
       }
     }
   }

@@ -24,6 +24,14 @@ final class Clientele {
   /** A host with little room for idle actors keeps fewer, and at least one. */
   private static final int SHELF_BYTES_A_CLIENT = 512 << 10;
 
+  /** Outcomes above one client's floor. A header full of such clients still fits a batch. */
+  private static final int MOST_OF_A_CLIENT = 32_768;
+
+  private static final Answer FLOOR_TOO_LOW =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "the actor keeps too many outcomes for this client; let its oldest call end first");
+
   private final Home home;
   private final Shard shard;
   private final ActorId id;
@@ -83,6 +91,16 @@ final class Clientele {
   /** What a call that has been seen before is told, or null if it should run. */
   @Nullable Answer recall(CallId call) {
     return Objects.requireNonNullElse(annexed(call.client()), inHeader()).recall(call);
+  }
+
+  /** Why a new call may not run, or null. A client's oldest always may, so its floor can rise. */
+  @Nullable Answer refusal(CallMessage.Call call) {
+    long client = call.id().client();
+    Outcomes outcomes = Objects.requireNonNullElse(annexed(client), inHeader());
+    return call.id().sequence() > call.floor()
+            && outcomes.countFrom(client, call.floor()) >= MOST_OF_A_CLIENT
+        ? FLOOR_TOO_LOW
+        : null;
   }
 
   void add(CallMessage.Call call, Answer outcome, long nowS) {

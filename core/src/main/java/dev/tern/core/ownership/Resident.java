@@ -425,6 +425,10 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         if (withheld != null) {
           return withheld;
         }
+        if (!update.id().named()
+            && clientele.refusal(attempts.get(index).call()) instanceof Answer refusal) {
+          return refusal;
+        }
         LiveState running = live();
         if (running.unwritable() instanceof Answer.Refused refusal) {
           return refusal;

@@ -247,7 +247,7 @@ public final class Attempt implements Runnable, Origin {
 
   int weightBytes() {
     return OVERHEAD_BYTES
-        + call.arguments().length
+        + call.weightBytes()
         + (staged == null ? 0 : Answers.payloadBytes(staged));
   }
 

@@ -133,6 +133,10 @@ public final class Keys {
     return new byte[] {ARCHIVE};
   }
 
+  public static byte[] archives(ActorId actor) {
+    return start(ARCHIVE, actor).toBytes();
+  }
+
   /** The key of a page of a copy's verdicts on one client's updates, from a number on. */
   public static byte[] archive(ActorId actor, long client, boolean confirmations, long span) {
     return start(ARCHIVE, actor)

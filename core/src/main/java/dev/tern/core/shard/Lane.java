@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lane {
   private static final int MAX_IN_FLIGHT = 8;
+  private static final int MAX_SCANS_IN_TURN = 8;
 
   private static final long STALLED_AFTER_NANOS = 2_500_000_000L;
   private static final long SLOW_NANOS = 100_000_000;
@@ -34,6 +35,7 @@ public final class Lane {
   private final ReadGate reads;
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
   private final LoadQueue loads = new LoadQueue();
+  private final LoadQueue scans = new LoadQueue(MAX_SCANS_IN_TURN);
   private final Output packed = new Output();
 
   /** The shards with something for the next commit, and what waits for it. */
@@ -85,6 +87,10 @@ public final class Lane {
 
   LoadQueue loads() {
     return loads;
+  }
+
+  LoadQueue scans() {
+    return scans;
   }
 
   void touch(Shard shard) {
@@ -198,6 +204,7 @@ public final class Lane {
         draining &= !flights.isEmpty();
         scheduleSeal();
       }
+      case Result.Failed<int[]> refusal when refusal.forGood() -> abandon(flight, refusal.reason());
       case Result.Failed<int[]> _ -> {
         flight.failed = true;
         draining = true;
@@ -208,6 +215,13 @@ public final class Lane {
         }
       }
     }
+  }
+
+  /** Gives up the epochs of a commit that can never succeed, so that the lane's others go on. */
+  private void abandon(Flight flight, String reason) {
+    RuntimeException cause = new IllegalStateException("the store refuses a commit: " + reason);
+    flight.shards.stream().filter(shard -> !shard.closed()).forEach(shard -> shard.fail(cause));
+    answered(flight, new Result.Ok<>(flight.shards.stream().mapToInt(Shard::number).toArray()));
   }
 
   /**

@@ -27,6 +27,8 @@ public final class ShardMeta {
   /**
    * The value under {@link Keys#META}.
    *
+   * @param hasMemories whether it has ever stored a memory or a page of a copy's archive, which
+   *     expire and must be swept
    * @param heir once the shard is sealed, the region that gets all it holds; otherwise 0
    * @param topologyVersion the least that a host must know of to open the shard
    * @param estateFetched whether it has the outcomes of its region's previous incarnation
@@ -152,7 +154,11 @@ public final class ShardMeta {
     return stored.heir();
   }
 
-  void markHasMemories() {
+  public boolean hasMemories() {
+    return stored.hasMemories();
+  }
+
+  public void markHasMemories() {
     if (!stored.hasMemories()) {
       save(true, stored.heir(), stored.topologyVersion());
     }

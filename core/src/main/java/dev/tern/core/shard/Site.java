@@ -19,6 +19,8 @@ import dev.tern.core.store.Store;
  * @param lingering bounds the large actors that stay decoded between calls
  * @param queued bounds the tentative updates held in memory; beyond it they spill to the journal
  * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
+ * @param tracking bounds the tracks that wait, and the verdicts on their way to clients; beyond it
+ *     tracks are dropped
  * @param scratch for encoding within one call, never across a callback
  * @param leaseMs the term of a lease, or 0 for none; see {@link Tenure#leased}
  */
@@ -42,6 +44,7 @@ public record Site(
     Budget lingering,
     Budget queued,
     Budget unconfirmed,
+    Budget tracking,
     Output scratch,
     long leaseMs,
     Thresholds thresholds) {}

@@ -49,6 +49,16 @@ public final class Outcomes {
     return client == null ? 0 : client.floor;
   }
 
+  /** How many outcomes a client would be left with under this floor. */
+  public int countFrom(long clientId, long floor) {
+    Client client = client(clientId);
+    if (client == null) {
+      return 0;
+    }
+    int at = client.search(floor);
+    return client.end - (at < 0 ? -at - 1 : at);
+  }
+
   public void raiseFloor(long clientId, long floor, long nowS) {
     touch(clientId, nowS).raiseFloor(floor);
   }

@@ -15,6 +15,8 @@ import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,9 @@ final class Topic {
 
   private boolean ended;
 
+  /** They are cancelled at the end, or they would keep the question, uncounted, until they ran. */
+  private final List<Loop.Timer> timers = new ArrayList<>(2);
+
   /** This topic's name as a watcher of the region that has the actor; that region, or 0 if here. */
   private final long relayId;
 
@@ -79,7 +84,7 @@ final class Topic {
     this.question = question;
     this.ofHome = ofHome;
     this.relayId = loop.random().nextLong();
-    shard.schedule(Await.RENEW_MS, this::refresh);
+    later(Await.RENEW_MS, this::refresh);
   }
 
   boolean knows(long watch) {
@@ -118,7 +123,7 @@ final class Topic {
       awaitRelay();
     } else {
       // Whatever went wrong there, a query of our own finds the actor or meets the same failure.
-      shard.schedule(RETRY_MS, this::outdate);
+      later(RETRY_MS, this::outdate);
     }
   }
 
@@ -131,6 +136,7 @@ final class Topic {
 
   void end(Answer failure) {
     ended = true;
+    timers.forEach(Loop.Timer::cancel);
     topics.remove(question);
     watchers.forEach(
         (watch, watcher) -> {
@@ -176,7 +182,7 @@ final class Topic {
           REST_FACTOR * spentNanos * topics.count(question.actor()) / 1_000_000
               + Answers.payloadBytes(answer) / RESULT_BYTES_A_MS;
       restMs = Math.clamp(costMs, LEAST_REST_MS, LONGEST_REST_MS);
-      if (ofHome) {
+      if (ofHome && !ended) {
         topics.ownership.locate(question.actor(), this::located);
       }
     } else if (answer instanceof Answer.Refused || answer instanceof Answer.InDoubt) {
@@ -185,7 +191,7 @@ final class Topic {
     } else {
       end(answer);
     }
-    shard.schedule(
+    later(
         restMs,
         () -> {
           busy = false;
@@ -195,6 +201,12 @@ final class Topic {
 
   private void publish(Value fresh) {
     Check.that(!ofHome || fresh.version() >= mark.version(), "a watched value went back in time");
+    // A watch is let in before its value is known.
+    int bytesBefore = value == null ? 0 : Answers.payloadBytes(value.answer());
+    if (Answers.payloadBytes(fresh.answer()) > bytesBefore && topics.overdrawn()) {
+      end(Topics.NO_ROOM);
+      return;
+    }
     value = fresh;
     mark = topics.mark(fresh.version(), fresh.digest());
     charge();
@@ -235,9 +247,6 @@ final class Topic {
    * message lost between regions, and moves on a query that reads the clock.
    */
   private void refresh() {
-    if (ended) {
-      return;
-    }
     long nowMs = loop.millis();
     watchers.values().removeIf(watcher -> nowMs - watcher.heardAtMs > Await.FORGOTTEN_AFTER_MS);
     waiting = (int) watchers.values().stream().filter(it -> it.waiting != null).count();
@@ -246,7 +255,7 @@ final class Topic {
     } else {
       charge();
       outdate();
-      shard.schedule(Await.RENEW_MS, this::refresh);
+      later(Await.RENEW_MS, this::refresh);
     }
   }
 
@@ -260,6 +269,20 @@ final class Topic {
                 + (value == null ? 0 : Answers.payloadBytes(value.answer()));
     topics.desk.budget().take(bytes - chargedBytes);
     chargedBytes = bytes;
+  }
+
+  private void later(long delayMs, Runnable turn) {
+    if (!ended) {
+      Loop.Timer[] timer = new Loop.Timer[1];
+      timer[0] =
+          loop.scheduleMs(
+              delayMs,
+              () -> {
+                timers.remove(timer[0]);
+                shard.run(turn);
+              });
+      timers.add(timer[0]);
+    }
   }
 
   private void inNextTurn(Runnable turn) {

@@ -33,7 +33,7 @@ public final class Topics {
   /** Each costs an evaluation at every change, so their number bounds what an actor pays. */
   private static final int MOST_FOR_AN_ACTOR = 256;
 
-  private static final Answer NO_ROOM =
+  static final Answer NO_ROOM =
       new Answer.Refused(
           Answer.Cause.OVERLOADED,
           "too many different queries are being watched; close some watches, or watch fewer"
@@ -127,6 +127,13 @@ public final class Topics {
         ++lastSerial,
         cluster.topology().recovered(),
         digest);
+  }
+
+  /**
+   * Whether no value may grow. Those that were let in have a quarter more room than new watches.
+   */
+  boolean overdrawn() {
+    return desk.budget().usedBytes() > desk.budget().limitBytes() / 4 * 5;
   }
 
   void remove(Question question) {

@@ -17,12 +17,18 @@ import org.jspecify.annotations.Nullable;
 
 /** What each path asks of a request's token. A path that is not named here needs an operator. */
 record Clearance(Access access) {
+  /** How far a request has been paid for by its headers alone. */
+  enum Payment {
+    REFUSED,
+    /** Its subject has paid for all of it. */
+    WHOLE,
+    /** Its subject or its size is not known yet. */
+    PART
+  }
+
   /** Probes have no credentials, and a socket brings its token in its first frame. */
   private static final Set<List<String>> PUBLIC =
       Set.of(List.of("healthz"), List.of("readyz"), List.of("v1", "socket"));
-
-  /** What a body of unknown length is charged for. */
-  private static final int CHUNKED_BYTES = 16 << 10;
 
   /** The rules judge each call under these. */
   private static final Set<String> FOR_PLAYERS =
@@ -51,17 +57,18 @@ record Clearance(Access access) {
     return pass;
   }
 
-  /** Charges for a request by its headers alone, and returns whether it may go on. */
-  boolean withinLimits(HttpRequest request, ClientThrottle throttle) {
+  /** Charges for a request by its headers alone. */
+  Payment charge(HttpRequest request, ClientThrottle throttle) {
     String token = tokenIn(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    boolean chunked = HttpUtil.isTransferEncodingChunked(request);
     long bytes =
-        HttpUtil.isTransferEncodingChunked(request)
-            ? CHUNKED_BYTES
-            : Math.min(HttpUtil.getContentLength(request, 0L), Exchange.LARGEST_BODY_BYTES);
+        chunked ? 1 : Math.min(HttpUtil.getContentLength(request, 0L), Exchange.LARGEST_BODY_BYTES);
     Pass known = token == null ? null : access.recall(token);
-    return known != null
-        ? throttle.admits(known.identity(), bytes)
-        : throttle.admitsStranger(token != null, bytes);
+    boolean admitted =
+        known != null
+            ? throttle.admits(known.identity(), bytes)
+            : throttle.admitsStranger(token != null, bytes);
+    return !admitted ? Payment.REFUSED : known != null && !chunked ? Payment.WHOLE : Payment.PART;
   }
 
   /** Makes a browser ask for the console's token, but never in the middle of a game. */

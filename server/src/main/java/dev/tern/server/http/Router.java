@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the code that answers a request, on one loop. */
@@ -42,8 +43,8 @@ final class Router {
     operator.responded(code);
   }
 
-  boolean withinLimits(HttpRequest request, ClientThrottle throttle) {
-    return clearance.withinLimits(request, throttle);
+  Clearance.Payment charge(HttpRequest request, ClientThrottle throttle) {
+    return clearance.charge(request, throttle);
   }
 
   Punctuality punctuality() {
@@ -53,13 +54,13 @@ final class Router {
   /**
    * Responds on this loop, now or later. If it responds twice, the first must stand.
    *
-   * @param admitted hears whose request it is, unless it is turned away
+   * @param admits hears whose request it is, unless it is turned away. If it says no, it responds.
    */
   void route(
       HttpRequest request,
       byte[] body,
       long waitedMs,
-      Consumer<Pass> admitted,
+      Predicate<Pass> admits,
       Consumer<Response> reply) {
     Consumer<Response> respond = reply;
     try {
@@ -72,8 +73,9 @@ final class Router {
       }
       Target target = Target.parse(request.uri());
       Pass pass = clearance.check(request, target);
-      admitted.accept(pass);
-      dispatch(request, target, pass, body, waitedMs, respond);
+      if (admits.test(pass)) {
+        dispatch(request, target, pass, body, waitedMs, respond);
+      }
     } catch (Invalid e) {
       respond.accept(Clearance.challenge(request, BadRequest.of(e.answer()).response()));
     } catch (BadRequest e) {
@@ -115,7 +117,7 @@ final class Router {
         actors.inquire(pass, target.path().get(2), body.length, inTime);
       }
     } else {
-      String path = "/" + String.join("/", target.path());
+      String path = target.pathText();
       var _ =
           (request.method().equals(HttpMethod.POST)
                   ? post(path, target)

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * A request's path and parameters, decoded strictly: a lenient decoder would let two different keys
@@ -34,6 +35,13 @@ record Target(List<String> path, Map<String, String> parameters) {
       }
     }
     return new Target(path, parameters);
+  }
+
+  /** The path, in which only a slash that separates segments is written as one. */
+  String pathText() {
+    return path.stream()
+        .map(it -> it.replace("/", "%2F"))
+        .collect(Collectors.joining("/", "/", ""));
   }
 
   /** Whether the path is {@code /v1/resource} and then exactly {@code more} segments. */

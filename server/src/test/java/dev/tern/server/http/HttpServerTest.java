@@ -86,6 +86,14 @@ class HttpServerTest {
     }
   }
 
+  /** Roles are judged by segments, so one segment must never be taken for several. */
+  @Test
+  void anEscapedSlashSeparatesNoSegments() throws Exception {
+    assertThat(post("/v1/admin/init", "").outcome()).startsWith("200");
+    assertThat(post("/v1/admin%2Finit", "").outcome()).isEqualTo("404 invalid");
+    assertThat(post("/v1%2Fadmin%2Finit", "").outcome()).isEqualTo("404 invalid");
+  }
+
   @Test
   void eachAnswerHasItsCodeAndStatus() throws Exception {
     assertThat(outcomeOf(new Answer.Confirmed(1, null))).isEqualTo("200 confirmed");

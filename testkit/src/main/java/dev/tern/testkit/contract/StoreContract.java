@@ -321,7 +321,7 @@ public abstract class StoreContract {
   private static <T> T ok(Result<T> result) {
     return switch (result) {
       case Result.Ok<T>(T value) -> value;
-      case Result.Failed<T>(String reason) -> throw new AssertionError("it failed: " + reason);
+      case Result.Failed<T>(String reason, _) -> throw new AssertionError("it failed: " + reason);
     };
   }
 

@@ -142,6 +142,39 @@ final class AccessTest {
   }
 
   @Test
+  void aPlayerUpdatesCopiesOverOnlySoManySocketsButByAnyNumberOfRequests() {
+    GuardedCaller eve = gateway("eve", 0);
+    Request update = MultiProbeRef.Requests.append("guild-1", 1, 0).withIfVersion(999);
+    List<Answer> bySockets = new ArrayList<>();
+    List<Answer> byRequests = new ArrayList<>();
+
+    for (int i = 0; i < 300; i++) {
+      eve.call(update, scenario.inWest.caller().newStream(), bySockets::add);
+      eve.call(update, byRequests::add);
+    }
+    scenario.world.runForMs(2000);
+
+    assertThat(bySockets).filteredOn(Answer.Refused.class::isInstance).hasSize(300 - 256);
+    assertThat(byRequests).filteredOn(Answer.Rejected.class::isInstance).hasSize(300);
+  }
+
+  @Test
+  void aPlayersUpdatesMayRunOnlySoFarAheadOfItsFloor() {
+    SimClient ana = player(scenario.west, "ana");
+    List<Answer> answers = new ArrayList<>();
+
+    for (long[] numberAndFloor : new long[][] {{511, 0}, {512, 0}, {512, 1}}) {
+      CallId id = CallId.numbered(7, numberAndFloor[0]);
+      ana.caller().call(append("ana", 1), id, numberAndFloor[1], answers::add);
+      scenario.world.runForMs(2000);
+    }
+
+    assertThat(answers)
+        .hasExactlyElementsOfTypes(
+            Answer.Confirmed.class, Answer.Refused.class, Answer.Confirmed.class);
+  }
+
+  @Test
   void aGatewaysWatchesArePaidForUntilTheyAreStopped() {
     GuardedCaller eve = gateway("eve", 3 << 20);
     Request look = SingleProbeRef.Requests.look("eve");

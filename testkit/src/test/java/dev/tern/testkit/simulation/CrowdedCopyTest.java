@@ -7,34 +7,36 @@ import dev.tern.api.Identity;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.access.KeyPattern;
 import dev.tern.core.access.Pass;
 import dev.tern.core.access.Rule;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A secured cluster, in which every player may update the lobby. */
 final class CrowdedCopyTest {
   private static final ActorId LOBBY = ActorId.of(MultiProbeType.INSTANCE.id(), "lobby");
+  private static final List<Rule> RULES =
+      List.of(new Rule(Rule.ANY, "MultiProbe", KeyPattern.parse("lobby"), Set.of(Rule.ANY)));
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
 
   @Test
-  @ExpectedToFail("M5")
   void twoPlayersCannotUseUpTheAccountsOfALobby() {
-    scenario.cluster.secure(
-        List.of(new Rule(Rule.ANY, "MultiProbe", KeyPattern.parse("lobby"), Set.of(Rule.ANY))),
-        Pass.OPEN);
+    scenario.cluster.secure(RULES, Pass.OPEN);
     scenario.deploy(Simulation.PROBES);
     SimClient ana = player("ana");
     assertThat(scenario.settled(ana, append(1))).isInstanceOf(Answer.Confirmed.class);
@@ -52,6 +54,36 @@ final class CrowdedCopyTest {
     scenario.world.runForMs(5 * 60_000);
 
     assertThat(scenario.settled(player("bo"), append(2))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aPlayerOpensOnlySoManyAccountsInATermWhicheverWayItAsks() {
+    scenario.cluster.secure(RULES, Pass.OPEN);
+    scenario.deploy(Simulation.PROBES);
+    SimClient eve = player("eve");
+    assertThat(scenario.settled(eve, append(1))).isInstanceOf(Answer.Confirmed.class);
+    Peer host = hostFor("eve", eve);
+    int east = scenario.east.entry().orElseThrow().id();
+    List<Answer> answers = new ArrayList<>();
+
+    for (long client = 1; client <= 600; client += 3) {
+      host.send(new CallMessage.Track(0, LOBBY, client, 1, 1, List.of(), 1L << 40));
+      CallId asked = CallId.numbered(client + 1, 1);
+      UpdateReceipt receipt =
+          new UpdateReceipt(east, LOBBY, MultiProbeType.APPEND.id(), asked, 1L << 40);
+      host.send(new CallMessage.Inquiry(client, receipt));
+      eve.caller().call(append(2), CallId.numbered(client + 2, 1), 0, answers::add);
+      scenario.world.runForMs(50);
+    }
+    scenario.world.runForMs(2000);
+
+    long confirmed = answers.stream().filter(Answer.Confirmed.class::isInstance).count();
+    assertThat(confirmed + scenario.cluster.count(Stats.Event.UPDATE_LOST)).isEqualTo(255);
+    assertThat(scenario.settled(eve, append(3))).isInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.settled(player("bo"), append(4))).isInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.settled(player("eve"), append(5))).isInstanceOf(Answer.Refused.class);
+    scenario.world.runForMs(21 * 60_000);
+    assertThat(scenario.settled(player("eve"), append(6))).isInstanceOf(Answer.Confirmed.class);
   }
 
   private Peer hostFor(String name, SimClient beside) {

@@ -30,7 +30,6 @@ final class EndlessGrowthTest {
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
 
   @Test
-  @ExpectedToFail("G6")
   void aClientThatNeverRaisesItsFloorCannotGrowAHeaderWithoutEnd() {
     Request rejected = SingleProbeRef.Requests.append("s", 1, 0).withIfVersion(999);
     long number = 0;
@@ -92,7 +91,6 @@ final class EndlessGrowthTest {
 
   /** When the stack overflows depends on the JIT, so this looks at its depth. */
   @Test
-  @ExpectedToFail("G2")
   void theStackOfANewClientsCallDoesNotGrowWithTheActorsMoves() {
     scenario.deploy(new Catalog(List.of(DepthGaugeType.INSTANCE)));
     long[] frames = new long[401];
@@ -110,7 +108,7 @@ final class EndlessGrowthTest {
     assertThat(frames[400]).as("frames after 400 moves").isLessThan(frames[10] + 100);
   }
 
-  private static long heapMib() {
+  static long heapMib() {
     System.gc();
     return (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) >> 20;
   }

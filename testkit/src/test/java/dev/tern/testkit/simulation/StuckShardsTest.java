@@ -9,7 +9,9 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import dev.tern.core.port.Peer;
 import dev.tern.core.port.Result;
+import dev.tern.core.shard.Stats;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
@@ -37,6 +39,7 @@ final class StuckShardsTest {
   private final SimRegion region = cluster.start(new RegionShape("west", 3, 1, 1, 1 << 20));
   private final SimClient client = region.connect(CallerSettings.defaults());
   private long tag;
+  private int mostKeyBytes = 64 << 10;
 
   @Test
   @ExpectedToFail("G4")
@@ -64,19 +67,32 @@ final class StuckShardsTest {
   }
 
   @Test
-  @ExpectedToFail("X1")
   void aTrackWithAnOverlongKeyStopsNobodysCommits() {
     awaitHealth();
     var rogue = cluster.internet().bind(client.process(), new Address("west", "rogue", 0, 0));
     rogue.present(Pass.OPEN);
     for (int i = 0; i < 20; i++) {
       ActorId actor = ActorId.of(MultiProbeType.INSTANCE.id(), i + "x".repeat(70_000));
-      rogue
-          .peer(client.routes().owner(actor.shard()))
-          .send(CallMessage.Track.ofFloor(0, actor, 7, 5));
+      Peer host = rogue.peer(client.routes().owner(actor.shard()));
+      host.send(CallMessage.Track.ofFloor(0, actor, 7, 5));
+      host.send(new CallMessage.Track(0, actor, 7, 5, 5, List.of(), 0));
     }
     world.runForMs(60_000);
 
+    assertThat(confirmedOfAll()).isEqualTo(ACTORS);
+    assertThat(cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+  }
+
+  @Test
+  void aCommitThatCanNeverSucceedCostsOnlyTheEpochsThatAreInIt() {
+    awaitHealth();
+    List<Answer> answers = new ArrayList<>();
+
+    mostKeyBytes = 100;
+    client.caller().call(SingleProbeRef.Requests.append("x".repeat(200), 1, 0), answers::add);
+    world.runForMs(5000);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
     assertThat(confirmedOfAll()).isEqualTo(ACTORS);
   }
 
@@ -99,15 +115,15 @@ final class StuckShardsTest {
     return answers.stream().filter(Answer.Confirmed.class::isInstance).count();
   }
 
-  /** Refuses a commit with a key of over 64 KiB, as {@code RegionRules} does. */
-  private static final class BoundedKeys implements Wiring {
+  /** Refuses a commit with a key that is too long, as {@code RegionRules} does. */
+  private final class BoundedKeys implements Wiring {
     @Override
     public Store store(Store store, Loop loop) {
       return new ForwardingStore(store) {
         @Override
         public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
-          if (longestKey(commit) > 64 << 10) {
-            loop.scheduleMs(20, () -> done.accept(new Result.Failed<>("a key is too long")));
+          if (longestKey(commit) > mostKeyBytes) {
+            loop.scheduleMs(20, () -> done.accept(new Result.Failed<>("a key is too long", true)));
           } else {
             super.commit(group, commit, done);
           }

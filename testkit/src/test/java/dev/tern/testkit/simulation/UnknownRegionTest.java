@@ -3,7 +3,10 @@ package dev.tern.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
+import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.Stats;
@@ -36,6 +39,31 @@ final class UnknownRegionTest {
     List<Answer> answers =
         scenario.call(scenario.inWest, MultiProbeRef.Requests.append("~57~made-up", 1, 0));
     scenario.west.nodes().getFirst().requestLeave("east");
+
+    assertThat(scenario.world.runUntil(() -> scenario.west.is(Topology.Standing.LEFT), 120_000))
+        .isTrue();
+    assertThat(answers).singleElement().isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void aMadeUpReceiptDoesNotKeepAnHeirFromLeaving() {
+    join("south");
+    scenario.east.nodes().getFirst().requestLeave("west");
+    assertThat(scenario.world.runUntil(() -> scenario.east.is(Topology.Standing.LEFT), 120_000))
+        .isTrue();
+    scenario.world.runForMs(5000);
+    UpdateReceipt receipt =
+        new UpdateReceipt(
+            scenario.west.entry().orElseThrow().id(),
+            ActorId.of(MultiProbeType.INSTANCE.id(), "~57~made-up"),
+            MultiProbeType.APPEND.id(),
+            CallId.named("k"),
+            1L << 40);
+    List<Answer> answers = new ArrayList<>();
+
+    scenario.inWest.caller().inquire(receipt.token(), answers::add);
+    scenario.world.runForMs(2000);
+    scenario.west.nodes().getFirst().requestLeave("south");
 
     assertThat(scenario.world.runUntil(() -> scenario.west.is(Topology.Standing.LEFT), 120_000))
         .isTrue();

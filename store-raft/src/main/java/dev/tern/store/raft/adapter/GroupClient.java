@@ -79,7 +79,7 @@ public final class GroupClient {
   <T> void request(
       Action action, byte[] body, Function<Input, T> reader, Consumer<Result<T>> done) {
     if (body.length > Replica.MAX_ENTRY_BYTES) {
-      failSoon(loop, "a request of " + body.length + " bytes is too large; split it", done);
+      failForGood(loop, "a request of " + body.length + " bytes is too large; split it", done);
       return;
     }
     requests.add(action, body, result -> done.accept(decode(result, reader)));
@@ -102,11 +102,16 @@ public final class GroupClient {
     loop.scheduleMs(PACE_MS, () -> done.accept(new Result.Failed<>(reason)));
   }
 
+  static <T> void failForGood(Loop loop, String reason, Consumer<Result<T>> done) {
+    loop.scheduleMs(PACE_MS, () -> done.accept(new Result.Failed<>(reason, true)));
+  }
+
   private static <T> Result<T> decode(Result<Input> result, Function<Input, T> reader) {
     try {
       return switch (result) {
         case Result.Ok<Input>(Input answer) -> new Result.Ok<>(reader.apply(answer));
-        case Result.Failed<Input>(String reason) -> new Result.Failed<>(reason);
+        case Result.Failed<Input>(String reason, boolean forGood) ->
+            new Result.Failed<>(reason, forGood);
       };
     } catch (Malformed e) {
       return new Result.Failed<>("the store's answer made no sense: " + e.getMessage());

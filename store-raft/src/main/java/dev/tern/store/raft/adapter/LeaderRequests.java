@@ -80,7 +80,8 @@ final class LeaderRequests {
     request.to().replied();
     switch (reply.verdict()) {
       case DONE -> request.done().accept(new Result.Ok<>(new Input(reply.body())));
-      case LATER, NEVER -> GroupClient.failSoon(loop, reply.reason(), request.done());
+      case LATER -> GroupClient.failSoon(loop, reply.reason(), request.done());
+      case NEVER -> GroupClient.failForGood(loop, reply.reason(), request.done());
       case ELSEWHERE -> {
         fail(request.done(), reply.reason());
         finder.depose(request.to());

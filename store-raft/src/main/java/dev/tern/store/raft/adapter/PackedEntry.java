@@ -74,7 +74,7 @@ final class PackedEntry {
         result -> {
           switch (result) {
             case Result.Ok<List<Runnable>>(var answers) -> answers.forEach(Runnable::run);
-            case Result.Failed<List<Runnable>>(var reason) ->
+            case Result.Failed<List<Runnable>>(var reason, _) ->
                 told.forEach(waiter -> waiter.fail(reason));
           }
         });

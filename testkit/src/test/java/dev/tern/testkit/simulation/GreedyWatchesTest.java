@@ -1,0 +1,91 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.core.access.Pass;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.Mark;
+import dev.tern.core.call.Question;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.wayward.AtlasRef;
+import dev.tern.testkit.wayward.AtlasType;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What watches with large arguments or large values can make a host, or a gateway, hold. */
+final class GreedyWatchesTest {
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final Rogue rogue = new Rogue(scenario, Pass.OPEN);
+
+  GreedyWatchesTest() {
+    scenario.deploy(new Catalog(List.of(AtlasType.INSTANCE)));
+    scenario.settled(scenario.inEast, AtlasRef.Requests.tile("world", 0));
+  }
+
+  @Test
+  void aWatchThatHasEndedHoldsNothing() {
+    long beforeMib = EndlessGrowthTest.heapMib();
+
+    for (int i = 0; i < 150; i++) {
+      rogue.send(awaitOfNonsense(1 << 20));
+      scenario.world.runUntil(() -> !rogue.heard.isEmpty(), 20);
+      assertThat(endOfWatch().flaw()).isEqualTo(Answer.Flaw.MALFORMED);
+    }
+
+    assertThat(EndlessGrowthTest.heapMib() - beforeMib).isLessThan(64);
+  }
+
+  @Test
+  void argumentsThatAreTooLargeForACallAreSoForAWatch() {
+    long evaluated = evaluations();
+
+    rogue.send(awaitOfNonsense((1 << 20) + 1));
+    scenario.world.runForMs(1000);
+
+    assertThat(endOfWatch().flaw()).isEqualTo(Answer.Flaw.TOO_LARGE);
+    assertThat(evaluations()).isEqualTo(evaluated);
+  }
+
+  @Test
+  void watchesThatWereAllLetInAtOnceCannotKeepAnyAmountOfValues() {
+    assertThat(valuesKeptOf(100)).isBetween(32L, 42L);
+  }
+
+  @Test
+  void aCallerThatServesOthersKeepsABoundedAmountOfValues() {
+    scenario.inEast.caller().limitWatchedValues(10 << 20);
+
+    assertThat(valuesKeptOf(20)).isBetween(10L, 11L);
+  }
+
+  /** Watches so many values of 1 MiB. Those that are not kept must be refused. */
+  private long valuesKeptOf(int count) {
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      scenario.inEast.caller().watch(AtlasRef.Requests.tile("world", (1 << 20) + i), answers::add);
+    }
+    scenario.world.runForMs(4000);
+    assertThat(answers)
+        .hasSize(count)
+        .hasOnlyElementsOfTypes(Answer.Confirmed.class, Answer.Refused.class);
+    return answers.stream().filter(Answer.Confirmed.class::isInstance).count();
+  }
+
+  private Answer.Invalid endOfWatch() {
+    return (Answer.Invalid) ((CallMessage.Change) rogue.heard.removeFirst()).answer();
+  }
+
+  private long evaluations() {
+    return scenario.cluster.count(Stats.Event.WATCH_EVALUATED);
+  }
+
+  private static CallMessage.Await awaitOfNonsense(int bytes) {
+    Request query = Request.of(AtlasType.TILE, "world", new byte[bytes]);
+    return new CallMessage.Await(1, Question.of(query), Mark.START);
+  }
+}

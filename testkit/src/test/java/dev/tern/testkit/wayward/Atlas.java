@@ -1,0 +1,14 @@
+package dev.tern.testkit.wayward;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Instances;
+import dev.tern.api.Query;
+
+/** An actor whose results are as large as its callers like. */
+@Actor(Instances.SINGLE)
+public class Atlas {
+  @Query
+  public byte[] tile(int bytes) {
+    return new byte[bytes];
+  }
+}
