@@ -94,6 +94,7 @@ final class StuckShardsTest {
 
     assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
     assertThat(confirmedOfAll()).isEqualTo(ACTORS);
+    assertThat(cluster.count(Stats.Event.COMMIT_RESENT)).isZero();
   }
 
   private void awaitHealth() {

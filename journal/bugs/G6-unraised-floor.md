@@ -1,0 +1,11 @@
+# G6. A client that never raised its floor grew its actor's header without end
+
+**Showed.** After 231,000 calls, the median of other players' calls went from 14 to 262 ms.
+
+**Cause.** A single-instance actor keeps every outcome from a client's floor up, and encodes them all at each save.
+
+**Fix.** An actor refuses a new call while its client has 32,768 outcomes above that call's floor, unless it is the client's oldest. A player's call may be at most 511 above its floor, which `Visit` checks.
+
+**Test.** `EndlessGrowthTest.aClientThatNeverRaisesItsFloorCannotGrowAHeaderWithoutEnd` and `AccessTest.aPlayersUpdatesMayRunOnlySoFarAheadOfItsFloor`. Both fail without the fix. RERUN
+
+**Cost.** A client that has more updates of one actor open than that has the rest refused as overloaded. A player with 128 clients can still hold 65,536 outcomes, about 700 KB, in one header; we did not measure what that costs.

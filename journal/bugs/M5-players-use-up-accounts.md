@@ -1,0 +1,12 @@
+# M5. Two players could lock every new Java client out of a shared actor
+
+**Showed.** In the simulator, 14 minutes of tracks with made-up client numbers used up a lobby's 100,000 accounts.
+
+**Cause.** Any number opened an account, and a client picks its own.
+
+**Fix.** A track of a floor opens no account. A subject that is not a `service` may bring copies 256 client and stream numbers in 20 minutes on each loop (`ClientNumbers`),
+by calls, tracks, inquiries and sockets together.
+
+**Test.** Both cases of `CrowdedCopyTest`, of which one first showed the bug, and `AccessTest.aPlayerUpdatesCopiesOverOnlySoManySocketsButByAnyNumberOfRequests`. All fail without the fix.
+
+**Cost.** A player's 257th Java client or WebSocket in 20 minutes is refused its updates of multi-instance actors. Some 400 subjects together can still fill a lobby, and fewer through the sockets of many loops.

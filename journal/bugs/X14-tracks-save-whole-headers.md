@@ -1,0 +1,13 @@
+# X14. Each Track saved a copy's whole header at once
+
+**Showed.** With 60,000 accounts, a player's 55 tracks a second had the header saved 58 times a second, and others' logins took 100 ms.
+
+**Cause.** A verdict of *lost* must be stored before it is told, so tracks and inquiries saved at once, and skipped the pause after a large header.
+
+**Fix.** They wait for the next ordinary save, and until then the copy tells no verdict, not to a repeat of the update either (`Saves.beforeTelling`). By reading, a repeat of an
+overtaken update could be told its rejection before that was saved. It now waits in the same way. [M5](M5-players-use-up-accounts.md) keeps one player from opening so many accounts.
+
+**Test.** `RogueTracksTest.tracksDoNotHaveALargeHeaderSavedEachTime`, which fails without the fix. `aLossIsToldOnlyOnceItIsSavedThoughTheSavePauses` guards what the old saves ensured. RERUN
+That script opens its accounts by tracks of floors, which no longer open any, so it proves less than the test does.
+
+**Cost.** A verdict of *lost* on a large or busy copy comes up to 300 ms later.

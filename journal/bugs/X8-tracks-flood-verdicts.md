@@ -1,0 +1,14 @@
+# X8. 7 KB of Tracks ended a node
+
+**Showed.** A player had 32,768 runs of one verdict recorded for each of 150 clients, and then asked for them all in one write. The heap ran out.
+
+**Cause.** Each `Track` was bounded, but nothing bounded them together: not the reads of the archive, nor the verdicts that waited to be sent.
+
+**Fix.** One `Track` brings at most 1,024 runs, parses about as many, and excepts at most 1,024 numbers. A lane has at most eight reads of archives under way, and the rest
+queue. Tracks that wait, and all verdicts on their way to clients, are charged to a budget of 32 MiB (`Site.tracking`). While that is exceeded, or the store is in trouble,
+a `Track` is dropped, and its client repeats it. A player's tracks are also charged to its allowance.
+
+**Test.** `RogueTracksTest.oneTrackBringsABoundedNumberOfMessages` and `tracksAreDroppedWhileTooManyVerdictsWaitAndAnsweredAfterwards`. Both fail without the fix.
+No test shows the queue of reads by itself. RERUN
+
+**Cost.** A client that was away, and whose verdicts lie in short runs, needs more rounds to catch up. A dropped `Track` delays verdicts by 1 to 4 s.
