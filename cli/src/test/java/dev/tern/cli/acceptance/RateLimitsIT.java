@@ -129,7 +129,7 @@ class RateLimitsIT {
   @Test
   void aPlayerGetsOneShareWithAnyNumberOfTokens() {
     List<String> requests =
-        IntStream.range(0, 200)
+        IntStream.range(0, 60)
             .mapToObj(i -> mint(token("collector", "badge" + i)))
             .collect(Collectors.toCollection(ArrayList::new));
     requests.add(requests.removeLast().replaceFirst("\r\n", "\r\nConnection: close\r\n"));

@@ -81,9 +81,16 @@ final class BacklogAtCopiesTest {
   @Test
   @ExpectedToFail("M16")
   void aViewDoesNotShowAnUpdateWhoseCallerHasBeenToldThatItIsRejected() {
-    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append(KEY, 0, 0));
-    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append(KEY, 1, 0));
-    Request idle = MultiProbeRef.Requests.append(KEY, 3, 0).withIfVersion(0);
+    // Whether one round shows it depends on where its rejection falls among the rebases.
+    for (int round = 0; round < 5; round++) {
+      rejectAnUpdateAndLook(KEY + round);
+    }
+  }
+
+  private void rejectAnUpdateAndLook(String key) {
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append(key, 0, 0));
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append(key, 1, 0));
+    Request idle = MultiProbeRef.Requests.append(key, 3, 0).withIfVersion(0);
     List<Answer> odd = new ArrayList<>();
     for (int ms = 0; odd.size() < 2 && ms < 10_000; ms++) {
       for (int i = 0; i < 20; i++) {
@@ -91,14 +98,14 @@ final class BacklogAtCopiesTest {
       }
       if (ms == 1000) {
         // The log's length is even in the east, and odd by the time the sequencer gets the update.
-        scenario.inWest.caller().call(MultiProbeRef.Requests.append(KEY, 2, 0), _ -> {});
-        scenario.inEast.caller().call(MultiProbeRef.Requests.appendIfEven(KEY, -1, 0), odd::add);
+        scenario.inWest.caller().call(MultiProbeRef.Requests.append(key, 2, 0), _ -> {});
+        scenario.inEast.caller().call(MultiProbeRef.Requests.appendIfEven(key, -1, 0), odd::add);
       }
       scenario.world.runForMs(1);
     }
     assertThat(odd.getLast()).isInstanceOf(Answer.Rejected.class);
 
-    Answer view = scenario.call(scenario.inEast, MultiProbeRef.Requests.look(KEY)).getFirst();
+    Answer view = scenario.call(scenario.inEast, MultiProbeRef.Requests.look(key)).getFirst();
     assertThat(requireNonNull(Recorder.sight(view)).log().contains(-1L))
         .as("whether the view has the rejected update")
         .isFalse();
