@@ -6,6 +6,7 @@
 
 **Fix.** An actor refuses a new call while its client has 32,768 outcomes above that call's floor, unless it is the client's oldest. A player's call may be at most 511 above its floor, which `Visit` checks.
 
-**Test.** `EndlessGrowthTest.aClientThatNeverRaisesItsFloorCannotGrowAHeaderWithoutEnd` and `AccessTest.aPlayersUpdatesMayRunOnlySoFarAheadOfItsFloor`. Both fail without the fix. RERUN
+**Test.** `EndlessGrowthTest.aClientThatNeverRaisesItsFloorCannotGrowAHeaderWithoutEnd` and `AccessTest.aPlayersUpdatesMayRunOnlySoFarAheadOfItsFloor`. Both fail without the fix.
+The first case, rerun: 32,965 of his 400,000 calls are confirmed, and the median of the others stays at 6 ms.
 
 **Cost.** A client that has more updates of one actor open than that has the rest refused as overloaded. A player with 128 clients can still hold 65,536 outcomes, about 700 KB, in one header; we did not measure what that costs.

@@ -7,6 +7,7 @@
 **Fix.** An inquiry is held and refused as a call is, and a track of such a key is dropped. An inquiry is also refused, as a call is, when its copy cannot be loaded for now.
 A withdrawal that an earlier build has journaled stays.
 
-**Test.** `UnknownRegionTest.aMadeUpReceiptDoesNotKeepAnHeirFromLeaving`, which fails without the fix. RERUN
+**Test.** `UnknownRegionTest.aMadeUpReceiptDoesNotKeepAnHeirFromLeaving`, which fails without the fix.
+The first case, rerun: the inquiry is refused, and the heir leaves in 3 s.
 
 **Cost.** An inquiry about a copy that is not in memory is refused while its host is waking too many actors.

@@ -6,6 +6,7 @@
 
 **Fix.** A slash within a segment stays escaped in that text, so such a path is unknown.
 
-**Test.** `HttpServerTest.anEscapedSlashSeparatesNoSegments`, which fails without the fix. RERUN
+**Test.** `HttpServerTest.anEscapedSlashSeparatesNoSegments`, which fails without the fix.
+The first case passes when rerun.
 
 **Cost.** None.

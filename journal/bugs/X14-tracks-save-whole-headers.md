@@ -7,7 +7,8 @@
 **Fix.** They wait for the next ordinary save, and until then the copy tells no verdict, not to a repeat of the update either (`Saves.beforeTelling`). By reading, a repeat of an
 overtaken update could be told its rejection before that was saved. It now waits in the same way. [M5](M5-players-use-up-accounts.md) keeps one player from opening so many accounts.
 
-**Test.** `RogueTracksTest.tracksDoNotHaveALargeHeaderSavedEachTime`, which fails without the fix. `aLossIsToldOnlyOnceItIsSavedThoughTheSavePauses` guards what the old saves ensured. RERUN
-That script opens its accounts by tracks of floors, which no longer open any, so it proves less than the test does.
+**Test.** `RogueTracksTest.tracksDoNotHaveALargeHeaderSavedEachTime`, which fails without the fix. `aLossIsToldOnlyOnceItIsSavedThoughTheSavePauses` guards what the old saves ensured.
+The first case opened its accounts by tracks of floors, which no longer open any. Rerun as it was, it fails, because a small header is saved 31 times a second.
+With the accounts opened by tracks of lost updates, the header is saved twice a second, and 400 of 400 logins are confirmed, at a median of 7 ms.
 
 **Cost.** A verdict of *lost* on a large or busy copy comes up to 300 ms later.

@@ -8,6 +8,7 @@ A chunked body counted as 16 KiB.
 **Fix.** A request whose subject or size its headers do not tell is charged to its subject once both are known, and is refused if that subject is in debt. A chunked body with no good token is charged
 to its address. A stream carries its odd bytes over to the next read.
 
-**Test.** `ClientThrottleTest`, and in `RateLimitsIT`, `aPlayerGetsOneShareWithAnyNumberOfTokens` and `aBodyOfUnknownLengthIsChargedForAllItsBytes`. All fail without the fix. RERUN
+**Test.** `ClientThrottleTest`, and in `RateLimitsIT`, `aPlayerGetsOneShareWithAnyNumberOfTokens` and `aBodyOfUnknownLengthIsChargedForAllItsBytes`. All fail without the fix.
+The first case, rerun: 55 calls a second, and 366 KiB a second by either trick, the same as with none.
 
 **Cost.** The bytes of small messages now count, as the documents always said: one of 200 bytes costs 1.05 calls. A chunked request costs two calls and its bytes, where it cost five.

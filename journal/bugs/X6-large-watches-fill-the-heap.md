@@ -4,8 +4,11 @@
 
 **Cause.** All were let in before the first had a value, and a value was kept whatever the budget said. The gateway kept each again, with no bound.
 
-**Fix.** Once the budget is exceeded by a quarter, a watch whose value grows, or is its first, ends as refused. A gateway's loop bounds the values that it keeps in the same way, at a sixteenth of the heap.
+**Fix.** A result is charged as soon as it exists. Once the budget is exceeded by a quarter, a watch whose value grows, or is its first, ends as refused. A gateway's loop bounds the values that it keeps in the same way, at a sixteenth of the heap.
 
-**Test.** `GreedyWatchesTest.watchesThatWereAllLetInAtOnceCannotKeepAnyAmountOfValues` and `aCallerThatServesOthersKeepsABoundedAmountOfValues`. Both fail without the fix. RERUN
+**Test.** `GreedyWatchesTest.watchesThatWereAllLetInAtOnceCannotKeepAnyAmountOfValues` and `aCallerThatServesOthersKeepsABoundedAmountOfValues`. Both fail without the fix.
+The first case still ended the node after a first fix, which judged a value only when it was published: a cold copy gives all its results in one turn, before that.
+`valuesThatAColdCopyGivesInOneTurnAreCountedBeforeTheyArePublished` failed on that fix. Now the first case gives 20 values and 280 refusals, and the live heap grows by 170 MiB,
+of which the two budgets explain 80. We did not look into the rest.
 
 **Cost.** While a budget is overdrawn, an honest watch whose value grows may be ended too, and its client must watch again.

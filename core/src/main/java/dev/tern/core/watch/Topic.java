@@ -61,6 +61,10 @@ final class Topic {
   private Mark mark = Mark.START;
   private int waiting;
   private long chargedBytes;
+
+  /** By how much the result of an evaluation, which waits for its turn, exceeds the value. */
+  private int arrivingBytes;
+
   private boolean outdated = true;
 
   /** From the start of an evaluation to the end of the rest after it. */
@@ -117,7 +121,9 @@ final class Topic {
       return;
     }
     if (Value.of(change.answer()) instanceof Value relayed) {
-      if (relayed.version() >= mark.version()) {
+      if (!fits(change.answer())) {
+        end(Topics.NO_ROOM);
+      } else if (relayed.version() >= mark.version()) {
         publish(relayed);
       }
       awaitRelay();
@@ -168,6 +174,8 @@ final class Topic {
 
   private void evaluated(Answer answer, long versionBefore, long spentNanos) {
     long restMs = RETRY_MS;
+    arrivingBytes = 0;
+    charge();
     if (Value.of(answer) instanceof Value fresh) {
       if (ofHome && fresh.version() < versionBefore) {
         // The query is linearizable, so only a restore does this.
@@ -182,7 +190,7 @@ final class Topic {
           REST_FACTOR * spentNanos * topics.count(question.actor()) / 1_000_000
               + Answers.payloadBytes(answer) / RESULT_BYTES_A_MS;
       restMs = Math.clamp(costMs, LEAST_REST_MS, LONGEST_REST_MS);
-      if (ofHome && !ended) {
+      if (ofHome) {
         topics.ownership.locate(question.actor(), this::located);
       }
     } else if (answer instanceof Answer.Refused || answer instanceof Answer.InDoubt) {
@@ -201,12 +209,6 @@ final class Topic {
 
   private void publish(Value fresh) {
     Check.that(!ofHome || fresh.version() >= mark.version(), "a watched value went back in time");
-    // A watch is let in before its value is known.
-    int bytesBefore = value == null ? 0 : Answers.payloadBytes(value.answer());
-    if (Answers.payloadBytes(fresh.answer()) > bytesBefore && topics.overdrawn()) {
-      end(Topics.NO_ROOM);
-      return;
-    }
     value = fresh;
     mark = topics.mark(fresh.version(), fresh.digest());
     charge();
@@ -259,6 +261,17 @@ final class Topic {
     }
   }
 
+  /** A watch is let in before its value is known, so a value that has grown is judged again. */
+  private boolean fits(Answer answer) {
+    return !(answer instanceof Answer.Confirmed || answer instanceof Answer.Tentative)
+        || Answers.payloadBytes(answer) <= valueBytes()
+        || !topics.overdrawn();
+  }
+
+  private int valueBytes() {
+    return value == null ? 0 : Answers.payloadBytes(value.answer());
+  }
+
   private void charge() {
     long bytes =
         ended
@@ -266,7 +279,8 @@ final class Topic {
             : TOPIC_BYTES
                 + question.weightBytes()
                 + (long) WATCHER_BYTES * watchers.size()
-                + (value == null ? 0 : Answers.payloadBytes(value.answer()));
+                + valueBytes()
+                + arrivingBytes;
     topics.desk.budget().take(bytes - chargedBytes);
     chargedBytes = bytes;
   }
@@ -301,8 +315,12 @@ final class Topic {
 
     @Override
     public boolean send(Message message) {
-      if (message instanceof CallMessage.Reply reply) {
+      if (message instanceof CallMessage.Reply reply && fits(reply.answer())) {
+        arrivingBytes = Math.max(0, Answers.payloadBytes(reply.answer()) - valueBytes());
+        charge();
         inNextTurn(() -> evaluated(reply.answer(), versionBefore, spentNanos));
+      } else if (message instanceof CallMessage.Reply) {
+        inNextTurn(() -> end(Topics.NO_ROOM));
       }
       return true;
     }

@@ -57,6 +57,21 @@ final class GreedyWatchesTest {
   }
 
   @Test
+  void valuesThatAColdCopyGivesInOneTurnAreCountedBeforeTheyArePublished() {
+    long beforeMib = EndlessGrowthTest.heapMib();
+
+    for (int i = 0; i < 200; i++) {
+      scenario.inEast.caller().watch(AtlasRef.Requests.tile("cold", (1 << 20) + i), _ -> {});
+    }
+    assertThat(
+            scenario.world.runUntil(
+                () -> scenario.cluster.count(Stats.Event.WATCH_PUSHED) > 0, 2000))
+        .isTrue();
+
+    assertThat(EndlessGrowthTest.heapMib() - beforeMib).isLessThan(100);
+  }
+
+  @Test
   void aCallerThatServesOthersKeepsABoundedAmountOfValues() {
     scenario.inEast.caller().limitWatchedValues(10 << 20);
 

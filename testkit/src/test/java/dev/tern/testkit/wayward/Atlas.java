@@ -4,8 +4,8 @@ import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
 
-/** An actor whose results are as large as its callers like. */
-@Actor(Instances.SINGLE)
+/** A shared actor whose results are as large as its callers like. */
+@Actor(Instances.MULTI)
 public class Atlas {
   @Query
   public byte[] tile(int bytes) {
