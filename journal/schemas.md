@@ -47,13 +47,14 @@ The price is that an actor which moves from a new node to an old one takes no up
 Arguments lost components in the same way: a new build's letter with a sword of 7 runes was confirmed by an old one as a sword of none. Such an update
 now waits as one of an unknown method does. So does a task, which an old node used to start without the component.
 
-Tasks and clients on an old build still drop a component of a record that they read and pass on. We left that, because it is what such a caller means to send.
-Its bytes are those of a record that it made itself, so a refusal would stop every old client. Carrying the unread component beside the object would fail
-silently as soon as the caller copied the record. [The guide](../docs/operating/upgrades.md#old-callers-and-new-components) gives the safe practice.
+Tasks and clients on an old build [carry the component](bugs/K11-old-caller-erased-a-component.md) of a record that they read and pass on, but lose it
+if they copy the record. Its bytes are then those of a record that the caller made itself, so a refusal would stop every old client.
+[The guide](../docs/operating/upgrades.md#old-callers-and-new-components) gives the safe practice.
 
 An earlier build that could not read newer data is refused. Taken alone, that rule would keep a region from restarting in the middle
 of an upgrade, if another region had just widened a number. So a node's data folder remembers its last build, and a restart
 on it is always admitted. That is no worse than the node having run on: it refuses the actors that it cannot read.
+What neither can notice is a value that has moved out of one of its fields, so [such a host stops serving](bugs/U4-old-disk-and-old-jar.md).
 
 A type is dropped by leaving an empty class, and not by a list somewhere else. Handovers, leaves and letters all need the type
 to exist, and with an empty class they needed no new case.

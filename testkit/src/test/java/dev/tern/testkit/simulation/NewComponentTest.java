@@ -10,6 +10,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.SimClient;
@@ -34,6 +35,11 @@ final class NewComponentTest {
       @Update void wield(Sword given) { sword = given; }
       @Task static java.util.concurrent.CompletableFuture<Long> fetch(TaskContext context, Sword given) {
         return KnightRef.of(context, "ana").wield(given).thenApply(_ -> 0L);
+      }
+      @Query Sword sword() { return sword; }
+      @Task static java.util.concurrent.CompletableFuture<Long> handBack(TaskContext context) {
+        KnightRef ana = KnightRef.of(context, "ana");
+        return ana.sword().thenCompose(ana::wield).thenApply(_ -> 0L);
       }
       @Query long edge() { return sword.edge(); }
       """;
@@ -195,6 +201,29 @@ final class NewComponentTest {
     call(scenario.inWest, CompiledActors.request(type(OLDER), "ana", "wield", sword));
 
     assertThat(read("runes")).isEqualTo(1);
+  }
+
+  @Test
+  void anOlderCallerThatPassesOnTheVeryRecordThatItReadKeepsItsComponent() {
+    deploy(scenario.west, NEWER);
+    deploy(scenario.east, OLDER);
+    call(scenario.inWest, request("ana", "carve"));
+
+    List<Answer> answers = call(scenario.inEast, request("bo", "handBack"));
+
+    assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(read("runes")).isEqualTo(1);
+  }
+
+  @Test
+  void anOlderHostAnswersAQueryWithTheComponent() {
+    carveAndMeetAnOlderHost();
+    Request sword = request("ana", "sword");
+
+    Answer.Confirmed answer = (Answer.Confirmed) call(scenario.inWest, sword).getLast();
+
+    assertThat(((TypedMethod<?>) sword.method()).decode(requireNonNull(answer.result())))
+        .hasToString("Sword[edge=0, runes=1]");
   }
 
   private static void assertRefused(Answer answer) {
