@@ -3,6 +3,7 @@ package dev.tern.core;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -57,6 +58,11 @@ public final class ActorId {
 
   public String key() {
     return new String(bytes, TYPE_BYTES, keyBytes(), StandardCharsets.UTF_8);
+  }
+
+  /** Whether {@link #key} tells this id from all others, which one read from a client may fail. */
+  public boolean keyIsText() {
+    return Utf8.decode(bytes, TYPE_BYTES, keyBytes()) != null;
   }
 
   public int keyBytes() {

@@ -1,6 +1,7 @@
 package dev.tern.api.spi;
 
 import dev.tern.api.View;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,26 @@ public record Request(
     @Nullable Trace trace,
     String caller) {
   public static final long ANY_VERSION = -1;
+
+  /**
+   * Refuses, on the caller's own thread, a name that would not arrive as it is through every door.
+   *
+   * @throws IllegalArgumentException for such a key or idempotency key
+   */
+  public Request {
+    Objects.requireNonNull(method, "a call needs a method");
+    Objects.requireNonNull(key, "an actor's key cannot be null");
+    Objects.requireNonNull(arguments, "a call needs arguments, if only empty ones");
+    Objects.requireNonNull(view, "a view cannot be null");
+    if (!Utf8.canEncode(key) || (idempotencyKey != null && !Utf8.canEncode(idempotencyKey))) {
+      throw new IllegalArgumentException(
+          "a key has half of a surrogate pair; cut text only between whole characters");
+    }
+    if (idempotencyKey != null && !fitsAHeader(idempotencyKey)) {
+      throw new IllegalArgumentException(
+          "an idempotency key cannot be empty, hold a control character, or have a space at an end");
+    }
+  }
 
   /** A call that is not traced. */
   public Request(
@@ -73,5 +94,15 @@ public record Request(
         ? this
         : new Request(
             method, key, arguments, view, idempotencyKey, ifVersion, moveHere, parent, caller);
+  }
+
+  /** HTTP would trim or refuse any other, so it would be another key there. */
+  private static boolean fitsAHeader(String name) {
+    for (int i = 0; i < name.length(); i++) {
+      if (name.charAt(i) < ' ' || name.charAt(i) == 0x7F) {
+        return false;
+      }
+    }
+    return !name.isEmpty() && !name.startsWith(" ") && !name.endsWith(" ");
   }
 }

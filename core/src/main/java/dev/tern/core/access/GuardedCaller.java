@@ -49,11 +49,12 @@ public final class GuardedCaller implements Tern {
   /** A call that has no order among others. */
   @Override
   public void call(Request request, Consumer<Answer> given) {
-    call(request, caller.newStream(), given);
+    call(request, caller.newStream(), 0, given);
   }
 
-  /** See {@link Caller#call(Request, UpdateStream, Consumer)}. */
-  public void call(Request request, UpdateStream stream, Consumer<Answer> given) {
+  /** See {@link Caller#call(Request, UpdateStream, long, Consumer)}. */
+  public void call(
+      Request request, UpdateStream stream, long leastVersion, Consumer<Answer> given) {
     Consumer<Answer> listener =
         admits(request, given) ? charging(request.arguments().length, given) : null;
     if (listener == null) {
@@ -63,7 +64,7 @@ public final class GuardedCaller implements Tern {
       CallId id = idOf(request);
       caller.call(named(request), scope.inward(id), stream, outward(id, listener));
     } else {
-      caller.call(named(request), stream, listener);
+      caller.call(named(request), stream, leastVersion, listener);
     }
   }
 

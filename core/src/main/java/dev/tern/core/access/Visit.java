@@ -129,6 +129,10 @@ public final class Visit implements Peer {
     if (method == null) {
       return decline(call.ticket(), policy.catalog().lacking(call.actor()));
     }
+    if (call.lacksIdFor(method)) {
+      // Once it is hashed with the subject, no host could tell.
+      return decline(call.ticket(), CallMessage.Call.TAKEN_FOR_A_QUERY);
+    }
     Answer objection =
         policy.objection(
             pass, method, call.actor().key(), call.arguments(), call.moveHere(), loop.wallMs());

@@ -92,11 +92,17 @@ public final class Caller implements Tern {
 
   /** As {@link #call(Request, Consumer)}, in the order of another stream than the caller's own. */
   public void call(Request request, UpdateStream stream, Consumer<Answer> listener) {
+    call(request, stream, 0, listener);
+  }
+
+  /** The same, for a stream whose owner was told this version of the actor by another way. */
+  public void call(
+      Request request, UpdateStream stream, long leastVersion, Consumer<Answer> listener) {
     if (request.method().kind() != ActorMethod.Kind.QUERY) {
       update(request, stream, listener);
     } else if (request.method().type().instances() == Instances.MULTI) {
       SeenVersions.Seen seen = stream.seen.of(request, routes.topology());
-      query(request, seen.version(), seen.observing(request, listener));
+      query(request, Math.max(leastVersion, seen.version()), seen.observing(request, listener));
     } else {
       query(request, 0, listener);
     }

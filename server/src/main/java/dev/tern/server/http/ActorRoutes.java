@@ -8,6 +8,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.Trace;
+import dev.tern.api.spi.Utf8;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.access.GuardedCaller;
@@ -16,6 +17,7 @@ import dev.tern.core.access.Policy;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.server.json.JsonCalls;
 import dev.tern.server.json.OpenApi;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -23,6 +25,8 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The paths that an application uses: calls, receipts and minted keys. */
@@ -32,6 +36,7 @@ final class ActorRoutes {
   private static final List<String> WAITS = List.of("confirmed", "tentative");
   private static final List<String> VIEWS = List.of("tentative", "confirmed", "latest");
   private static final List<String> MOVES = List.of("no", "here");
+  private static final Pattern CHARSET = Pattern.compile("(?i)charset=\"?([^\";\\s]*)");
 
   private final Policy policy;
   private final Catalog catalog;
@@ -46,34 +51,46 @@ final class ActorRoutes {
   /** {@code /v1/actors/{type}/{key}/{method}} */
   void call(
       Pass pass, Target target, HttpHeaders headers, byte[] body, Consumer<Response> respond) {
+    requireUtf8(headers, body);
     Request request =
-        request(target, headers.getAll("Idempotency-Key"), () -> JsonCalls.parse(body))
+        request(target, idempotencyKey(headers), () -> JsonCalls.parse(body))
             .withTrace(Trace.parse(headers.get("traceparent")));
     ActorMethod method = request.method();
     boolean awaitVerdict = target.choice("wait", WAITS).equals("confirmed");
     Consumer<Answer> listener = answer -> respond.accept(AnswerJson.of(method, answer));
-    if (target.parameters().get("minVersion") instanceof String least) {
-      if (method.kind() != ActorMethod.Kind.QUERY) {
-        throw BadRequest.malformed(method.name() + " is not a query; leave minVersion out");
-      }
-      callerFor(pass, body.length).query(request, version("minVersion", least), listener);
+    long leastVersion = leastVersion(target, method);
+    if (leastVersion > 0) {
+      callerFor(pass, body.length).query(request, leastVersion, listener);
     } else {
       callerFor(pass, body.length).callOnce(request, awaitVerdict, listener);
     }
   }
 
   /** The call that a target names, whether it came in a URL or over a socket. */
-  Request request(Target target, List<String> idempotencyKeys, Supplier<JsonNode> body) {
+  Request request(Target target, @Nullable String idempotencyKey, Supplier<JsonNode> body) {
     target.allowOnly(PARAMETERS);
     ActorMethod method = method(target.path().get(2), target.path().get(4));
-    return new Request(
-        method,
-        key(target.path().get(3)),
-        arguments(method, body),
-        View.valueOf(target.choice("view", VIEWS).toUpperCase(Locale.ROOT)),
-        idempotencyKey(idempotencyKeys),
-        ifVersion(method, target.parameters().get("ifVersion")),
-        target.choice("move", MOVES).equals("here"));
+    String key = key(target.path().get(3));
+    byte[] arguments = arguments(method, body);
+    View view = View.valueOf(target.choice("view", VIEWS).toUpperCase(Locale.ROOT));
+    long ifVersion = ifVersion(method, target.parameters().get("ifVersion"));
+    boolean moveHere = target.choice("move", MOVES).equals("here");
+    try {
+      return new Request(method, key, arguments, view, idempotencyKey, ifVersion, moveHere);
+    } catch (IllegalArgumentException e) {
+      throw BadRequest.malformed(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** The version that a target says its caller has been told, or 0. */
+  static long leastVersion(Target target, ActorMethod method) {
+    if (!(target.parameters().get("minVersion") instanceof String least)) {
+      return 0;
+    }
+    if (method.kind() != ActorMethod.Kind.QUERY) {
+      throw BadRequest.malformed(method.name() + " is not a query; leave minVersion out");
+    }
+    return version("minVersion", least);
   }
 
   /** {@code /v1/receipts/{receipt}} */
@@ -145,11 +162,32 @@ final class ActorRoutes {
     }
   }
 
-  private static @Nullable String idempotencyKey(List<String> headers) {
-    if (headers.size() > 1 || headers.contains("")) {
+  /** Bytes of another charset may happen to be UTF-8 too, and would be read as other text. */
+  private static void requireUtf8(HttpHeaders headers, byte[] body) {
+    Matcher declared = CHARSET.matcher(headers.get(HttpHeaderNames.CONTENT_TYPE, ""));
+    if (declared.find() && !declared.group(1).matches("(?i)utf-?8")) {
+      for (byte b : body) {
+        if (b < 0) {
+          throw BadRequest.malformed("the body is said not to be UTF-8; send UTF-8, and say so");
+        }
+      }
+    }
+  }
+
+  private static @Nullable String idempotencyKey(HttpHeaders headers) {
+    List<String> given = headers.getAll("Idempotency-Key");
+    if (given.size() > 1 || given.contains("")) {
       throw BadRequest.malformed("give one Idempotency-Key that is not empty, or none");
     }
-    return headers.isEmpty() ? null : headers.getFirst();
+    if (given.isEmpty()) {
+      return null;
+    }
+    // Each char of a header is one of its bytes.
+    byte[] bytes = given.getFirst().getBytes(StandardCharsets.ISO_8859_1);
+    if (Utf8.decode(bytes, 0, bytes.length) instanceof String key) {
+      return key;
+    }
+    throw BadRequest.malformed("the Idempotency-Key is not UTF-8; encode it so, or keep to ASCII");
   }
 
   private static long ifVersion(ActorMethod method, @Nullable String value) {

@@ -2,9 +2,9 @@ package dev.tern.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Utf8;
 import dev.tern.core.call.Mark;
 import dev.tern.server.json.JsonCalls;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,20 +46,10 @@ record SocketMessage(long id, JsonNode fields) {
     if (value.isMissingNode() || value.isNull()) {
       return null;
     }
-    if (!value.isTextual() || !wholeCharacters(value.textValue())) {
+    if (!value.isTextual() || !Utf8.canEncode(value.textValue())) {
       throw BadRequest.malformed("the field \"" + name + "\" must be a string of whole characters");
     }
     return value.textValue();
-  }
-
-  /** Few texts have any surrogate, and an encoder is dear to make. */
-  private static boolean wholeCharacters(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i))) {
-        return StandardCharsets.UTF_8.newEncoder().canEncode(text);
-      }
-    }
-    return true;
   }
 
   /** The call as it would be named over HTTP. */
@@ -74,10 +64,6 @@ record SocketMessage(long id, JsonNode fields) {
       throw BadRequest.malformed("a socket gets the tentative answer and the verdict; drop wait");
     }
     return new Target(List.of("v1", "actors", text("actor"), text("key"), text("method")), options);
-  }
-
-  List<String> idempotencyKeys() {
-    return textOrNull("idempotencyKey") instanceof String key ? List.of(key) : List.of();
   }
 
   JsonNode arguments() {

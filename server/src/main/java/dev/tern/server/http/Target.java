@@ -1,8 +1,7 @@
 package dev.tern.server.http;
 
+import dev.tern.api.spi.Utf8;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -78,10 +77,9 @@ record Target(List<String> path, Map<String, String> parameters) {
         throw BadRequest.malformed("a % needs two hex digits after it; write % itself as %25");
       }
     }
-    try {
-      return StandardCharsets.UTF_8.newDecoder().decode(bytes.flip()).toString();
-    } catch (CharacterCodingException e) {
-      throw BadRequest.malformed("the path is not UTF-8; percent-encode its UTF-8 bytes");
+    if (Utf8.decode(bytes.array(), 0, bytes.position()) instanceof String text) {
+      return text;
     }
+    throw BadRequest.malformed("the path is not UTF-8; percent-encode its UTF-8 bytes");
   }
 }

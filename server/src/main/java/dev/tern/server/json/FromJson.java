@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Utf8;
 import dev.tern.api.spi.codec.ArrayCodecs;
 import dev.tern.api.spi.codec.Codecs;
 import dev.tern.api.spi.codec.Field;
@@ -124,7 +125,7 @@ final class FromJson {
     switch (scalar) {
       case STRING -> {
         require(value.isTextual(), "a string", value);
-        require(isUnicode(value.textValue()), "a string with no unpaired surrogate", value);
+        require(Utf8.canEncode(value.textValue()), "a string with no unpaired surrogate", value);
         Codecs.STRING.write(value.textValue(), out, 0);
       }
       case INSTANT ->
@@ -235,10 +236,6 @@ final class FromJson {
       place.append(step instanceof Integer ? "[" + step + "]" : "." + shorten(step.toString()));
     }
     return new Malformed("the argument " + place + " " + what);
-  }
-
-  private static boolean isUnicode(String text) {
-    return text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE);
   }
 
   private static String shorten(String text) {

@@ -14,6 +14,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Utf8;
 import dev.tern.api.spi.codec.Codec;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -99,7 +100,12 @@ public final class JsonCalls {
    * @throws Malformed if the bytes are anything else
    */
   public static JsonNode parse(byte[] json) {
-    try (JsonParser parser = JSON.createParser(json)) {
+    String text = Utf8.decode(json, 0, json.length);
+    if (text == null) {
+      throw new Malformed("the body is not UTF-8; encode it so, or escape all but ASCII");
+    }
+    boolean hasByteOrderMark = text.startsWith("\uFEFF");
+    try (JsonParser parser = JSON.createParser(hasByteOrderMark ? text.substring(1) : text)) {
       JsonNode value = JSON.readTree(parser);
       if (parser.nextToken() != null) {
         throw new Malformed("the body goes on after its JSON array; send the array alone");

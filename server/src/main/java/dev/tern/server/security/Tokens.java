@@ -8,6 +8,7 @@ import com.nimbusds.jwt.SignedJWT;
 import dev.tern.api.Identity;
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Utf8;
 import dev.tern.core.access.Pass;
 import dev.tern.core.access.Policy;
 import java.text.ParseException;
@@ -112,6 +113,9 @@ final class Tokens {
     String subject = claims.getSubject();
     if (subject == null || subject.isEmpty() || claims.getExpirationTime() == null) {
       throw refusal("the token needs a subject (sub) and an expiry (exp)");
+    }
+    if (!Utf8.canEncode(subject)) {
+      throw refusal("the token's subject (sub) has half of a surrogate pair");
     }
     if (!claims.getAudience().contains(audience)) {
       throw refusal("the token's audience (aud) must include \"" + audience + "\"");

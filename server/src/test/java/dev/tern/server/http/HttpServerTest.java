@@ -181,6 +181,86 @@ class HttpServerTest {
     assertThat(node.calls).isEmpty();
   }
 
+  /** Each char of the header and the body is sent as one byte. */
+  private List<String> codesOf(String header, String body) throws IOException {
+    return codesUntilClosed(
+        send(
+            "POST %s HTTP/1.1\r\nConnection: close\r\n%s\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(APPEND, header, body.length(), body)));
+  }
+
+  private static String inUtf8(String text) {
+    return new String(text.getBytes(UTF_8), ISO_8859_1);
+  }
+
+  @Test
+  void aBodyIsReadAsUtf8OrNotAtAll() throws Exception {
+    String latin1 = "Content-Type: application/json; charset=ISO-8859-1";
+    assertThat(codesOf("Accept: */*", "[\"Zoë\"]")).containsExactly("400");
+    assertThat(codesOf(latin1, "[\"ZoÃ«\"]")).containsExactly("400");
+    assertThat(node.calls).isEmpty();
+
+    assertThat(codesOf(latin1, ENTRY)).containsExactly("409");
+    node.calls.clear();
+    codesOf("Content-Type: text/plain; charset=\"UTF-8\"", inUtf8("\uFEFF[\"Zoë \uFFFD\"]"));
+    assertThat(new String(node.calls.take().arguments(), UTF_8)).endsWith("Zoë \uFFFD");
+  }
+
+  /** The last bytes of the last two would be blanks in Latin-1. */
+  @ParameterizedTest
+  @ValueSource(strings = {"Zoë-17", "注文 17", "voilà", "Å"})
+  void anIdempotencyKeyNamesTheCallThatItNamesAtAnyOtherDoor(String key) throws Exception {
+    codesOf("Idempotency-Key: " + inUtf8(key), ENTRY);
+
+    assertThat(node.calls.take().id()).isEqualTo(CallId.named(key));
+  }
+
+  @Test
+  void anIdempotencyKeyThatIsNotUtf8IsInvalid() throws Exception {
+    assertThat(codesOf("Idempotency-Key: Zoë-17", ENTRY)).containsExactly("400");
+    assertThat(node.calls).isEmpty();
+  }
+
+  /** Sends one message, whose chars are its bytes, and returns its answer. */
+  private String overASocket(String singleQuoted) throws IOException {
+    try (Socket socket = send(Frames.KNOCK)) {
+      readUntil(socket, "\r\n\r\n");
+      for (String message : List.of("{'id':0,'op':'hello'}", singleQuoted)) {
+        socket
+            .getOutputStream()
+            .write(Frames.text(message.replace('\'', '"').getBytes(ISO_8859_1)));
+      }
+      readUntil(socket, "}");
+      return readUntil(socket, "}");
+    }
+  }
+
+  private static String readUntil(Socket socket, String end) throws IOException {
+    StringBuilder text = new StringBuilder();
+    while (!text.toString().endsWith(end)) {
+      text.append((char) socket.getInputStream().readNBytes(1)[0]);
+    }
+    return text.toString();
+  }
+
+  @Test
+  void aSocketsMessageThatIsNotUtf8CallsNothing() throws Exception {
+    String call = "{'id':1,'op':'call','actor':'SingleLog','key':'Zoë','method':'entries'}";
+
+    assertThat(overASocket(call)).contains("invalid", "UTF-8");
+    assertThat(node.calls).isEmpty();
+  }
+
+  @Test
+  void aSocketHeedsMinVersion() throws Exception {
+    node.answer = new Answer.Confirmed(4, null, 5000);
+
+    overASocket(
+        "{'id':1,'op':'call','actor':'MultiLog','key':'k','method':'entries','view':'confirmed','minVersion':5}");
+
+    assertThat(node.calls).map(CallMessage.Call::view).containsExactly(View.CONFIRMED, View.LATEST);
+  }
+
   @Test
   void aKeyIsMeasuredInBytes() throws Exception {
     String call = "/v1/actors/SingleLog/%s/append";

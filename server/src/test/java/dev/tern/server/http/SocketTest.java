@@ -100,6 +100,8 @@ class SocketTest {
           {'id':1,'op':'call','key':'k','args':[1],LOG}                         | takes the JSON
           {'id':1,'op':'watch','key':'k','after':'!',LOG}                       | not a mark
           {'id':1,'op':'watch','key':'k','actor':'Counter','method':'increment'} | @Query
+          {'id':1,'op':'watch','key':'k','minVersion':1,LOG}                    | leave minVersion
+          {'id':1,'op':'call','key':'k','idempotencyKey':'a ',LOG}              | space at an end
           {'id':1,'op':'follow','receipt':'x'}                                  | as it was issued
           """)
   void aWrongMessageIsToldHowToMendAndTheSocketLivesOn(String message, String advice)

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
 import com.nimbusds.jose.JWSSigner;
+import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.jwk.Curve;
@@ -95,6 +97,15 @@ class TokensTest {
     // An empty subject is the anonymous caller of an open cluster, who may do anything.
     assertRefused(signed(claims().subject("")), "sub");
     assertRefused(signed(claims().subject(null)), "sub");
+  }
+
+  @Test
+  void aSubjectWithHalfAnEmojiIsRefusedSinceItWouldShareAnothersScope() throws JOSEException {
+    String claims = claims().subject("HALF").build().toString().replace("HALF", "Ana\\ud83c");
+    JWSObject token = new JWSObject(new JWSHeader(JWSAlgorithm.ES256), new Payload(claims));
+    token.sign(new ECDSASigner(key));
+
+    assertRefused(token.serialize(), "surrogate");
   }
 
   @Test

@@ -111,6 +111,17 @@ final class AccessTest {
   }
 
   @Test
+  void aPlayersUpdateThatIsSentAsAQueryIsInvalid() {
+    SimClient ana = player(scenario.west, "ana");
+    List<Answer> answers = new ArrayList<>();
+    ana.caller().query(SingleProbeRef.Requests.append("ana", 1, 0), 0, answers::add);
+    scenario.world.runForMs(2000);
+
+    assertThat(answers).singleElement().matches(it -> is(Flaw.MALFORMED, it));
+    assertThat(version(SingleProbeRef.Requests.look("ana"))).isZero();
+  }
+
+  @Test
   void oneWhoMayOnlyReadCannotWriteToACopyByAskingAfterAQuery() {
     UpdateReceipt receipt = forged(MultiProbeRef.Requests.look("notices"));
     List<Answer> answers = new ArrayList<>();

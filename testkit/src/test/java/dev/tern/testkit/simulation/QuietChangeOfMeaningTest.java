@@ -71,7 +71,6 @@ final class QuietChangeOfMeaningTest {
 
   /** The compiler itself advises this change, for a query that assigns a field. */
   @Test
-  @ExpectedToFail("U14")
   void anOldClientIsNotConfirmedAnUpdateThatWasNotRun() {
     ActorType<?> before =
         CompiledActors.type(
