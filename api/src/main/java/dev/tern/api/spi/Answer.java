@@ -46,8 +46,19 @@ public sealed interface Answer {
    *
    * @param lost the update's host died before journaling it, or a later update of its client
    *     overtook it; no actor objected to it
+   * @param basis for a query that a copy answered, the view on which it threw
    */
-  record Rejected(String reason, boolean lost) implements Answer {}
+  record Rejected(String reason, boolean lost, @Nullable Basis basis) implements Answer {
+    public Rejected(String reason, boolean lost) {
+      this(reason, lost, null);
+    }
+  }
+
+  /**
+   * A copy's view, described as in a {@link Confirmed} or {@link Tentative} answer. What a query
+   * throws tells as much of an actor as what it returns, and can be as outdated.
+   */
+  record Basis(long version, boolean tentative, long staleMs) {}
 
   /** Not applied by this attempt. Safe to retry. */
   record Refused(Cause cause, String reason) implements Answer {}

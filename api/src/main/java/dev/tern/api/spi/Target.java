@@ -169,7 +169,7 @@ public record Target(
 
   private static RuntimeException failureOf(Answer answer) {
     return switch (answer) {
-      case Answer.Rejected(String reason, boolean lost) ->
+      case Answer.Rejected(String reason, boolean lost, _) ->
           lost ? new Lost(reason) : new Rejected(reason);
       case Answer.Refused(Answer.Cause cause, String reason) -> new Refused(cause, reason);
       case Answer.InDoubt(String reason) -> new InDoubt(reason);

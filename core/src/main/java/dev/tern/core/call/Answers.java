@@ -10,6 +10,16 @@ import org.jspecify.annotations.Nullable;
 public final class Answers {
   private Answers() {}
 
+  /** As {@link #write}, with a rejection's basis, which only its caller needs and no disk holds. */
+  static void writeForCaller(Answer answer, Output out) {
+    if (answer instanceof Answer.Rejected it && it.basis() instanceof Answer.Basis basis) {
+      out.writeByte(6).writeString(it.reason()).writeVarLong(basis.version());
+      out.writeBoolean(basis.tentative()).writeVarLong(basis.staleMs());
+    } else {
+      write(answer, out);
+    }
+  }
+
   public static void write(Answer answer, Output out) {
     switch (answer) {
       case Answer.Confirmed it -> {
@@ -46,6 +56,16 @@ public final class Answers {
             || it.flaw() == Answer.Flaw.NOT_FOUND);
   }
 
+  /** The view that an answer shows, by a result or by a query's rejection. Null if none. */
+  public static Answer.@Nullable Basis basisOf(Answer answer) {
+    return switch (answer) {
+      case Answer.Confirmed it -> new Answer.Basis(it.version(), false, it.staleMs());
+      case Answer.Tentative it -> new Answer.Basis(it.version(), true, it.staleMs());
+      case Answer.Rejected it -> it.basis();
+      case Answer.Refused _, Answer.InDoubt _, Answer.Invalid _ -> null;
+    };
+  }
+
   public static Answer read(Input in) {
     return switch (in.readByte()) {
       case 0 -> new Answer.Confirmed(in.readVarLong(), readResult(in), in.readVarLong());
@@ -62,6 +82,11 @@ public final class Answers {
       case 3 -> new Answer.Refused(in.readEnum(Answer.Cause.values()), in.readString());
       case 4 -> new Answer.InDoubt(in.readString());
       case 5 -> new Answer.Invalid(in.readEnum(Answer.Flaw.values()), in.readString());
+      case 6 ->
+          new Answer.Rejected(
+              in.readString(),
+              false,
+              new Answer.Basis(in.readVarLong(), in.readBoolean(), in.readVarLong()));
       default -> throw new Malformed("unknown kind of answer");
     };
   }

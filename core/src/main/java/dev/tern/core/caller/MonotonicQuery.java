@@ -5,6 +5,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.call.Answers;
 import java.util.function.Consumer;
 
 /**
@@ -32,7 +33,9 @@ final class MonotonicQuery extends Submission {
 
   /** Whether an answer, to the {@code current} attempt or an earlier one, will not do. */
   boolean passesOver(Answer answer, boolean current, long ageMs) {
-    if (!(answer instanceof Answer.Confirmed it) || it.version() >= leastVersion) {
+    if (!(Answers.basisOf(answer) instanceof Answer.Basis it)
+        || it.tentative()
+        || it.version() >= leastVersion) {
       return false;
     }
     if (!current) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Watches {
   private static final long RETRY_MS = 100;
 
-  /** For a host whose build lacks the query, as it may for a while in an upgrade. */
+  /** For a host whose build lacks the query, as in an upgrade, or whose copy is behind. */
   private static final long SLOW_RETRY_MS = 1000;
 
   private final Loop loop;
@@ -139,7 +139,20 @@ final class Watches {
         }
         case Answer.Refused it when it.cause() != Answer.Cause.OVERLOADED ->
             awaitAfterMs(SLOW_RETRY_MS);
+        case Answer.Rejected it when it.basis() != null -> endUnlessAhead(change);
         default -> end(change.answer());
+      }
+    }
+
+    /** A listener that has seen a later view than the one that threw waits for the copy. */
+    private void endUnlessAhead(Change rejection) {
+      awaitAfterMs(SLOW_RETRY_MS);
+      for (Listener listener : List.copyOf(audience)) {
+        if (rejection.mark().undoes(listener.seen)) {
+          end(listener, Mark.UNDONE);
+        } else if (rejection.mark().version() >= listener.seen.version()) {
+          end(listener, rejection.answer());
+        }
       }
     }
 

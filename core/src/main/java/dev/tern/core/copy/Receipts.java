@@ -3,6 +3,7 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.call.Answers;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.port.Loop;
 import dev.tern.core.sequencer.Verdicts;
@@ -69,7 +70,8 @@ final class Receipts {
    * Answers a query. A view must not show an update whose own answer waits, and may yet be retried.
    */
   void show(Attempt query, Answer answer) {
-    if (unanswered > 0 && answer instanceof Answer.Tentative && !shard.storeSlow()) {
+    boolean tentative = Answers.basisOf(answer) instanceof Answer.Basis it && it.tentative();
+    if (unanswered > 0 && tentative && !shard.storeSlow()) {
       answerOnceJournaled(query, answer, 0);
     } else {
       query.answer(answer);

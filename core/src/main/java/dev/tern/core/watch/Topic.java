@@ -1,5 +1,6 @@
 package dev.tern.core.watch;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Check;
 import dev.tern.core.call.Answers;
@@ -16,6 +17,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,13 +131,18 @@ final class Topic {
     }
   }
 
+  /** A failure that came of a copy's view has that view's mark, for each watcher to judge by. */
   void end(Answer failure) {
+    Mark at =
+        Answers.basisOf(failure) instanceof Answer.Basis it
+            ? topics.mark(it.version(), 0)
+            : Mark.START;
     ended = true;
     topics.remove(question);
     watchers.forEach(
         (watch, watcher) -> {
           if (watcher.waiting != null) {
-            watcher.waiting.accept(Change.ending(watch, failure));
+            watcher.waiting.accept(new Change(watch, failure, at));
           }
         });
     watchers.clear();
@@ -153,10 +160,15 @@ final class Topic {
 
   private void evaluate() {
     outdated = false;
+    long versionBefore = mark.version();
+    ask(question, (answer, spentNanos) -> evaluated(answer, versionBefore, spentNanos));
+  }
+
+  private void ask(Question asked, ObjLongConsumer<Answer> then) {
     shard.site().stats().add(Stats.Event.WATCH_EVALUATED);
-    Evaluation evaluation = new Evaluation();
+    Evaluation evaluation = new Evaluation(then);
     long beganNanos = loop.nanos();
-    topics.desk.door().accept(evaluation, question.call());
+    topics.desk.door().accept(evaluation, asked.call());
     evaluation.spentNanos = loop.nanos() - beganNanos;
   }
 
@@ -172,19 +184,48 @@ final class Topic {
       if (!ofHome || fresh.version() >= mark.version()) {
         publish(fresh);
       }
-      long costMs =
-          REST_FACTOR * spentNanos * topics.count(question.actor()) / 1_000_000
-              + Answers.payloadBytes(answer) / RESULT_BYTES_A_MS;
-      restMs = Math.clamp(costMs, LEAST_REST_MS, LONGEST_REST_MS);
+      restMs = restAfterMs(answer, spentNanos);
       if (ofHome) {
         topics.ownership.locate(question.actor(), this::located);
       }
     } else if (answer instanceof Answer.Refused || answer instanceof Answer.InDoubt) {
       outdated = true;
       watchers.forEach(this::offer);
+    } else if (Answers.basisOf(answer) instanceof Answer.Basis it && it.tentative()) {
+      doubtRejection(spentNanos);
+      return;
     } else {
       end(answer);
     }
+    rest(restMs);
+  }
+
+  /**
+   * The updates that made the query throw may yet be rejected, so there is no value for now. The
+   * watch ends only if the confirmed view throws too: a busy copy always has tentative updates.
+   */
+  private void doubtRejection(long spentNanos) {
+    value = null;
+    charge();
+    ask(
+        new Question(question.actor(), question.method(), View.CONFIRMED, question.arguments()),
+        (confirmed, moreNanos) -> {
+          if (confirmed instanceof Answer.Rejected) {
+            end(confirmed);
+          } else {
+            rest(restAfterMs(confirmed, spentNanos + moreNanos));
+          }
+        });
+  }
+
+  private long restAfterMs(Answer answer, long spentNanos) {
+    long costMs =
+        REST_FACTOR * spentNanos * topics.count(question.actor()) / 1_000_000
+            + Answers.payloadBytes(answer) / RESULT_BYTES_A_MS;
+    return Math.clamp(costMs, LEAST_REST_MS, LONGEST_REST_MS);
+  }
+
+  private void rest(long restMs) {
     shard.schedule(
         restMs,
         () -> {
@@ -273,13 +314,17 @@ final class Topic {
 
   /** Stands in for the caller of one query. */
   private final class Evaluation implements Peer {
-    final long versionBefore = mark.version();
+    private final ObjLongConsumer<Answer> then;
     long spentNanos;
+
+    Evaluation(ObjLongConsumer<Answer> then) {
+      this.then = then;
+    }
 
     @Override
     public boolean send(Message message) {
       if (message instanceof CallMessage.Reply reply) {
-        inNextTurn(() -> evaluated(reply.answer(), versionBefore, spentNanos));
+        inNextTurn(() -> then.accept(reply.answer(), spentNanos));
       }
       return true;
     }

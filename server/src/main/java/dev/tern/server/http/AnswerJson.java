@@ -75,6 +75,12 @@ final class AnswerJson {
     if (answer.lost()) {
       json.writeBooleanField("lost", true);
     }
+    if (answer.basis() instanceof Answer.Basis basis) {
+      version(basis.version(), basis.staleMs(), json);
+      if (basis.tentative()) {
+        json.writeBooleanField("tentative", true);
+      }
+    }
   }
 
   private static void result(ActorMethod method, byte @Nullable [] result, JsonGenerator json)
