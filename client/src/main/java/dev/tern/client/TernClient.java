@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -66,6 +67,7 @@ public final class TernClient implements Tern, AutoCloseable {
   private final Supplier<@Nullable String> traceparent;
   private final Caller caller;
   private final CompletableFuture<Boolean> routed = new CompletableFuture<>();
+  private final Doubts doubts = new Doubts();
   private final AtomicInteger handedOver = new AtomicInteger();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile int birthRegion;
@@ -99,7 +101,7 @@ public final class TernClient implements Tern, AutoCloseable {
   @Override
   public void call(Request asked, Consumer<Answer> given) {
     Request request = asked.withTrace(Trace.parse(traceparent.get()));
-    Consumer<Answer> listener = labelling(given);
+    Consumer<Answer> listener = doubts.observing(request, labelling(given));
     // A call from the client's own thread must not pass one that another thread made before it.
     if (endpoint.inLoop() && handedOver.get() == 0 && !closed.get()) {
       caller.call(request, listener);
@@ -114,7 +116,13 @@ public final class TernClient implements Tern, AutoCloseable {
   }
 
   private void askAfter(
-      String receipt, Consumer<Answer> listener, BiConsumer<String, Consumer<Answer>> asking) {
+      String receipt, Consumer<Answer> given, BiConsumer<String, Consumer<Answer>> asking) {
+    Objects.requireNonNull(receipt, "a receipt cannot be null");
+    // That the question was refused says nothing of the update, which may well be applied.
+    Consumer<Answer> listener =
+        answer ->
+            given.accept(
+                answer instanceof Answer.Refused it ? new Answer.InDoubt(it.reason()) : answer);
     handOver(
         () -> {
           try {

@@ -18,7 +18,7 @@ record TypedWatch(CompletableFuture<Void> ended) implements Watch {
                 if (!ended.isDone()) {
                   listener.accept(answer);
                 }
-              } catch (RuntimeException failure) {
+              } catch (Throwable failure) {
                 ended.completeExceptionally(failure);
               }
             });

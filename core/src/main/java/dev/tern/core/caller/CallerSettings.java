@@ -3,7 +3,8 @@ package dev.tern.core.caller;
 /**
  * How patient a {@link Caller} is.
  *
- * @param deadlineMs for a call's first answer, across all its attempts
+ * @param deadlineMs for a call's first answer, across all its attempts. One of over 14 minutes is
+ *     cut to that.
  * @param maxOutstanding calls that await their first answer; more are refused
  * @param maxTentative tentative updates that await their verdict; more are refused
  * @param resubmitsLost whether an update that was rejected as lost is submitted again under a new
@@ -17,6 +18,9 @@ public record CallerSettings(
     int maxTentative,
     boolean resubmitsLost,
     AttemptObserver observer) {
+
+  /** Less than an outcome is promised to be kept, or a late retry would be taken for a new call. */
+  private static final long LONGEST_DEADLINE_MS = 14 * 60_000;
 
   /**
    * What follows a refused or timed-out attempt. Following a shard to its new owner is no retry.
@@ -42,6 +46,7 @@ public record CallerSettings(
     if (deadlineMs <= 0 || maxOutstanding <= 0 || maxTentative <= 0) {
       throw new IllegalArgumentException("give a deadline and bounds above 0");
     }
+    deadlineMs = Math.min(deadlineMs, LONGEST_DEADLINE_MS);
   }
 
   /** For a client: every call is answered within 2 s. */
@@ -60,7 +65,10 @@ public record CallerSettings(
     return new CallerSettings(ms, retries, maxOutstanding, maxTentative, resubmitsLost, observer);
   }
 
-  /** Retries exactly so, with no budget, under a deadline that leaves room for every attempt. */
+  /**
+   * Retries exactly so, with no budget, under a deadline that leaves room for every attempt if it
+   * can.
+   */
   public CallerSettings withRetries(long timeoutMs, int count, long backoffMs, boolean jitter) {
     Retries exact = new Retries(timeoutMs, count, backoffMs, jitter, false);
     return new CallerSettings(

@@ -284,9 +284,12 @@ final class Courier {
       exchange.refusal = TIMED_OUT;
     }
     if (settings.observer() != AttemptObserver.NONE && exchange.request != null) {
-      settings
-          .observer()
-          .ended(exchange.request, link.address, loop.nanos() - exchange.sentNanos, answer);
+      long latencyNanos = loop.nanos() - exchange.sentNanos;
+      try {
+        settings.observer().ended(exchange.request, link.address, latencyNanos, answer);
+      } catch (Throwable e) {
+        Submission.survive("The observer of attempts", e);
+      }
     }
   }
 
@@ -351,21 +354,28 @@ final class Courier {
   }
 
   private void tick() {
-    long nanos = loop.nanos();
-    expire(nanos);
-    resume();
-    long nowMs = toMs(nanos);
+    try {
+      long nanos = loop.nanos();
+      expire(nanos);
+      resume();
+      doubtSilentLinks(toMs(nanos));
+    } finally {
+      // Whatever was thrown, the other calls keep their deadlines.
+      ticking = !open.isEmpty();
+      if (ticking) {
+        loop.scheduleMs(TICK_MS, this::tick);
+      } else {
+        waiting.clear();
+      }
+    }
+  }
+
+  private void doubtSilentLinks(long nowMs) {
     for (Link link : links.values()) {
       if (!link.inFlight.isEmpty() && nowMs >= link.doubtAtMs) {
         link.doubtAtMs = nowMs + DOUBT_EVERY_MS;
         routes.doubt(link.lastShard);
       }
-    }
-    ticking = !open.isEmpty();
-    if (ticking) {
-      loop.scheduleMs(TICK_MS, this::tick);
-    } else {
-      waiting.clear();
     }
   }
 

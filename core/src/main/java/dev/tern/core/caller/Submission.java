@@ -3,6 +3,7 @@ package dev.tern.core.caller;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
@@ -31,9 +32,17 @@ class Submission extends Exchange {
   static void tell(Consumer<Answer> listener, Answer answer) {
     try {
       listener.accept(answer);
-    } catch (RuntimeException e) {
-      LOG.error("A call's listener threw", e);
+    } catch (Throwable e) {
+      survive("A call's listener", e);
     }
+  }
+
+  /** Logs what the application's code threw, unless the node's own guards must get it. */
+  static void survive(String culprit, Throwable thrown) {
+    if (thrown instanceof OutOfMemoryError || thrown instanceof RunStopped) {
+      throw (Error) thrown;
+    }
+    LOG.error("{} threw", culprit, thrown);
   }
 
   @Override

@@ -68,13 +68,15 @@ final class WatchedUpdates {
       SendOrder.@Nullable Place place,
       Interest interest,
       Consumer<Answer> listener) {
-    Watch watch = new Watch(new Key(actor, id), interest, listener);
+    Watch watch = add(new Key(actor, id), request.method().id(), interest, listener);
     Submission submission =
         new Submission(actor, request, id, floor, listener) {
           @Override
           void answered(Answer answer, long issuedAtS) {
             watch.submission = null;
-            if (answer instanceof Answer.Tentative it) {
+            if (answer instanceof Answer.Tentative && watch.early != null && !watch.contested) {
+              watch.end(watch.early);
+            } else if (answer instanceof Answer.Tentative it) {
               watch.host = link == null ? null : link.address;
               watch.accepted(it, receipt(issuedAtS), openedMs);
             } else {
@@ -84,35 +86,37 @@ final class WatchedUpdates {
         };
     submission.place = place;
     watch.submission = submission;
-    watches.computeIfAbsent(watch.key, key -> new ArrayList<>(1)).add(watch);
-    count++;
     courier.open(submission);
   }
 
   /** Awaits the verdict of an update that an inquiry has just found tentative. */
   void follow(UpdateReceipt receipt, Answer.Tentative standing, Consumer<Answer> listener) {
-    Watch watch = new Watch(new Key(receipt.actor(), receipt.id()), Interest.BOTH, listener);
-    watches.computeIfAbsent(watch.key, key -> new ArrayList<>(1)).add(watch);
-    count++;
+    Watch watch =
+        add(new Key(receipt.actor(), receipt.id()), receipt.method(), Interest.BOTH, listener);
     watch.host = routes.owner(receipt.actor().shard());
     watch.accepted(standing, receipt, loop.millis());
   }
 
   /** Takes over an update whose listener has had its tentative answer, and asks after it soon. */
   void takeOver(UpdateReceipt receipt, Consumer<Answer> listener) {
-    Watch watch = new Watch(new Key(receipt.actor(), receipt.id()), Interest.BOTH, listener);
-    watches.computeIfAbsent(watch.key, key -> new ArrayList<>(1)).add(watch);
-    count++;
+    Watch watch =
+        add(new Key(receipt.actor(), receipt.id()), receipt.method(), Interest.BOTH, listener);
     watch.receipt = receipt;
     watch.inquireAtMs = Long.MIN_VALUE;
     startSweeping();
   }
 
+  /**
+   * A pushed verdict names no method, so it is a call's own only once the copy has accepted that
+   * call, and only if no call of another method has had its key meanwhile.
+   */
   void receive(CallMessage.Verdict verdict) {
     for (Watch watch :
         List.copyOf(watches.getOrDefault(new Key(verdict.actor(), verdict.id()), List.of()))) {
       if (watch.submission != null) {
-        courier.finish(watch.submission, verdict.answer(), 0);
+        watch.early = verdict.answer();
+      } else if (watch.contested) {
+        watch.inquireAtMs = Long.MIN_VALUE;
       } else {
         watch.end(verdict.answer());
       }
@@ -138,6 +142,18 @@ final class WatchedUpdates {
         watch.inquireAtMs = Long.MIN_VALUE;
       }
     }
+  }
+
+  private Watch add(Key key, int method, Interest interest, Consumer<Answer> listener) {
+    Watch watch = new Watch(key, method, interest, listener);
+    List<Watch> same = watches.computeIfAbsent(key, _ -> new ArrayList<>(1));
+    if (!same.isEmpty() && (same.getLast().method != method || same.getLast().contested)) {
+      watch.contested = true;
+      same.forEach(other -> other.contested = true);
+    }
+    same.add(watch);
+    count++;
+    return watch;
   }
 
   private List<Watch> all() {
@@ -166,6 +182,7 @@ final class WatchedUpdates {
 
   private final class Watch {
     final Key key;
+    final int method;
     final Interest interest;
     final Consumer<Answer> listener;
     @Nullable Submission submission;
@@ -178,8 +195,15 @@ final class WatchedUpdates {
     boolean inquiring;
     boolean ended;
 
-    Watch(Key key, Interest interest, Consumer<Answer> listener) {
+    /** A verdict that was pushed before the call had its first answer. */
+    @Nullable Answer early;
+
+    /** Whether its key was also used for another method. Only an inquiry can then be trusted. */
+    boolean contested;
+
+    Watch(Key key, int method, Interest interest, Consumer<Answer> listener) {
       this.key = key;
+      this.method = method;
       this.interest = interest;
       this.listener = listener;
     }

@@ -3,6 +3,7 @@ package dev.tern.core.cluster;
 import dev.tern.api.spi.Input;
 import dev.tern.core.cluster.ClusterMessage.Ask;
 import dev.tern.core.cluster.ClusterMessage.Report;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
@@ -11,6 +12,8 @@ import dev.tern.core.port.Protocol;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Routes for a loop that hosts nothing, such as a client's. It asks a few of the region's nodes in
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * delays nothing. Construct it on its loop; it starts by itself.
  */
 public final class RemoteRoutes extends ChartedRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(RemoteRoutes.class);
+
   /** How many nodes are watched while all is well. */
   private static final int WATCHED = 3;
 
@@ -39,6 +44,7 @@ public final class RemoteRoutes extends ChartedRoutes {
   private int refreshesUnheard;
   private long doubtedAtMs = Pace.NEVER;
   private @Nullable Address unanswered;
+  private boolean warnedOfStray;
 
   public RemoteRoutes(Loop loop, Network network, List<Address> seeds) {
     if (seeds.isEmpty()) {
@@ -115,13 +121,32 @@ public final class RemoteRoutes extends ChartedRoutes {
   }
 
   private void receive(Peer from, Input in) {
-    if (ClusterMessage.read(in) instanceof Report report) {
+    if (ClusterMessage.read(in) instanceof Report report && isOfOwnRegion(report.from())) {
       refreshesUnheard = 0;
       if (unanswered != null && Member.sameProcess(unanswered, report.from())) {
         unanswered = null;
       }
       chart.learn(report.news());
     }
+  }
+
+  /**
+   * Order, tentative views and receipts hold within one region, so a stray seed must not lead away
+   * from it. It is known by its name, which it keeps if it leaves and joins again.
+   */
+  private boolean isOfOwnRegion(Address node) {
+    String own =
+        topology().region(region()) instanceof Topology.Region it
+            ? it.name()
+            : seeds.getFirst().region();
+    if (own.isEmpty() || own.equals(node.region())) {
+      return true;
+    }
+    if (!warnedOfStray) {
+      warnedOfStray = true;
+      LOG.warn("{} is not of region {}, and is ignored; give seeds of one region only", node, own);
+    }
+    return false;
   }
 
   @Override

@@ -58,6 +58,22 @@ final class RemoteRoutesTest {
     assertThat(loop.messagesSent - before).isBetween(20L, 21L);
   }
 
+  @RepeatedTest(3)
+  void aSeedOfAnotherRegionThatAnswersLateDoesNotLeadAway() {
+    List<Address> seeds = List.of(World.seeds("a", 1).getFirst(), World.seeds("b", 1).getFirst());
+    FakeLoop own = new FakeLoop(world, new Address("a", "client", 2, 0));
+    RemoteRoutes mixed = new RemoteRoutes(own, own, seeds);
+    world.within(5000, () -> mixed.region() == routes.region());
+    world.serving("b", 1, 1);
+
+    world.throughout(
+        10_000,
+        () -> {
+          mixed.doubt(0);
+          return mixed.region() == routes.region();
+        });
+  }
+
   private boolean routesTo(List<Node> owners) {
     return hosts(owners).stream()
         .allMatch(

@@ -1,6 +1,7 @@
 package dev.tern.testkit.caller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -27,6 +28,7 @@ final class CallerTest {
   private static final Request READ = SingleProbeRef.Requests.look("a");
   private static final Request UPDATE = SingleProbeRef.Requests.append("a", 1, 0);
   private static final Request MULTI_UPDATE = MultiProbeRef.Requests.append("m", 1, 0);
+  private static final Request OTHER_MULTI_UPDATE = MultiProbeRef.Requests.appendIfEven("m", 2, 0);
   private static final Answer CONFIRMED = new Answer.Confirmed(1, null);
   private static final Answer TENTATIVE = new Answer.Tentative(0, null, null, 1, 1, 0, null);
   private static final Answer OVERLOADED = new Answer.Refused(Answer.Cause.OVERLOADED, "busy");
@@ -244,6 +246,36 @@ final class CallerTest {
   }
 
   @Test
+  void aKeyThatIsUsedAgainForAnotherMethodIsNotGivenTheFirstCallsVerdict() {
+    Answer invalid = new Answer.Invalid(Answer.Flaw.MALFORMED, "used for another method");
+    stage.call(MULTI_UPDATE.withIdempotencyKey("key"));
+    stage.first.reply(0, TENTATIVE);
+    List<Answer> second = stage.call(OTHER_MULTI_UPDATE.withIdempotencyKey("key"));
+    stage.first.verdict(stage.first.calls().getFirst(), CONFIRMED);
+    stage.first.reply(1, invalid);
+
+    assertThat(second).containsExactly(invalid);
+  }
+
+  @Test
+  void anUpdateThatWasLostIsNotGivenTheVerdictOfAnotherMethodThatTookItsKey() {
+    List<Answer> lost = stage.call(MULTI_UPDATE.withIdempotencyKey("key"));
+    stage.first.reply(0, TENTATIVE);
+    stage.moveTo(stage.second);
+    List<Answer> other = stage.call(OTHER_MULTI_UPDATE.withIdempotencyKey("key"));
+    stage.second.reply(0, TENTATIVE);
+    stage.second.verdict(stage.second.calls().getFirst(), CONFIRMED);
+    stage.world.runForMs(100);
+    for (Inquiry inquiry : stage.second.received(Inquiry.class)) {
+      boolean applied = inquiry.receipt().method() == OTHER_MULTI_UPDATE.method().id();
+      stage.second.say(new Reply(inquiry.ticket(), applied ? CONFIRMED : LOST, 0));
+    }
+
+    assertThat(lost).hasSize(2).endsWith(LOST);
+    assertThat(other).hasSize(2).endsWith(CONFIRMED);
+  }
+
+  @Test
   void anOverdueNamedUpdateIsAskedAfterByItsReceipt() {
     List<Answer> answers = stage.call(MULTI_UPDATE.withIdempotencyKey("key"));
     stage.first.reply(0, TENTATIVE);
@@ -312,6 +344,38 @@ final class CallerTest {
     assertThat(tooLarge).singleElement().isInstanceOf(Answer.Invalid.class);
     assertThat(tooMany).singleElement().isInstanceOf(Answer.Refused.class);
     assertThat(stage.first.calls()).hasSize(1);
+  }
+
+  @Test
+  void aCallWithNoKeyFailsOnTheThreadThatMakesIt() {
+    assertThatThrownBy(() -> SingleProbeRef.Requests.look(null)).hasMessageContaining("key");
+  }
+
+  @Test
+  void deadlinesOutliveAnObserverThatThrows() {
+    AttemptObserver careless =
+        (_, _, _, _) -> {
+          throw new IllegalStateException("a bug in the observer");
+        };
+    stage = new Stage(CallerSettings.defaults().withObserver(careless));
+    for (int call = 0; call < 2; call++) {
+      List<Answer> answers = stage.call(UPDATE);
+      stage.world.runForMs(2000);
+      assertThat(answers).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+    }
+  }
+
+  @Test
+  void deadlinesOutliveAListenerThatThrowsAnError() {
+    stage.caller.call(
+        UPDATE,
+        _ -> {
+          throw new AssertionError("a bug in the listener");
+        });
+    List<Answer> answers = stage.call(UPDATE);
+    stage.world.runForMs(2000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.InDoubt.class);
   }
 
   @Test

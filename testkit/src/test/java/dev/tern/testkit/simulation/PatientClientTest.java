@@ -14,7 +14,6 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However patient a client is told to be, its own retries apply an update once. */
 final class PatientClientTest {
@@ -24,25 +23,18 @@ final class PatientClientTest {
   private final World world = scenario.world;
 
   @Test
-  @ExpectedToFail("W11")
   void anUpdateIsNotRetriedOnceItsOutcomeMayBeForgotten() {
     assertThat(logAfterAnOutage(append(1), 25)).containsExactly(0L, 1L, 2L);
   }
 
   @Test
-  @ExpectedToFail("W11")
   void norIsOneWithAnIdempotencyKey() {
     assertThat(logAfterAnOutage(append(1).withIdempotencyKey("order-17"), 35))
         .containsExactly(0L, 1L, 2L);
   }
 
   private List<Long> logAfterAnOutage(Request update, int minutes) {
-    CallerSettings patient;
-    try {
-      patient = CallerSettings.defaults().withRetries(2000, 20, 2 * MINUTE_MS, false);
-    } catch (IllegalArgumentException refusedIsRightToo) {
-      patient = CallerSettings.defaults();
-    }
+    CallerSettings patient = CallerSettings.defaults().withRetries(2000, 20, 2 * MINUTE_MS, false);
     SimClient client = scenario.west.connect(patient);
     world.runForMs(1000);
     scenario.settled(client, append(0));

@@ -129,6 +129,23 @@ final class WatchTest {
   }
 
   @Test
+  void aListenerThatThrowsAnErrorEndsItsOwnWatchAndNoOther() {
+    Watch faulty =
+        SingleProbeRef.of(west.caller(), "s")
+            .watching()
+            .look(
+                _ -> {
+                  throw new AssertionError("a bug in the listener");
+                });
+    List<Reading<Sight>> seen = watchSingle(west);
+    append(west, 1);
+    scenario.world.runForMs(PROMPT_MS);
+
+    assertThat(faulty.ended().exceptionNow()).isInstanceOf(AssertionError.class);
+    assertThat(logs(seen)).containsExactly(List.of(), List.of(1L));
+  }
+
+  @Test
   void aClosedWatchIsForgotten() {
     Watch watch = SingleProbeRef.of(west.caller(), "s").watching().look(_ -> {});
     scenario.world.runForMs(1000);
