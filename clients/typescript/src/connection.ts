@@ -1,5 +1,5 @@
 import { Invalid } from "./errors.js";
-import { decode, encode, type Reply } from "./wire.js";
+import { decode, encode, type Frame, type Reply, withFields } from "./wire.js";
 
 /** The part of a WebSocket that the client uses. The browser's and the `ws` package's both fit. */
 export interface Socket {
@@ -10,7 +10,7 @@ export interface Socket {
 }
 
 export interface ConnectionOptions {
-  /** The nodes' HTTP addresses, tried in this order. Put those of the nearest region first. */
+  /** The nodes' HTTP addresses, tried in this order. The client keeps to the first region reached. */
   nodes: string[];
   /** A function is asked at each connection, and so again once its last token has expired. */
   token?: string | (() => string | Promise<string>);
@@ -40,13 +40,20 @@ export interface Events {
 /** The id of greetings and pings. Requests are numbered from 1. */
 const OWN_ID = 0;
 const LONGEST_PAUSE_MS = 5000;
+/** The longest wait for the answer to a ping, in `silenceMs`, and for how long a longer one holds. */
+const MOST_PATIENCE = 32;
+const PATIENT_FOR_MS = 60_000;
 
 /** A random pause that doubles with each failure, so that a crowd does not come back at once. */
 export function backoffMs(failures: number): number {
   return Math.random() * Math.min(LONGEST_PAUSE_MS, 50 * 2 ** failures);
 }
 
-/** One socket at a time, to whichever node answers. */
+function own(frame: Frame): string {
+  return withFields(encode(frame), { id: OWN_ID });
+}
+
+/** One socket at a time, to whichever node answers in the region that was reached first. */
 export class Connection {
   /** Where the socket leads, once the node has taken the token. */
   current?: Endpoint;
@@ -54,8 +61,12 @@ export class Connection {
   private readonly Socket: new (url: string) => Socket;
   private socket?: Socket;
   private timer?: ReturnType<typeof setTimeout>;
+  private region?: string;
   private turn = 0;
   private failures = 0;
+  private patience = 1;
+  private patientUntilMs = 0;
+  private heardAtMs = 0;
 
   constructor(
     private readonly options: ConnectionOptions,
@@ -65,6 +76,13 @@ export class Connection {
     if (!this.Socket) throw new Invalid("there is no WebSocket here; pass the one from `ws`");
     if (options.nodes.length === 0) throw new Invalid("give the address of at least one node");
     this.dial();
+  }
+
+  /** Why there is no connection, for a call that gives up. */
+  unreachable(): string {
+    return this.region
+      ? `no node of ${this.region} could be reached; to go to another region, make another client`
+      : "no node could be reached";
   }
 
   send(text: string): void {
@@ -85,7 +103,7 @@ export class Connection {
     this.socket = socket;
     socket.addEventListener("open", () =>
       this.token().then(
-        (token) => ifCurrent(() => socket.send(encode(OWN_ID, { op: "hello", token }))),
+        (token) => ifCurrent(() => socket.send(own({ op: "hello", token }))),
         (failure) => ifCurrent(() => this.deny(`getting a token failed: ${failure}`)),
       ),
     );
@@ -103,11 +121,16 @@ export class Connection {
   }
 
   private receive(node: string, reply: Reply): void {
-    this.expectLife();
+    this.heard();
     if (this.current) {
       this.failures = 0;
       if (reply.id !== OWN_ID) this.events.received(reply);
+    } else if (reply.region && this.region && reply.region !== this.region) {
+      // Another region knows nothing of this one's receipts, and its view lacks their updates.
+      const more = this.turn % this.options.nodes.length !== 0;
+      this.drop(more ? 0 : undefined);
     } else if (reply.region && reply.regionId) {
+      this.region = reply.region;
       this.current = { node, region: reply.region, regionId: reply.regionId };
       this.events.opened(this.current);
     } else if (reply.status === "invalid") {
@@ -117,13 +140,36 @@ export class Connection {
     }
   }
 
-  /** A frozen node or a dead route closes nothing, so only silence shows it. */
+  private heard(): void {
+    const nowMs = performance.now();
+    if (this.current && nowMs - this.heardAtMs > 2 * this.silenceMs()) {
+      this.patientUntilMs = nowMs + PATIENT_FOR_MS;
+    } else if (nowMs > this.patientUntilMs) {
+      this.patience = 1;
+    }
+    this.heardAtMs = nowMs;
+    this.expectLife();
+  }
+
+  /**
+   * A frozen node or a dead route closes nothing, so only silence shows it. But a large message is
+   * silent too until it is whole, and would be asked for again, so the next socket gets longer.
+   */
   private expectLife(): void {
-    const { silenceMs = 2500 } = this.options;
-    this.after(silenceMs, () => {
-      this.send(encode(OWN_ID, { op: "ping" }));
-      this.after(silenceMs, () => this.drop());
+    this.after(this.silenceMs(), () => {
+      this.send(own({ op: "ping" }));
+      this.after(this.silenceMs() * (this.current ? this.patience : 1), () => {
+        if (this.current) {
+          this.patience = Math.min(MOST_PATIENCE, 2 * this.patience);
+          this.patientUntilMs = performance.now() + PATIENT_FOR_MS;
+        }
+        this.drop();
+      });
     });
+  }
+
+  private silenceMs(): number {
+    return this.options.silenceMs ?? 2500;
   }
 
   private deny(reason: string): void {
@@ -132,9 +178,9 @@ export class Connection {
   }
 
   /** Gives this node up, and goes on to the next. */
-  private drop(): void {
+  private drop(pauseMs = backoffMs(this.failures++)): void {
     this.close();
-    this.after(backoffMs(this.failures++), () => this.dial());
+    this.after(pauseMs, () => this.dial());
     this.events.dropped();
   }
 

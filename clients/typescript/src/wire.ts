@@ -11,6 +11,8 @@ export interface Reply {
   objection?: string;
   reason?: string;
   lost?: boolean;
+  /** For a query that threw: whether its view had tentative updates. */
+  tentative?: boolean;
   mark?: string;
   region?: string;
   regionId?: number;
@@ -25,30 +27,80 @@ export interface Frame {
 
 /** A node drops the connection on a larger message. */
 const LARGEST_BYTES = 64 << 10;
+/** For what is added as a message is sent: its id, and a mark or a version. */
+const SPARE_BYTES = 128;
 
-/** Random, so that no string of the application's can be taken for a wrapped integer. */
-const BIG = randomName();
-const WRAPPED = new RegExp(`"${BIG}(-?\\d+)"`, "g");
-const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+/** Random, so that no string of the application's can be taken for one that was wrapped here. */
+const WRAP = randomName();
+const WRAPPED = new RegExp(`"${WRAP}(-?\\d+)"`, "g");
+const TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*":?|-?\d[\d.eE+-]*/g;
+/** Only a number that is not finite has its first letter or sign escaped. */
+const NOT_FINITE = /^"\\u00(?:4EaN|49nfinity|2DInfinity)"$/;
+const MAY_NEED_CARE = /\d{16}|"\d+":|"\\u00[24]/;
 
-export function encode(id: number, frame: Frame): string {
-  const wrap = (_: string, value: unknown) => (typeof value === "bigint" ? BIG + value : value);
-  const text = JSON.stringify({ id, ...frame }, wrap).replace(WRAPPED, "$1");
-  if (3 * text.length > LARGEST_BYTES && new TextEncoder().encode(text).length > LARGEST_BYTES) {
-    throw new Invalid(`a message may have ${LARGEST_BYTES} bytes; make larger calls over HTTP`);
+/** A frame as text, which later changes to the objects in it do not reach. */
+export function encode(frame: Frame): string {
+  const text = JSON.stringify(frame, exactly).replace(WRAPPED, "$1");
+  const room = LARGEST_BYTES - SPARE_BYTES;
+  if (3 * text.length > room && new TextEncoder().encode(text).length > room) {
+    throw new Invalid(`a message may have ${room} bytes; make larger calls over HTTP`);
   }
   return text;
 }
 
-/** An integer that a `number` would round comes out as a `bigint`. */
+/** An encoded frame with the fields that are known only as it is sent. */
+export function withFields(encoded: string, fields: { id: number }): string {
+  return `${JSON.stringify(fields).slice(0, -1)},${encoded.slice(1)}`;
+}
+
+/** Refuses what `JSON.stringify` would turn into null or `{}`, and keeps it from rounding. */
+function exactly(this: Record<string, unknown>, name: string, value: unknown): unknown {
+  if (typeof value === "number" && !Number.isFinite(value)) {
+    throw new Invalid(`${value} cannot be sent; give a finite number`);
+  }
+  if (value === null && this[name] instanceof Date) {
+    throw new Invalid("an invalid Date cannot be sent");
+  }
+  if (value instanceof Map || value instanceof Set) {
+    throw new Invalid("a Map or a Set cannot be sent; give an object or an array");
+  }
+  const large = Number.isInteger(value) && !Number.isSafeInteger(value);
+  return large || typeof value === "bigint" ? WRAP + BigInt(value as number | bigint) : value;
+}
+
+/** As `JSON.parse`, but it rounds no integer, reorders no map, and knows NaN and the infinities. */
 export function decode(text: string): Reply {
-  if (!/\d{16}/.test(text)) return JSON.parse(text);
-  const wrapped = text.replace(STRING_OR_NUMBER, (token) =>
-    /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `"${BIG}${token}"` : token,
-  );
-  return JSON.parse(wrapped, (_, value) =>
-    typeof value === "string" && value.startsWith(BIG) ? BigInt(value.slice(BIG.length)) : value,
-  );
+  if (!MAY_NEED_CARE.test(text)) return JSON.parse(text);
+  return JSON.parse(text.replace(TOKEN, wrap), (_, value) => unwrap(value));
+}
+
+function wrap(token: string): string {
+  if (/^"\d+":$/.test(token)) return `"${WRAP}${token.slice(1)}`;
+  if (NOT_FINITE.test(token)) return `"${WRAP}${JSON.parse(token)}"`;
+  const large = /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token));
+  return large ? `"${WRAP}${token}"` : token;
+}
+
+function unwrap(value: unknown): unknown {
+  if (typeof value === "string" && value.startsWith(WRAP)) {
+    const number = value.slice(WRAP.length);
+    return /\d/.test(number) ? BigInt(number) : Number(number);
+  }
+  if (typeof value !== "object" || !value || Array.isArray(value)) return value;
+  return inOrder(Object.entries(value).map(([name, it]) => [name.replace(WRAP, ""), it]));
+}
+
+/** A plain object lists names such as "1337" first. Only a proxy can list them where they stood. */
+function inOrder(entries: [string, unknown][]): object {
+  const plain = Object.fromEntries(entries);
+  const names = entries.map(([name]) => name);
+  if (Object.keys(plain).every((name, i) => name === names[i])) return plain;
+  return new Proxy(plain, {
+    ownKeys(it) {
+      const kept = names.filter((name) => Object.hasOwn(it, name));
+      return [...new Set([...kept, ...Reflect.ownKeys(it)])];
+    },
+  });
 }
 
 export function failureOf({ status, reason = status, lost }: Reply): TernError {

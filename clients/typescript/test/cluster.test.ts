@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
-import { Invalid, type Options, type Reading, Refused, Rejected, Tern } from "tern-client";
+import { InDoubt, Invalid, type Options, type Reading, Refused, Rejected, Tern } from "tern-client";
 import { WebSocket } from "ws";
 import { Festival, Lobby, Match, MultiLog, Player, SingleLog } from "../game/actors.js";
 import { serve } from "../game/serve.js";
@@ -69,6 +69,52 @@ describe("on two regions of three nodes", () => {
     assert.equal(await log.append("a"), 1);
     assert.equal(losses, 3);
     assert.deepEqual(await log.entries(), ["a"]);
+  });
+
+  /** A client of one node in each region, whose first socket breaks at a tentative answer. */
+  function straddling(t: TestContext, deliversIt: boolean): Tern {
+    let broken = false;
+    class Breaking extends WebSocket {
+      override emit(event: string, ...args: unknown[]): boolean {
+        if (broken || event !== "message" || !String(args[0]).includes('"tentative"')) {
+          return super.emit(event, ...args);
+        }
+        broken = true;
+        if (deliversIt) super.emit(event, ...args);
+        this.removeAllListeners("message").terminate();
+        return true;
+      }
+    }
+    return connect(t, WEST, { nodes: [nodesOf(WEST)[0]!, nodesOf(EAST)[0]!], WebSocket: Breaking });
+  }
+
+  test("an update whose answer is lost is applied once, with another region in reach", async (t) => {
+    const log = straddling(t, false).actor(MultiLog, "twice");
+
+    await log.append("gift").catch(async (failure) => {
+      assert.ok(failure instanceof InDoubt);
+      await log.withIdempotencyKey(failure.idempotencyKey!).append("gift");
+    });
+
+    assert.deepEqual(await log.withView("latest").entries(), ["gift"]);
+  });
+
+  test("a tentative update is followed to its verdict, with another region in reach", async (t) => {
+    const entry = await straddling(t, true).actor(MultiLog, "followed").tentatively().append("gift");
+
+    assert.equal((await entry.verdict).result, 1);
+  });
+
+  test("a call sends its arguments as they were when it was made", async (t) => {
+    const log = connect(t, WEST).actor(SingleLog, "reused");
+    // The sample has no method that takes a record. This stands for any object that is used again.
+    const position = { x: 1, toJSON: () => `x=${position.x}` };
+
+    const first = log.append(position as never);
+    position.x = 2;
+    await Promise.all([first, log.append(position as never)]);
+
+    assert.deepEqual((await log.entries()).sort(), ["x=1", "x=2"]);
   });
 
   test("a receipt's verdict is pushed after a partition, also to a new client", async (t) => {

@@ -46,9 +46,32 @@ record ToJson(Input in, JsonGenerator json) {
       case BOOLEAN -> json.writeBoolean(in.readBoolean());
       case CHAR -> json.writeString(String.valueOf(Codecs.CHAR.read(in, 0)));
       case BYTE, SHORT, INT, LONG -> json.writeNumber(whole(primitive));
-      case FLOAT -> json.writeNumber(Codecs.FLOAT.read(in, 0));
-      case DOUBLE -> json.writeNumber(Codecs.DOUBLE.read(in, 0));
+      case FLOAT -> {
+        float value = Codecs.FLOAT.read(in, 0);
+        if (Float.isFinite(value)) {
+          json.writeNumber(value);
+        } else {
+          writeName(value);
+        }
+      }
+      case DOUBLE -> {
+        double value = Codecs.DOUBLE.read(in, 0);
+        if (Double.isFinite(value)) {
+          json.writeNumber(value);
+        } else {
+          writeName(value);
+        }
+      }
     }
+  }
+
+  /**
+   * JSON has no number for NaN or an infinity, so it is a string. Its first character is escaped,
+   * as that of no real string is, so that a client that knows no types can tell the two apart.
+   */
+  private void writeName(double notFinite) throws IOException {
+    String name = Double.toString(notFinite);
+    json.writeRawValue("\"\\u%04X%s\"".formatted((int) name.charAt(0), name.substring(1)));
   }
 
   private long whole(Primitive primitive) {

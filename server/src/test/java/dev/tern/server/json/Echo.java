@@ -94,6 +94,11 @@ class Echo {
     return word.repeat(times);
   }
 
+  @Query
+  List<Double> quotients(double divisor) {
+    return List.of(1 / divisor, -1 / divisor, 0 / divisor);
+  }
+
   /** Not an echo: it shows that the bytes of an array arrive in the right order. */
   @Query
   long first(long[] value) {

@@ -95,6 +95,13 @@ class JsonCallsTest {
   }
 
   @Test
+  void aNumberThatIsNotFiniteIsAStringThatNoRealStringLooksLike() throws IOException {
+    assertThat(call("quotients", "[0]"))
+        .isEqualTo("[\"\\u0049nfinity\",\"\\u002DInfinity\",\"\\u004EaN\"]");
+    assertThat(call("text", "[\"\\u004EaN\"]")).isEqualTo("\"NaN\"");
+  }
+
+  @Test
   void endlessNestingIsMalformed() {
     assertThatThrownBy(() -> call("gaps", "[".repeat(100_000))).isInstanceOf(Malformed.class);
   }

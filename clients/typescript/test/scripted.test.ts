@@ -1,0 +1,136 @@
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { InDoubt, Invalid, Refused } from "tern-client";
+import { MultiLog, SingleLog } from "../game/actors.js";
+import { Script } from "./support/scripted.js";
+
+const CONFIRMED = '"status":"confirmed","result":1,"version":1';
+
+describe("against scripted nodes", { timeout: 60_000 }, () => {
+  test("a client keeps to the region that it reached first", async (t) => {
+    const script = new Script(t, { nodes: ["http://west", "http://far-east"] });
+    const appended = script.client.actor(SingleLog, "k").append("a");
+    (await script.asked()).emit("close");
+
+    const next = await script.asked();
+    next.answer(CONFIRMED);
+
+    assert.match(next.url, /west/);
+    assert.equal(await appended, 1);
+  });
+
+  test("a verdict is awaited beyond the timeout, and is never refused", async (t) => {
+    const script = new Script(t, { timeoutMs: 10 });
+    script.online = false;
+    const [awaited, abandoned] = [script.client.verdict("a"), script.client.verdict("b")];
+    const ends = Promise.allSettled([awaited, abandoned]);
+    await sleep(100);
+    script.online = true;
+
+    const socket = await Promise.race([script.asked(2), awaited.then(() => assert.fail())]);
+    socket.requests.pop();
+    socket.answer(CONFIRMED);
+    script.client.close();
+
+    await ends;
+    assert.deepEqual(await awaited, { result: 1, version: 1 });
+    await assert.rejects(abandoned, InDoubt);
+  });
+
+  test("a key that is in doubt stays so when its repeat reaches no node", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(SingleLog, "k");
+    const first = log.append("a").catch((failure: InDoubt) => failure.idempotencyKey!);
+    await script.asked();
+    script.client.close();
+
+    await assert.rejects(log.withIdempotencyKey(String(await first)).append("a"), InDoubt);
+    await assert.rejects(log.withIdempotencyKey("another").append("a"), Refused);
+  });
+
+  test("an update is not sent again once its outcome may be forgotten", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(SingleLog, "k");
+    const sent = log.append("sent");
+    sent.catch(() => {});
+    (await script.asked()).emit("close");
+    const unsent = log.append("unsent");
+    const now = Date.now;
+    t.mock.method(Date, "now", () => now() + 22 * 60_000);
+
+    const next = await script.asked();
+    assert.deepEqual(
+      next.requests.map((it) => JSON.parse(it).args),
+      [["unsent"]],
+    );
+    next.answer(CONFIRMED);
+
+    await assert.rejects(sent, InDoubt);
+    assert.equal(await unsent, 1);
+  });
+
+  test("a new socket is told the version that the last one showed", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(MultiLog, "k").withView("confirmed");
+    const leastOfNextQuery = async (answeredAt: number) => {
+      const entries = log.entries();
+      const socket = await script.asked();
+      socket.answer(`"status":"confirmed","result":[],"version":${answeredAt}`);
+      socket.emit("close");
+      await entries;
+      return JSON.parse(socket.requests[0]!).minVersion;
+    };
+
+    assert.equal(await leastOfNextQuery(7), undefined);
+    // Only an actor that was restored answers with less.
+    assert.equal(await leastOfNextQuery(3), 7);
+    assert.equal(await leastOfNextQuery(3), 3);
+  });
+
+  test("a value that takes longer to arrive than silence is borne does arrive", async (t) => {
+    const script = new Script(t, { silenceMs: 20 });
+    let arrived = false;
+    script.client
+      .actor(SingleLog, "k")
+      .watching()
+      .entries(() => (arrived = true));
+
+    for (let tries = 0; tries < 10 && !arrived; tries++) {
+      const socket = await script.asked();
+      await sleep(100);
+      socket.answer(`"mark":"m",${CONFIRMED}`);
+    }
+
+    assert.ok(arrived);
+  });
+
+  test("a value that JSON would change is sent exactly, or not at all", async (t) => {
+    const script = new Script(t, { timeoutMs: 5000 });
+    const log = script.client.actor(SingleLog, "k");
+    for (const value of [NaN, [-Infinity], new Date(NaN), new Map([[1, 2]]), { a: new Set() }]) {
+      await assert.rejects(log.append(value as never), Invalid);
+    }
+
+    log.append([2 ** 60, 0.1] as never).catch(() => {});
+
+    assert.match((await script.asked()).requests[0]!, /\[1152921504606846976,0\.1\]/);
+  });
+
+  test("a result keeps its order, and the numbers that JSON lacks", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(SingleLog, "k");
+    const ranking = '{"ana":1,"__proto__":2,"1337":{"9":"NaN","2":"\\"7\\":"}}';
+    const entries = log.entries();
+    (await script.asked()).answer(
+      `"status":"confirmed","result":[${ranking},{"1":1,"2":2},"\\u004EaN","\\u002DInfinity"]`,
+    );
+
+    const [ordered, plain, ...numbers] = await entries;
+    log.append(ordered!).catch(() => {});
+
+    assert.ok((await script.asked(2)).requests[1]!.includes(ranking));
+    assert.deepEqual(structuredClone(plain), { 1: 1, 2: 2 });
+    assert.deepEqual(numbers, [NaN, -Infinity]);
+  });
+});
