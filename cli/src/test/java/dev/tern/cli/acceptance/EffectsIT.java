@@ -176,6 +176,20 @@ class EffectsIT {
 
   @Test
   @Order(5)
+  void theShareOfAClosedAccountGoesToTheCrown() {
+    GuildRef guild = GuildRef.of(cluster.client("virginia"), "ghosts");
+    insist(() -> guild.enlist("ghost"));
+    insist(() -> guild.withIdempotencyKey("light").kindle("ghost"));
+    long before = crownsGold();
+
+    update("virginia", "ghost", PlayerRef::closeAccount);
+    insist(() -> guild.withIdempotencyKey("share").shareOut());
+
+    until("the share", EffectsIT::crownsGold, gold -> gold == before + STARTING_GOLD + 1);
+  }
+
+  @Test
+  @Order(6)
   void lettersAndRemindersLeaveWithTheirRegion() {
     update("virginia", "friend", PlayerRef::login);
     update("oregon", "emigrant", PlayerRef::login);
@@ -190,7 +204,7 @@ class EffectsIT {
   }
 
   @Test
-  @Order(6)
+  @Order(7)
   void aClockThatStepsAWeekAheadFiresRemindersButDeletesNothingEarly() {
     Tern frankfurt = cluster.client("frankfurt");
     MatchRef match = MatchRef.of(frankfurt, frankfurt.mintKey());
@@ -209,7 +223,7 @@ class EffectsIT {
   }
 
   @Test
-  @Order(7)
+  @Order(8)
   void anActorExpiresByItselfOnceItsTermIsUp() {
     Tern frankfurt = cluster.client("frankfurt");
     MayflyRef mayfly = MayflyRef.of(frankfurt, frankfurt.mintKey());

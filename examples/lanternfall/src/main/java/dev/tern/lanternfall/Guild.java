@@ -82,7 +82,8 @@ public class Guild {
     long share = light / members.size();
     light -= share * members.size();
     for (String member : members) {
-      context.send(PlayerRef.to(member).earn(share));
+      context.send(
+          PlayerRef.to(member).earn(share).orElse(TreasuryRef.to(Treasury.CROWN).deposit(share)));
     }
     return share;
   }

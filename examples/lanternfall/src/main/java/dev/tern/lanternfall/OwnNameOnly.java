@@ -18,8 +18,8 @@ public final class OwnNameOnly implements Interceptor {
     if (caller.isAnonymous() || caller.hasRole("service") || caller.hasRole("admin")) {
       return;
     }
-    if (call.arguments().get("player") instanceof String player
-        && !player.equals(caller.subject())) {
+    Object player = call.arguments().getOrDefault("player", caller.subject());
+    if (!caller.subject().equals(player)) {
       throw new Forbidden(caller.subject() + " cannot act for " + player);
     }
   }

@@ -13,7 +13,9 @@ import dev.tern.api.UpdateContext;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +57,7 @@ public class Player {
   private @Nullable Instant lastLogin;
   private final SortedMap<Item, Integer> items = new TreeMap<>();
   private final List<String> paidMatches = new ArrayList<>();
+  private final Set<String> vouchers = new LinkedHashSet<>();
 
   @Update
   public Profile login(Context context) {
@@ -102,6 +105,16 @@ public class Player {
       if (paidMatches.size() > PRIZES_REMEMBERED) {
         paidMatches.removeFirst();
       }
+    }
+    return gold;
+  }
+
+  /** Takes what a voucher is worth, unless it was ever taken before. Returns the gold. */
+  @Update
+  public long collectVoucher(String voucher, long worth) {
+    if (!vouchers.contains(voucher)) {
+      earn(worth);
+      vouchers.add(voucher);
     }
     return gold;
   }
@@ -174,7 +187,7 @@ public class Player {
     AppStore store = context.service(AppStore.class);
     return context
         .blocking(() -> store.verify(voucher))
-        .thenCompose(worth -> PlayerRef.of(context, context.key()).collectPrize(voucher, worth));
+        .thenCompose(worth -> PlayerRef.of(context, context.key()).collectVoucher(voucher, worth));
   }
 
   @Query

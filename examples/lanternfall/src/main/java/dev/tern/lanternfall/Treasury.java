@@ -15,7 +15,8 @@ public class Treasury {
 
   @Update
   public void deposit(long amount) {
-    gold += amount;
+    // What cannot be counted fails, and so stays with its sender as a dead letter.
+    gold = Math.addExact(gold, amount);
   }
 
   @Query

@@ -1,13 +1,20 @@
 package dev.tern.lanternfall;
 
+import static java.util.Collections.singletonMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
+import dev.tern.api.Forbidden;
+import dev.tern.api.Identity;
+import dev.tern.api.Invocation;
 import dev.tern.api.Rejected;
 import dev.tern.api.Tern;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RulesTest {
@@ -42,6 +49,45 @@ class RulesTest {
     assertThat(PlayerRef.of(tern, "ana").gold().join())
         .isEqualTo(Player.STARTING_GOLD + points * Match.GOLD_PER_POINT);
     assertRejected(match.catchLantern("bo"), "the match is over");
+  }
+
+  @Test
+  void aVoucherPaysOnceHoweverManyMatchesFollow() {
+    PlayerRef ana = PlayerRef.of(tern, "ana");
+    long gold = ana.redeem("WELCOME").join();
+    for (int match = 0; match < 200; match++) {
+      ana.collectPrize("match-" + match, 0).join();
+    }
+
+    assertThat(ana.redeem("WELCOME").join()).isEqualTo(gold).isGreaterThan(Player.STARTING_GOLD);
+  }
+
+  @Test
+  void theTreasuryDoesNotOverflow() {
+    Treasury crown = new Treasury();
+    crown.deposit(Long.MAX_VALUE);
+
+    assertThatThrownBy(() -> crown.deposit(1)).isInstanceOf(ArithmeticException.class);
+  }
+
+  @Test
+  void aPlayerCannotActUnderNoName() {
+    record Enlist(
+        Identity caller,
+        String actor,
+        String key,
+        String method,
+        boolean isQuery,
+        Map<String, @Nullable Object> arguments)
+        implements Invocation {
+      Enlist(@Nullable String player) {
+        this(Identity.of("eve"), "Guild", "owls", "enlist", false, singletonMap("player", player));
+      }
+    }
+    new OwnNameOnly().intercept(new Enlist("eve"));
+
+    assertThatThrownBy(() -> new OwnNameOnly().intercept(new Enlist(null)))
+        .isInstanceOf(Forbidden.class);
   }
 
   @Test
