@@ -1,0 +1,13 @@
+# W8. The sample paid a voucher twice, and lost a closed account's share
+
+**Showed.** `WELCOME` paid again after 100 matches. Of a guild's 20 gold, the 10 for a closed account reached nobody.
+
+**Cause.** Vouchers shared the list of the last 100 prizes. `Guild.shareOut` gave its letters no fallback.
+
+**Fix.** `Player.collectVoucher` has a set of its own, which is never trimmed. A share that is rejected goes to the treasury.
+A deposit that would overflow the treasury fails, and so is kept as a dead letter.
+
+**Test.** `RulesTest.aVoucherPaysOnce…` and `theTreasuryDoesNotOverflow` failed without the fix.
+`EffectsIT.theShareOfAClosedAccountGoesToTheCrown` passes, and was not run without it. The script that showed it passes.
+
+**Cost.** An account that redeemed a voucher on an earlier build can do so once more.
