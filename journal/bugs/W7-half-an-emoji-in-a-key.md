@@ -12,5 +12,5 @@ call ids, must be whole too, and `Door` serves no key whose bytes are not UTF-8,
 
 **Test.** `KeyTextTest` and `TokensTest.aSubjectWithHalfAnEmoji…` failed without the fix. The script that showed it passes.
 
-**Cost.** Such names are refused: a Java reference throws `IllegalArgumentException` at the call. A host decodes each call's
+**Cost.** Such names are refused: a Java reference throws `IllegalArgumentException` at the call. A host scans each call's
 key once more; that was not measured. A reminder that was set under such a name before is now named with its `?`.

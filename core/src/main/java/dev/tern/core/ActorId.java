@@ -62,7 +62,12 @@ public final class ActorId {
 
   /** Whether {@link #key} tells this id from all others, which one read from a client may fail. */
   public boolean keyIsText() {
-    return Utf8.decode(bytes, TYPE_BYTES, keyBytes()) != null;
+    for (int i = TYPE_BYTES; i < bytes.length; i++) {
+      if (bytes[i] < 0) {
+        return Utf8.decode(bytes, TYPE_BYTES, keyBytes()) != null;
+      }
+    }
+    return true;
   }
 
   public int keyBytes() {
