@@ -10,6 +10,6 @@ sends no update again 14 minutes after the first attempt that may have been appl
 its clocks, so a device's sleep counts.
 
 **Test.** `PatientClientTest`, the case that first showed it, and "an update is not sent again…" in `scripted.test.ts` failed
-without the fix. The script of 23 minutes that showed it for TypeScript was not run again.
+without the fix. The script of 23 minutes that showed it for TypeScript passes.
 
 **Cost.** A Java call gives up after 14 minutes, even one that was never sent.
