@@ -59,13 +59,6 @@ final class TypeReader {
     this.mistakes = mistakes;
   }
 
-  /** The records, classes and enums that were read. */
-  Set<TypeElement> applicationTypes() {
-    Set<TypeElement> all = new LinkedHashSet<>(structs.keySet());
-    all.addAll(enums);
-    return all;
-  }
-
   List<StructModel> structs() {
     return List.copyOf(structs.values());
   }
@@ -133,11 +126,11 @@ final class TypeReader {
   }
 
   private ValueType enumeration(TypeElement element) {
-    List<String> constants =
+    List<? extends Element> declared =
         element.getEnclosedElements().stream()
             .filter(it -> it.getKind() == ElementKind.ENUM_CONSTANT)
-            .map(StoredNames::of)
             .toList();
+    List<String> constants = declared.stream().map(StoredNames::of).toList();
     if (enums.add(element)) {
       constants.forEach(it -> StoredNames.checkNotDropped(it, element, mistakes));
       if (Set.copyOf(constants).size() < constants.size()) {
@@ -148,7 +141,10 @@ final class TypeReader {
       }
     }
     return new ValueType.Enumeration(
-        ClassName.get(element), constants, StoredNames.droppedBy(element));
+        ClassName.get(element),
+        declared.stream().map(it -> it.getSimpleName().toString()).toList(),
+        constants,
+        StoredNames.droppedBy(element));
   }
 
   /** Reads the actor's own class, whose constructor takes these services. */
