@@ -95,8 +95,8 @@ class Echo {
   }
 
   @Query
-  List<Double> quotients(double divisor) {
-    return List.of(1 / divisor, -1 / divisor, 0 / divisor);
+  List<Double> quotients(double dividend, double divisor) {
+    return List.of(dividend / divisor, -dividend / divisor, 0 / divisor);
   }
 
   /** Not an echo: it shows that the bytes of an array arrive in the right order. */

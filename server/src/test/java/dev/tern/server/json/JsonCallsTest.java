@@ -96,7 +96,7 @@ class JsonCallsTest {
 
   @Test
   void aNumberThatIsNotFiniteIsAStringThatNoRealStringLooksLike() throws IOException {
-    assertThat(call("quotients", "[0]"))
+    assertThat(call("quotients", "[1, 0]"))
         .isEqualTo("[\"\\u0049nfinity\",\"\\u002DInfinity\",\"\\u004EaN\"]");
     assertThat(call("text", "[\"\\u004EaN\"]")).isEqualTo("\"NaN\"");
   }

@@ -17,7 +17,6 @@ import dev.tern.testkit.cluster.Wiring;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Builds that the schema check admits, and values that it has no say in, which lose data. */
 final class QuietChangeOfMeaningTest {
