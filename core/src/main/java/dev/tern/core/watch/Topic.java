@@ -1,5 +1,6 @@
 package dev.tern.core.watch;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Check;
 import dev.tern.core.call.Answers;
@@ -18,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,14 +142,19 @@ final class Topic {
     }
   }
 
+  /** A failure that came of a copy's view has that view's mark, for each watcher to judge by. */
   void end(Answer failure) {
+    Mark at =
+        Answers.basisOf(failure) instanceof Answer.Basis it
+            ? topics.mark(it.version(), 0)
+            : Mark.START;
     ended = true;
     timers.forEach(Loop.Timer::cancel);
     topics.remove(question);
     watchers.forEach(
         (watch, watcher) -> {
           if (watcher.waiting != null) {
-            watcher.waiting.accept(Change.ending(watch, failure));
+            watcher.waiting.accept(new Change(watch, failure, at));
           }
         });
     watchers.clear();
@@ -165,17 +172,20 @@ final class Topic {
 
   private void evaluate() {
     outdated = false;
+    long versionBefore = mark.version();
+    ask(question, (answer, spentNanos) -> evaluated(answer, versionBefore, spentNanos));
+  }
+
+  private void ask(Question asked, ObjLongConsumer<Answer> then) {
     shard.site().stats().add(Stats.Event.WATCH_EVALUATED);
-    Evaluation evaluation = new Evaluation();
+    Evaluation evaluation = new Evaluation(then);
     long beganNanos = loop.nanos();
-    topics.desk.door().accept(evaluation, question.call());
+    topics.desk.door().accept(evaluation, asked.call());
     evaluation.spentNanos = loop.nanos() - beganNanos;
   }
 
   private void evaluated(Answer answer, long versionBefore, long spentNanos) {
     long restMs = RETRY_MS;
-    arrivingBytes = 0;
-    charge();
     if (Value.of(answer) instanceof Value fresh) {
       if (ofHome && fresh.version() < versionBefore) {
         // The query is linearizable, so only a restore does this.
@@ -186,19 +196,48 @@ final class Topic {
       if (!ofHome || fresh.version() >= mark.version()) {
         publish(fresh);
       }
-      long costMs =
-          REST_FACTOR * spentNanos * topics.count(question.actor()) / 1_000_000
-              + Answers.payloadBytes(answer) / RESULT_BYTES_A_MS;
-      restMs = Math.clamp(costMs, LEAST_REST_MS, LONGEST_REST_MS);
+      restMs = restAfterMs(answer, spentNanos);
       if (ofHome) {
         topics.ownership.locate(question.actor(), this::located);
       }
     } else if (answer instanceof Answer.Refused || answer instanceof Answer.InDoubt) {
       outdated = true;
       watchers.forEach(this::offer);
+    } else if (Answers.basisOf(answer) instanceof Answer.Basis it && it.tentative()) {
+      doubtRejection(spentNanos);
+      return;
     } else {
       end(answer);
     }
+    rest(restMs);
+  }
+
+  /**
+   * The updates that made the query throw may yet be rejected, so there is no value for now. The
+   * watch ends only if the confirmed view throws too: a busy copy always has tentative updates.
+   */
+  private void doubtRejection(long spentNanos) {
+    value = null;
+    charge();
+    ask(
+        new Question(question.actor(), question.method(), View.CONFIRMED, question.arguments()),
+        (confirmed, moreNanos) -> {
+          if (confirmed instanceof Answer.Rejected) {
+            end(confirmed);
+          } else {
+            rest(restAfterMs(confirmed, spentNanos + moreNanos));
+          }
+        });
+  }
+
+  private long restAfterMs(Answer answer, long spentNanos) {
+    long costMs =
+        REST_FACTOR * spentNanos * topics.count(question.actor()) / 1_000_000
+            + Answers.payloadBytes(answer) / RESULT_BYTES_A_MS;
+    return Math.clamp(costMs, LEAST_REST_MS, LONGEST_REST_MS);
+  }
+
+  private void rest(long restMs) {
     later(
         restMs,
         () -> {
@@ -310,15 +349,24 @@ final class Topic {
 
   /** Stands in for the caller of one query. */
   private final class Evaluation implements Peer {
-    final long versionBefore = mark.version();
+    private final ObjLongConsumer<Answer> then;
     long spentNanos;
+
+    Evaluation(ObjLongConsumer<Answer> then) {
+      this.then = then;
+    }
 
     @Override
     public boolean send(Message message) {
       if (message instanceof CallMessage.Reply reply && fits(reply.answer())) {
         arrivingBytes = Math.max(0, Answers.payloadBytes(reply.answer()) - valueBytes());
         charge();
-        inNextTurn(() -> evaluated(reply.answer(), versionBefore, spentNanos));
+        inNextTurn(
+            () -> {
+              arrivingBytes = 0;
+              charge();
+              then.accept(reply.answer(), spentNanos);
+            });
       } else if (message instanceof CallMessage.Reply) {
         inNextTurn(() -> end(Topics.NO_ROOM));
       }
