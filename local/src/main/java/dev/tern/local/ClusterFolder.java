@@ -73,9 +73,8 @@ record ClusterFolder(Path root) {
   }
 
   @Nullable Credentials credentials(Ledger ledger) {
-    Object cluster = ledger.spec.settings().getOrDefault("cluster", "tern");
     return ledger.spec.secured()
-        ? new Credentials(root.resolve("security"), cluster.toString())
+        ? new Credentials(root.resolve("security"), ledger.spec.clusterName())
         : null;
   }
 

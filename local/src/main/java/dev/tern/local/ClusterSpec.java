@@ -88,6 +88,10 @@ public record ClusterSpec(
     return listed ? rttMs.get(names.indexOf(a)).get(names.indexOf(b)) : Geography.rttMs(a, b);
   }
 
+  String clusterName() {
+    return settings.getOrDefault("cluster", "tern").toString();
+  }
+
   /** The region as listed, or else one of the first region's size. */
   RegionSpec region(String name) {
     Optional<RegionSpec> listed =

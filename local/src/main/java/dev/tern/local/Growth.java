@@ -2,6 +2,8 @@ package dev.tern.local;
 
 import dev.tern.local.Ledger.Seat;
 import dev.tern.local.NodeAdmin.Progress;
+import dev.tern.store.postgres.Database;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -93,6 +95,23 @@ public final class Growth {
           return answer;
         });
     destroyRegion(region);
+    dropSchema(region);
+  }
+
+  /** The schema of a region that has left goes with its disks, so that its name can join again. */
+  private void dropSchema(String region) {
+    ClusterSpec spec = cluster.spec();
+    if (spec.settings().get("store.postgres_url") instanceof String url) {
+      String schema = Database.schemaOf(spec.clusterName(), region);
+      try {
+        Database.drop(url, schema);
+      } catch (SQLException e) {
+        throw new LocalClusterException(
+            "%s has left, but its schema %s is still there (%s). Drop it before %s joins again."
+                .formatted(region, schema, e.getMessage(), region),
+            e);
+      }
+    }
   }
 
   /** Kills the region's nodes and deletes their disks, whether or not it has left. */

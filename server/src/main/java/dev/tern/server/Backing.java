@@ -33,7 +33,7 @@ final class Backing implements AutoCloseable {
 
   Backing(NodeConfig config) {
     url = config.store().postgresUrl();
-    schema = config.cluster() + "_" + config.region();
+    schema = Database.schemaOf(config.cluster(), config.region());
   }
 
   /** Uses the store that the agent finds, and has the node stop if the database is not that one. */

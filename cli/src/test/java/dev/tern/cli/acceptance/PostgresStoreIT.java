@@ -111,6 +111,19 @@ class PostgresStoreIT extends StoreContract {
   }
 
   @Test
+  void aRegionIsNotFoundedOnTheDataOfAnEarlierOneOfItsName() throws SQLException {
+    try (PostgresStore store = open(server, "rejoined")) {
+      assertThat(fence(store).join()).isInstanceOf(Result.Ok.class);
+    }
+
+    assertThatThrownBy(() -> Database.provision(server.url(), "rejoined", 1))
+        .hasMessageContaining("an earlier region of this name");
+
+    Database.drop(server.url(), "rejoined");
+    assertThat(Database.provision(server.url(), "rejoined", 1).holdsStore()).isTrue();
+  }
+
+  @Test
   void twoRegionsNeverShareTablesWhateverTheUrlSaysOrHowLongTheirNamesAre() throws SQLException {
     server.execute("CREATE SCHEMA games");
     String url = server.url() + "&currentSchema=games";

@@ -12,7 +12,7 @@ public interface ShardDatabase {
    * Makes the region's tables, and returns what tells them from any others. It may block, and may
    * be repeated.
    *
-   * @throws IOException with what to do, if it cannot, or if another cluster has data in them
+   * @throws IOException with what to do, if it cannot, or if they have been used
    */
   String prepare(long cluster) throws IOException;
 

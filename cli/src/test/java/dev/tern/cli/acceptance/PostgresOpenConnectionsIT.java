@@ -14,16 +14,16 @@ import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was checked when a connection was made must hold for as long as it is used. */
-final class PostgresOpenConnectionsTest {
+final class PostgresOpenConnectionsIT {
   private final Transport transport = Transport.client(TransportSettings.of("tern", "here"));
   private final Endpoint loop = transport.endpoint(0);
   private PostgresServer server;
@@ -39,9 +39,7 @@ final class PostgresOpenConnectionsTest {
     server.close();
   }
 
-  /** "The schema is dropped: if it was running, its every request fails." */
   @Test
-  @ExpectedToFail("D1")
   void anOldNodeDoesNotWriteIntoTheSchemaThatTookThePlaceOfItsOwn() throws SQLException {
     try (PostgresStore old = open()) {
       fence(old, 1);
@@ -60,7 +58,6 @@ final class PostgresOpenConnectionsTest {
   }
 
   @Test
-  @ExpectedToFail("D1")
   void anOldNodeDoesNotFenceTheSchemaThatTookThePlaceOfItsOwn() throws SQLException {
     try (PostgresStore old = open()) {
       fence(old, 5000);
@@ -73,9 +70,35 @@ final class PostgresOpenConnectionsTest {
     }
   }
 
-  /** "It turns synchronous_commit on for its connections." */
   @Test
-  @ExpectedToFail("D3")
+  void anOldNodeReadsNothingFromTheSchemaThatTookThePlaceOfItsOwn() throws SQLException {
+    try (PostgresStore old = open()) {
+      fence(old, 1);
+      assertThat(lookUps(old)).hasOnlyElementsOfType(Result.Ok.class);
+      server.execute("ALTER SCHEMA oregon RENAME TO former");
+      try (PostgresStore fresh = open()) {
+        fence(fresh, 1);
+
+        assertThat(lookUps(old)).hasOnlyElementsOfType(Result.Failed.class);
+        assertThat(fence(old, 1)).isInstanceOf(Result.Failed.class);
+        assertThat(fence(old, 1).toString()).contains("another store");
+      }
+    }
+  }
+
+  @Test
+  void nothingIsConfirmedOnceTheServerHasFsyncOff() throws SQLException, InterruptedException {
+    try (PostgresStore store = open()) {
+      fence(store, 1);
+      assertThat(commit(store, 1, "1")).isInstanceOf(Result.Ok.class);
+      configure("fsync = off");
+
+      assertThat(commit(store, 2, "2")).isInstanceOf(Result.Failed.class);
+      assertThat(commit(store, 2, "2").toString()).contains("fsync off");
+    }
+  }
+
+  @Test
   void aCommitIsDurableAfterTheServersOwnSettingIsLowered()
       throws SQLException, InterruptedException {
     configure("synchronous_commit = remote_apply");
@@ -110,6 +133,16 @@ final class PostgresOpenConnectionsTest {
 
   private Result<int[]> commit(Store store, int sequence, String value) {
     return ask(done -> store.commit(0, commitOf(new Batch(0, 1, sequence).put("k", value)), done));
+  }
+
+  /** A read, a scan and a check, each of which has a connection of its own. */
+  private List<Result<?>> lookUps(Store store) {
+    Store.Mark mark = new Store.Mark(0, 1, 0);
+    byte[] key = "k".getBytes(UTF_8);
+    return List.of(
+        this.<Optional<byte[]>>ask(done -> store.read(mark, key, done)),
+        this.<Store.Page>ask(done -> store.scan(mark, new byte[0], key, 1000, done)),
+        this.<int[]>ask(done -> store.check(0, commitOf(new Batch(0, 1, 0)), done)));
   }
 
   private String read(Store store, int sequence) {
