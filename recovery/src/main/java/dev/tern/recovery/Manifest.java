@@ -15,7 +15,7 @@ import java.util.List;
  * @param startedAt all that the regions had confirmed by then is in it
  * @param topology the directory's, when the backup ended; the directory's claims follow from the
  *     actors
- * @param regions the ids of those that were read
+ * @param regions the ids of those whose actors it holds
  * @param inTransit how many actors were found in no region, because they kept moving
  * @param digests the SHA-256 of each shard's file
  */
@@ -30,6 +30,20 @@ public record Manifest(
 
   public List<String> regionNames() {
     return regions.stream().map(id -> region(id).name()).toList();
+  }
+
+  /** The names of the regions that had actors of their own, lost or not, and were not read. */
+  public List<String> omitted() {
+    return topology.regions().stream()
+        .filter(it -> topology.successor(it.id()) == it.id() && !regions.contains(it.id()))
+        .map(it -> it.standing().lost() ? it.name() + " (lost)" : it.name())
+        .toList();
+  }
+
+  /** Whether it has every actor of a region, from that region or from its heir. */
+  boolean holds(int region) {
+    return inTransit == 0
+        && (regions.contains(region) || regions.contains(topology.successor(region)));
   }
 
   /** Tells one backup from another by what it holds. */

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -43,13 +44,16 @@ public final class Restore {
   private final String cluster;
   private final List<Source> newestFirst;
   private final String heir;
+  private final Set<String> givenUp;
   private Tally tally = Tally.NONE;
 
   /**
    * @param heir the region that takes the lost regions' minted keys and unused claims, and those of
    *     their actors for which no region of the same name has joined
+   * @param givenUp the names of the lost regions that may be in no backup
    */
-  public Restore(Envoy envoy, String cluster, List<Source> sources, String heir) {
+  public Restore(
+      Envoy envoy, String cluster, List<Source> sources, String heir, Set<String> givenUp) {
     this.envoy = envoy;
     this.cluster = cluster;
     this.newestFirst =
@@ -57,6 +61,7 @@ public final class Restore {
             .sorted(Comparator.comparing((Source it) -> it.manifest().startedAt()).reversed())
             .toList();
     this.heir = heir;
+    this.givenUp = Set.copyOf(givenUp);
   }
 
   public CompletableFuture<Tally> run(Consumer<String> progress) {
@@ -85,7 +90,20 @@ public final class Restore {
             envoy.loop().random().nextLong(),
             newestFirst.stream().map(it -> it.manifest().id()).toList(),
             origin(topology));
+    requireCovered(topology);
     return Losses.advance(topology, it -> it.restoredBy(attempt, taker.id()));
+  }
+
+  /** No later restore can add to one that has ended. */
+  private void requireCovered(Topology topology) {
+    List<String> lacking =
+        new Coverage(topology, newestFirst.stream().map(Source::manifest).toList())
+            .lacking().stream().filter(name -> !givenUp.contains(name)).toList();
+    if (!lacking.isEmpty()) {
+      throw new RecoveryFailed(
+          "No backup given holds all the actors of %s. Nothing was changed. Add an earlier backup that does, or give them up for good by repeating tern restore with --without-backup %s"
+              .formatted(String.join(", ", lacking), String.join(" --without-backup ", lacking)));
+    }
   }
 
   /**

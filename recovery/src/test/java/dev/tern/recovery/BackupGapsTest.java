@@ -35,7 +35,6 @@ final class BackupGapsTest {
   @TempDir Path parent;
 
   @Test
-  @ExpectedToFail("U3")
   void anUnacknowledgedOldHandoverDoesNotStandInForAnActorThatMoved() {
     List<String> keys = keysIn(0, SingleProbeType.INSTANCE.id(), 7);
     String ana = keys.getFirst();
@@ -63,29 +62,6 @@ final class BackupGapsTest {
     Drill next = new Drill(2, "tern-2", 3, "east");
     next.restore("east", folder());
     assertThat(next.confirm("east", SingleProbeRef.Requests.look(ana))).startsWith(1L, 2L, 3L);
-  }
-
-  @Test
-  @ExpectedToFail("U2")
-  void aRestoreFromABackupThatLacksTheLostRegionDoesNotGiveItsActorsUp() {
-    drill.confirm("west", append("ana", 1));
-    BackupFolder monday = drill.backUp(parent.resolve("monday"));
-    drill.region("west").destroy();
-    drill.declareLost("west");
-
-    try {
-      // The nightly backup runs before the restore does, and the operator takes the latest.
-      drill.restore("east", drill.backUp(parent.resolve("tuesday")));
-    } catch (RecoveryFailed _) {
-      // Either command may refuse.
-    }
-    try {
-      drill.restore("east", monday);
-    } catch (RecoveryFailed _) {
-      // Today: "No region is waiting to be restored."
-    }
-
-    assertThat(drill.confirm("east", SingleProbeRef.Requests.look("ana"))).containsExactly(1L);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.tern.recovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
@@ -34,10 +35,12 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -55,6 +58,7 @@ final class Drill {
   private final String name;
   private final Map<String, SimRegion> regions = new LinkedHashMap<>();
   private final Map<String, SimClient> clients = new LinkedHashMap<>();
+  private final Set<String> givenUp = new HashSet<>();
   private final Envoy envoy;
 
   /** While this is set, the directory's replicas lag, and tell of this topology. */
@@ -149,9 +153,19 @@ final class Drill {
     world.runForMs(2000);
   }
 
+  /** Lets every later restore go without a backup of these regions. */
+  void giveUp(String... regionNames) {
+    givenUp.addAll(List.of(regionNames));
+  }
+
+  /** With no backup, this gives up whichever regions are lost. */
   CompletableFuture<Restore.Tally> beginRestore(String heir, BackupFolder... backups) {
-    return new Restore(envoy, name, Stream.of(backups).map(Restore.Source::verified).toList(), heir)
-        .run(_ -> {});
+    List<Restore.Source> sources = Stream.of(backups).map(Restore.Source::verified).toList();
+    Set<String> all =
+        cluster.directory().topology().regions().stream()
+            .map(Topology.Region::name)
+            .collect(toSet());
+    return new Restore(envoy, name, sources, heir, sources.isEmpty() ? all : givenUp).run(_ -> {});
   }
 
   Restore.Tally restore(String heir, BackupFolder... backups) {

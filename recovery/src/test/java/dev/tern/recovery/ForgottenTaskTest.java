@@ -164,6 +164,7 @@ final class ForgottenTaskTest {
     assertConfirmed(drill.call("west", task));
     BackupFolder backup = drill.backUp(folder, "east");
     Drill next = new Drill(12, "tern-2", 3, "east", "west");
+    next.giveUp("west", "south");
     next.restore("east", backup);
 
     next.rejoin("north");

@@ -50,7 +50,6 @@ final class LateBequestTest {
   }
 
   @Test
-  @ExpectedToFail("O8")
   void aRegionThatWasGivenABusySequencerByARestoreCanLeaveThroughARestart() {
     String lobby =
         IntStream.iterate(0, i -> i + 1)

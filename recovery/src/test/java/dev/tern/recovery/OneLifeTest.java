@@ -36,6 +36,7 @@ final class OneLifeTest {
     BackupFolder backup = drill.backUp(folder, "south");
 
     Drill next = new Drill(4, "tern-2", 4, "east", "west", "south");
+    next.giveUp("east", "west", "north");
     assertThat(next.restore("south", backup)).isEqualTo(new Restore.Tally(0, 0, 1));
 
     assertOneLife(next, "bo", List.of(), "west", "south", "east", "west");
@@ -47,6 +48,7 @@ final class OneLifeTest {
     BackupFolder ofWest = drill.backUp(folder.resolve("west"), "west");
     BackupFolder ofEast = drill.backUp(folder.resolve("east"), "east");
     Drill next = new Drill(4, "tern-2", 4, "east", "west", "south");
+    next.giveUp("west", "south", "north");
     next.restore("south", ofEast);
     next.confirm("east", append("bo", 2));
     next.region("south").destroy();

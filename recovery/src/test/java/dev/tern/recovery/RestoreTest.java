@@ -221,6 +221,7 @@ final class RestoreTest {
     drill.confirm("south", single("bo", 1));
     BackupFolder south = drill.backUp(folder.resolve("south"), "south");
     Drill next = new Drill(2, "tern-2", 3, "west", "south");
+    next.giveUp("east");
     assertThat(next.call("west", single("bo", 7)).getLast())
         .as("before the restore")
         .isInstanceOf(Answer.Refused.class);
@@ -265,6 +266,7 @@ final class RestoreTest {
     drill.region("north").destroy();
     drill.declareLost("north");
 
+    drill.giveUp("north");
     drill.restore("south", backup);
 
     assertThat(drill.confirm("east", single("ana", 3))).containsExactly(1L, 3L);
@@ -328,6 +330,7 @@ final class RestoreTest {
       assertThat(mixed).isCompletedExceptionally();
       assertThat(mixed.exceptionNow()).hasMessageContainingAll("theirs", "another cluster");
     }
+    next.giveUp("east", "south");
     next.restore("east", oursAgain);
 
     assertThat(next.confirm("east", single("ana", 2))).containsExactly(1L, 2L);

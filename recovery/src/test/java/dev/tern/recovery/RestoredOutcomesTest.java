@@ -26,6 +26,7 @@ final class RestoredOutcomesTest {
     BackupFolder backup = drill.backUp(folder, "south");
     drill.confirm("south", keyed(2));
     loseBoInTheWest();
+    drill.giveUp("west");
     drill.restore("east", backup);
 
     assertThat(drill.confirm("south", keyed(1))).containsExactly(1L);
@@ -52,6 +53,7 @@ final class RestoredOutcomesTest {
     BackupFolder backup = drill.backUp(folder, "south");
     callAsClient(4);
     loseBoInTheWest();
+    drill.giveUp("west");
     drill.restore("east", backup);
 
     List.of(3L, 4L).forEach(this::callAsClient);

@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An actor that is in no backup starts afresh. It must do so once, and as a new actor. */
 final class SecondLifeTest {
@@ -37,7 +36,6 @@ final class SecondLifeTest {
 
   /** Every gift here that goes missing is confirmed after the restore, with no fault. */
   @Test
-  @ExpectedToFail("O1")
   void theLettersOfANameThatANewClustersBackupLacksGetTheirTurns() {
     deployTheMarket(drill);
     String newcomer = traderIn(0);
@@ -73,7 +71,29 @@ final class SecondLifeTest {
   }
 
   @Test
-  @ExpectedToFail("O3")
+  void soDoThoseOfANameWhoseRegionHasNoBackup() {
+    deployTheMarket(drill);
+    versionOf(drill, "friend");
+    give(drill, "west", "ana", "friend", 1);
+    // Her farewell never comes, so the friend remembers how far he has got with her letters.
+    for (int waits = 0; waits < 100 && versionOf(drill, "friend") == 0; waits++) {
+      drill.world.runForMs(20);
+    }
+    drill.silence("west", "east");
+    BackupFolder backup = drill.backUp(folder, "east");
+
+    Drill next = new Drill(4, "tern-2", 4, "east");
+    deployTheMarket(next);
+    next.giveUp("west", "south", "north");
+    next.restore("east", backup);
+    assertThat(versionOf(next, "friend")).isEqualTo(1);
+    give(next, "east", "ana", "friend", 2);
+    next.world.runForMs(5000);
+
+    assertThat(versionOf(next, "friend")).isEqualTo(2);
+  }
+
+  @Test
   void aTaskIsNotRunAgainOnAnActorThatALostHeirHadCreatedForALeaver() {
     drill.confirm("east", look("bo"));
     drill.confirm("east", MultiProbeRef.Requests.append("lobby", 1, 0));
@@ -101,7 +121,6 @@ final class SecondLifeTest {
   }
 
   @Test
-  @ExpectedToFail("O6")
   void aHintFromBeforeTwoLossesDoesNotMakeBothHeirsCreateTheActor() {
     drill.rejoin("abroad");
     String key = drill.client("west").caller().mintKey();
@@ -125,7 +144,6 @@ final class SecondLifeTest {
   }
 
   @Test
-  @ExpectedToFail("O7")
   void theWordOfALostLeaverDoesNotMakeItsHeirCreateASecondActor() {
     String key = drill.client("south").caller().mintKey();
     beginLongLeave("south", "west");

@@ -71,11 +71,20 @@ public final class BackupCommand implements Runnable {
           manifest.inTransit()
               + " actors kept moving between regions, and are not in the backup. Take another.");
     }
+    List<String> omitted = manifest.omitted();
     out.printf(
-        "The backup is whole. It holds %d actors of %s in cluster %s, with all that was confirmed before %s.%n",
-        manifest.actors(), manifest.regionNames(), manifest.cluster(), manifest.startedAt());
+        "The backup %s. It holds %d actors of %s in cluster %s, with all that was confirmed before %s.%n",
+        omitted.isEmpty() ? "is whole" : "is sound, but lacks " + String.join(", ", omitted),
+        manifest.actors(),
+        manifest.regionNames(),
+        manifest.cluster(),
+        manifest.startedAt());
     out.printf(
         "To restore it into a new cluster, found that with former_regions = %d.%n",
         manifest.topology().regions().size());
+    if (task.taking instanceof Taking it && it.regions.isEmpty() && !omitted.isEmpty()) {
+      throw new RecoveryFailed(
+          "A lost region awaits its restore, and only earlier backups hold its actors. Keep them.");
+    }
   }
 }

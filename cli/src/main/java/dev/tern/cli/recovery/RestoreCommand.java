@@ -8,8 +8,10 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -24,7 +26,7 @@ import picocli.CommandLine.Spec;
       "Actors that have moved to another region stay there. If it is interrupted, repeat it."
     })
 public final class RestoreCommand implements Runnable {
-  /** Going without a backup must be asked for. */
+  /** Going without a backup must be asked for, region by region. */
   static final class Origin {
     @Option(
         names = "--from",
@@ -34,14 +36,16 @@ public final class RestoreCommand implements Runnable {
 
     @Option(
         names = "--without-backup",
-        description = "The lost actors start afresh, and no later restore can bring them back.")
-    boolean none;
+        paramLabel = "REGION",
+        description =
+            "A lost region that no backup holds. Its actors start afresh, and no later restore can bring them back. May be repeated.")
+    Set<String> givenUp = new HashSet<>();
   }
 
   @ArgGroup(multiplicity = "1")
   Entrance entrance;
 
-  @ArgGroup(multiplicity = "1")
+  @ArgGroup(exclusive = false, multiplicity = "1")
   Origin origin;
 
   @Option(
@@ -56,7 +60,8 @@ public final class RestoreCommand implements Runnable {
 
   @Override
   public void run() {
-    restore(entrance, verified(origin.backups), heir, command.commandLine().getOut());
+    restore(
+        entrance, verified(origin.backups), heir, origin.givenUp, command.commandLine().getOut());
   }
 
   /** Checks every byte of each backup, before anything is changed. */
@@ -79,14 +84,19 @@ public final class RestoreCommand implements Runnable {
   public static void restore(LocalCluster cluster, List<Restore.Source> sources, PrintWriter out) {
     Entrance entrance = new Entrance();
     entrance.dir = cluster.dir();
-    restore(entrance, sources, cluster.regions().getFirst(), out);
+    restore(entrance, sources, cluster.regions().getFirst(), Set.of(), out);
   }
 
   private static void restore(
-      Entrance entrance, List<Restore.Source> sources, String heir, PrintWriter out) {
+      Entrance entrance,
+      List<Restore.Source> sources,
+      String heir,
+      Set<String> givenUp,
+      PrintWriter out) {
     Restore.Tally tally =
         entrance.run(
-            (cluster, envoy) -> new Restore(envoy, cluster, sources, heir).run(out::println));
+            (cluster, envoy) ->
+                new Restore(envoy, cluster, sources, heir, givenUp).run(out::println));
     out.printf(
         "Restored %d actors. %d had moved to other regions, and stay as they are. %d that other regions knew of were in no backup, and start afresh.%n",
         tally.restored(), tally.kept(), tally.emptied());

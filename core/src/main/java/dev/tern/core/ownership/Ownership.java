@@ -94,13 +94,16 @@ public final class Ownership {
       case ShardMessage.Returned it -> forwarding.returned(it);
       case ShardMessage.Redirect it -> forwarding.redirected(it);
       case Moved it when homes.active(it.actor()) == null -> {}
-      case Moved it -> visit(it.actor(), home -> home.learn(it.location()));
-      case ShardMessage.Pull it -> visit(it.actor(), home -> transfers.receive(home, from, it));
-      case ShardMessage.Handover it -> visit(it.actor(), home -> transfers.receive(home, from, it));
-      case ShardMessage.Taken it -> visit(it.actor(), home -> home.receive(it));
-      case ShardMessage.Unborn it -> visit(it.actor(), home -> transfers.unborn(home, from));
+      case Moved it -> visitFor(from, it.actor(), home -> home.learn(it.location()));
+      case ShardMessage.Pull it ->
+          visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
+      case ShardMessage.Handover it ->
+          visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
+      case ShardMessage.Taken it -> visitFor(from, it.actor(), home -> home.receive(it));
+      case ShardMessage.Unborn it ->
+          visitFor(from, it.actor(), home -> transfers.unborn(home, from));
       case ShardMessage.ToSequencer it ->
-          visit(it.actor(), home -> transfers.receive(home, from, it));
+          visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
         LongConsumer then = bequests.remove(it.ticket());
@@ -127,6 +130,17 @@ public final class Ownership {
       Home home = homes.activate(type, actor);
       home.submit(() -> turn.accept(home));
     }
+  }
+
+  /** The same, on another region's word. That region may be lost by when the home has loaded. */
+  private void visitFor(int from, ActorId actor, Consumer<Home> turn) {
+    visit(
+        actor,
+        home -> {
+          if (!shard.site().cluster().topology().lost(from)) {
+            turn.accept(home);
+          }
+        });
   }
 
   /** See {@link Forwarding#followOwners}. */
@@ -205,7 +219,8 @@ public final class Ownership {
         };
     Estate.adoptKeys(shard, from, bequest.memories(), saved);
     for (Moved pointer : bequest.pointers()) {
-      visit(
+      visitFor(
+          from,
           pointer.actor(),
           home -> {
             home.inherit(pointer.location());

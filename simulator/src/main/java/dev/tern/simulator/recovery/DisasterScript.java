@@ -316,13 +316,17 @@ final class DisasterScript {
     List<TakenBackup> given = backups.stream().filter(_ -> world.chance(0.85)).toList();
     alwaysGiven.retainAll(given);
     List<Restore.Source> sources = given.stream().map(TakenBackup::source).toList();
+    // This operator goes on with whatever backups there are.
+    Set<String> givenUp = new HashSet<>(NAMES);
+    topology().regions().forEach(it -> givenUp.add(it.name()));
     restores.add(
         command(
             "restore into "
                 + heir.name()
                 + " from "
                 + sources.stream().map(it -> it.folder().path()).toList(),
-            envoy -> new Restore(envoy, deployment.name, sources, heir.name()).run(_ -> {})));
+            envoy ->
+                new Restore(envoy, deployment.name, sources, heir.name(), givenUp).run(_ -> {})));
     return heir;
   }
 
