@@ -14,6 +14,8 @@ public interface BackupFiles {
   /** Adds a file, whose bytes are durable when this returns. */
   void write(String name, byte[] bytes) throws IOException;
 
+  void delete(String name) throws IOException;
+
   /** Makes the names of all the files durable. */
   void syncNames() throws IOException;
 }

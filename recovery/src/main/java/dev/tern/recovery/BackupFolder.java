@@ -75,6 +75,17 @@ public record BackupFolder(Path path, BackupFiles files) {
     }
   }
 
+  /** Takes back the files of all the shards, so that they can be written again. */
+  void clear() {
+    try {
+      for (int shard = 0; shard < Limits.SHARDS; shard++) {
+        files.delete(nameOf(shard));
+      }
+    } catch (IOException e) {
+      throw unwritable(e);
+    }
+  }
+
   /** Returns the file's digest. */
   String write(int shard, List<Snapshot> snapshots) {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();

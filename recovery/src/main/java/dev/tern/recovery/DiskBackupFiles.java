@@ -33,6 +33,11 @@ record DiskBackupFiles(Path folder) implements BackupFiles {
   }
 
   @Override
+  public void delete(String name) throws IOException {
+    Files.delete(folder.resolve(name));
+  }
+
+  @Override
   public void syncNames() throws IOException {
     try (FileChannel names = FileChannel.open(folder)) {
       names.force(true);

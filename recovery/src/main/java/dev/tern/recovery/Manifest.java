@@ -15,7 +15,7 @@ import java.util.List;
  * @param startedAt all that the regions had confirmed by then is in it
  * @param topology the directory's, when the backup ended; the directory's claims follow from the
  *     actors
- * @param regions the ids of those whose actors it holds
+ * @param regions the ids of those that were read
  * @param inTransit how many actors were found in no region, because they kept moving
  * @param digests the SHA-256 of each shard's file
  */

@@ -35,8 +35,17 @@ final class Sweep {
   /** A job that meets a setback is done again from its start. */
   static CompletableFuture<Void> run(
       Loop loop, String verb, IntFunction<CompletableFuture<Void>> job, Consumer<String> progress) {
+    return run(loop, verb, AT_ONCE, job, progress);
+  }
+
+  static CompletableFuture<Void> run(
+      Loop loop,
+      String verb,
+      int atOnce,
+      IntFunction<CompletableFuture<Void>> job,
+      Consumer<String> progress) {
     Sweep sweep = new Sweep(loop, verb, job, progress);
-    IntStream.range(0, AT_ONCE).forEach(_ -> sweep.startNext());
+    IntStream.range(0, atOnce).forEach(_ -> sweep.startNext());
     return sweep.outcome;
   }
 

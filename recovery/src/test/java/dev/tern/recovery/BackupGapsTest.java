@@ -19,6 +19,7 @@ import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.Links;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -31,6 +32,11 @@ final class BackupGapsTest {
   private static final int PAGE_FILLING_BYTES = 300_000;
 
   private final Drill drill = new Drill(1, "tern", 0, "east", "west", "south");
+
+  /** His shard is the first to be read, and the giver's the last. */
+  private final String friend = keysIn(0, SingleTraderType.INSTANCE.id(), 1).getFirst();
+
+  private final String giver = keysIn(1023, SingleTraderType.INSTANCE.id(), 1).getFirst();
 
   @TempDir Path parent;
 
@@ -65,34 +71,87 @@ final class BackupGapsTest {
   }
 
   @Test
-  @ExpectedToFail("U7")
   void aLetterThatWasConfirmedBeforeTheBackupBeganGetsItsTurn() {
     deployTheMarket(drill);
-    String friend = keysIn(0, SingleTraderType.INSTANCE.id(), 1).getFirst();
-    String giver = keysIn(1023, SingleTraderType.INSTANCE.id(), 1).getFirst();
     version(drill, "south", friend);
     version(drill, "west", giver);
     Links.Cut cut = drill.silence("west", "south");
-    Gift gift = new Gift(1, giver, friend, 30, Fate.WELCOME);
-    assertThat(drill.call("west", SingleTraderRef.Requests.give(giver, gift)))
-        .hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    give();
 
     CompletableFuture<Manifest> backup = begin();
     drill.world.runForMs(1000);
     drill.cluster.links().remove(cut);
-    drill.await(backup);
 
-    Drill next = new Drill(2, "tern-2", 3, "east");
-    deployTheMarket(next);
-    next.restore("east", folder());
-    next.world.runForMs(30_000);
-    assertThat(List.of(giver, friend))
-        .extracting(key -> version(next, "east", key))
-        .as("a gift given, and a gift taken")
-        .containsExactly(1L, 1L);
+    assertThat(giftsAfterRestoring(backup)).containsExactly(1L, 1L);
   }
 
-  /** The runbook: stop the clients, back up each region. "That loses no confirmed update." */
+  @Test
+  void aLetterThatIsAcknowledgedJustAsTheBackupBeginsIsKept() {
+    deployTheMarket(drill);
+    version(drill, "south", friend);
+    // The letter is on its way, and its receiver's record slow to read, until after his shard is.
+    drill.region("south").nodes().forEach(SimNode::crash);
+    drill.region("south").nodes().forEach(SimNode::start);
+    drill.world.runForMs(10_000);
+    List<Runnable> reads = new ArrayList<>();
+    drill.slowRead = new Drill.SlowRead(ActorId.of(SingleTraderType.INSTANCE.id(), friend), reads);
+    CompletableFuture<Manifest> backup = drill.beginBackup(folder());
+    drill.world.runForMs(300);
+    give();
+    assertThat(drill.world.runUntil(() -> folder().files().exists("shard-0000.gz"), 5000)).isTrue();
+    assertThat(reads).isNotEmpty();
+    drill.slowRead = null;
+    reads.forEach(Runnable::run);
+
+    assertThat(giftsAfterRestoring(backup)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void lettersStayPutThroughAFailoverAndGoOnAfterTheBackup() {
+    deployTheMarket(drill);
+    version(drill, "south", friend);
+    CompletableFuture<Manifest> backup = begin();
+    drill.world.runForMs(1000);
+    give();
+    drill.region("west").nodes().forEach(SimNode::crash);
+    drill.region("west").nodes().forEach(SimNode::start);
+
+    assertThat(giftsAfterRestoring(backup)).containsExactly(1L, 1L);
+    drill.world.runForMs(2000);
+    assertThat(version(drill, "south", friend)).isEqualTo(1);
+  }
+
+  @Test
+  void lettersGoOnWhileTheCommandIsAwayAndItThenBeginsAgain() {
+    deployTheMarket(drill);
+    version(drill, "south", friend);
+    CompletableFuture<Manifest> backup = begin();
+    drill.world.runForMs(1000);
+    Links.Cut away = (from, _) -> from.name().equals("operator");
+    drill.cluster.links().add(away);
+    give();
+    drill.world.runForMs(35_000);
+    assertThat(version(drill, "south", friend)).isEqualTo(1);
+    drill.cluster.links().remove(away);
+
+    assertThat(giftsAfterRestoring(backup)).containsExactly(1L, 1L);
+  }
+
+  /** As the runbook has it, for when the directory is lost. */
+  @Test
+  void oneBackupOfRegionsThatAreNamedLosesNoLetter() {
+    deployTheMarket(drill);
+    version(drill, "south", friend);
+    CompletableFuture<Manifest> backup = begin("east", "west", "south");
+    drill.world.runForMs(1000);
+    give();
+
+    assertThat(giftsAfterRestoring(backup)).containsExactly(1L, 1L);
+  }
+
+  /**
+   * The first backup has ended, and been forgotten by the cluster, before the letter is written.
+   */
   @Test
   @ExpectedToFail("U7")
   void aBackupOfEachRegionWithTheClientsStoppedLosesNothing() {
@@ -118,9 +177,25 @@ final class BackupGapsTest {
         .isEqualTo(((Answer.Confirmed) drill.call("east", archive).getFirst()).version());
   }
 
+  private void give() {
+    Gift gift = new Gift(1, giver, friend, 30, Fate.WELCOME);
+    assertThat(drill.call("west", SingleTraderRef.Requests.give(giver, gift)))
+        .hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  /** How many were given, and how many taken. */
+  private List<Long> giftsAfterRestoring(CompletableFuture<Manifest> backup) {
+    drill.await(backup);
+    Drill next = new Drill(2, "tern-2", 3, "east");
+    deployTheMarket(next);
+    next.restore("east", folder());
+    next.world.runForMs(30_000);
+    return List.of(version(next, "east", giver), version(next, "east", friend));
+  }
+
   /** Returns as the first shard begins to be read. */
-  private CompletableFuture<Manifest> begin() {
-    CompletableFuture<Manifest> backup = drill.beginBackup(folder());
+  private CompletableFuture<Manifest> begin(String... regions) {
+    CompletableFuture<Manifest> backup = drill.beginBackup(folder(), regions);
     assertThat(drill.world.runUntil(() -> Files.exists(folder().path()), 5000)).isTrue();
     return backup;
   }

@@ -78,8 +78,8 @@ final class BackupTest {
   @Test
   void anActorThatMovesToARegionThatJoinedMeanwhileIsFoundThere() {
     Links.Cut delay = (from, to) -> from.name().equals("operator") && to.region().equals("west");
-    drill.cluster.links().add(delay);
     CompletableFuture<Manifest> backup = begin();
+    drill.cluster.links().add(delay);
     drill.rejoin("north");
     drill.confirm("north", append(1).withMoveHere());
     drill.world.runForMs(1000);

@@ -84,7 +84,7 @@ final class CoverageTest {
   }
 
   @Test
-  void aBackupDuringWhichARestoreEndedIsNotFinished() {
+  void aBackupDuringWhichARestoreEndedHoldsTheRestoredActors() {
     BackupFolder monday = drill.backUp(parent.resolve("monday"));
     lose("west");
     CompletableFuture<Restore.Tally> restore = drill.beginRestore("east", monday);
@@ -94,9 +94,10 @@ final class CoverageTest {
     assertThat(drill.world.runUntil(() -> Files.exists(during.path()), 5000)).isTrue();
     assertThat(restore).isNotDone();
 
-    assertThatThrownBy(() -> drill.await(backup))
-        .hasMessageContaining("The actors of west passed to its heir");
-    assertThatThrownBy(during::verify).hasMessageContaining("no manifest");
+    assertThat(drill.await(backup).omitted()).isEmpty();
+    Drill next = new Drill(2, "tern-2", 3, "east");
+    next.restore("east", during);
+    assertThat(ana(next)).containsExactly(1L);
   }
 
   private void lose(String region) {

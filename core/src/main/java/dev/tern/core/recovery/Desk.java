@@ -6,6 +6,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Result;
+import dev.tern.core.shard.LetterHolds;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Site;
 import java.util.HashMap;
@@ -52,6 +53,8 @@ public final class Desk {
     switch (request.errand()) {
       case Errand.Look _ -> look(answer);
       case Errand.Propose it -> propose(it.next(), answer);
+      case Errand.Hold it ->
+          enter(request.shard(), answer, contents -> hold(contents.shard(), it, answer));
       case Errand.Capture _ ->
           enter(request.shard(), answer, contents -> capture(contents.shard(), answer));
       case Errand.Survey it ->
@@ -96,6 +99,17 @@ public final class Desk {
     } else {
       answer.accept(new Finding.Trouble("the shard has no owner", false));
     }
+  }
+
+  private static void hold(Shard shard, Errand.Hold hold, Consumer<Finding> answer) {
+    LetterHolds holds = shard.meta().letterHolds();
+    boolean lapsed = hold.step() == Errand.Hold.Step.RENEW && !holds.renew(hold.backup());
+    if (hold.step() == Errand.Hold.Step.BEGIN) {
+      holds.begin(hold.backup());
+    } else if (hold.step() == Errand.Hold.Step.END) {
+      holds.end(hold.backup());
+    }
+    shard.afterCommit(() -> answer.accept(lapsed ? new Finding.Lapsed() : new Finding.Done()));
   }
 
   private void capture(Shard shard, Consumer<Finding> answer) {

@@ -11,6 +11,16 @@ public sealed interface Errand {
   /** Has the directory install a topology, if its version is the next. */
   record Propose(Topology next) implements Errand {}
 
+  /** Has a shard durably keep its letters with their senders, for one backup, or let them go. */
+  record Hold(long backup, Step step) implements Errand {
+    /** Ordinals are on the wire. */
+    public enum Step {
+      BEGIN,
+      RENEW,
+      END
+    }
+  }
+
   /** Begins to read a shard's actors as of one instant. */
   record Capture() implements Errand {}
 

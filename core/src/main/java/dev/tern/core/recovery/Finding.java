@@ -29,6 +29,9 @@ public sealed interface Finding {
 
   record Done() implements Finding {}
 
+  /** The hold that was to be renewed is over, so letters may have passed. */
+  record Lapsed() implements Finding {}
+
   /** The shard is believed to be another host's. */
   record Elsewhere(Address owner) implements Finding {}
 

@@ -32,6 +32,8 @@ public sealed interface RecoveryMessage extends Message {
         case Errand.Install it ->
             new Envelope(0, region, shard, it.parcel())
                 .write(out.writeByte(5).writeVarLong(it.session()));
+        case Errand.Hold it ->
+            out.writeByte(6).writeLong(it.backup()).writeByte(it.step().ordinal());
       }
     }
 
@@ -50,7 +52,7 @@ public sealed interface RecoveryMessage extends Message {
             case 3 -> new Errand.Survey(in.readVarLong(), in.readVarInt());
             case 4 -> new Errand.Turn(in.readVarLong(), in.readVarInt());
             case 5 -> new Errand.Install(in.readVarLong(), parcelFor(shard, Envelope.read(in)));
-
+            case 6 -> new Errand.Hold(in.readLong(), in.readEnum(Errand.Hold.Step.values()));
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);
@@ -80,6 +82,7 @@ public sealed interface RecoveryMessage extends Message {
         case Finding.Elsewhere it -> it.owner().write(out.writeByte(4));
         case Finding.Trouble it ->
             out.writeByte(5).writeString(it.reason()).writeBoolean(it.lasting());
+        case Finding.Lapsed _ -> out.writeByte(6);
       }
     }
 
@@ -105,6 +108,7 @@ public sealed interface RecoveryMessage extends Message {
             case 3 -> new Finding.Done();
             case 4 -> new Finding.Elsewhere(Address.read(in));
             case 5 -> new Finding.Trouble(in.readString(), in.readBoolean());
+            case 6 -> new Finding.Lapsed();
             default -> throw new Malformed("unknown kind of finding");
           };
       return new Reply(ticket, finding);

@@ -35,6 +35,7 @@ public final class ShardMeta {
    * @param earlierCapS what that was for those earlier epochs
    * @param lulls the long ones that ended within the time that outcomes are kept, oldest first
    * @param restoreWindow opened by the latest restore that the shard took part in
+   * @param backups those for which it holds its letters
    */
   record Stored(
       long clockS,
@@ -45,10 +46,20 @@ public final class ShardMeta {
       long receiptCapS,
       long earlierCapS,
       List<Lull> lulls,
-      RestoreWindow restoreWindow) {
+      RestoreWindow restoreWindow,
+      List<Long> backups) {
     static final Stored FRESH =
         new Stored(
-            1, false, 0, 0, false, 1 + LEAST_CAP_AHEAD_S, 0, List.of(), RestoreWindow.UNKNOWN);
+            1,
+            false,
+            0,
+            0,
+            false,
+            1 + LEAST_CAP_AHEAD_S,
+            0,
+            List.of(),
+            RestoreWindow.UNKNOWN,
+            List.of());
 
     static Stored read(Input in) {
       return new Stored(
@@ -60,7 +71,9 @@ public final class ShardMeta {
           in.readVarLong(),
           in.readVarLong(),
           in.readList(it -> new Lull(it.readVarLong(), it.readVarLong())),
-          RestoreWindow.read(in));
+          RestoreWindow.read(in),
+          // Disk formats before 4 end here.
+          in.remaining() > 0 ? in.readList(Input::readLong) : List.of());
     }
 
     byte[] toBytes() {
@@ -74,18 +87,27 @@ public final class ShardMeta {
           .writeVarLong(earlierCapS)
           .writeList(lulls, (it, to) -> to.writeVarLong(it.lastReceiptS()).writeVarLong(it.toS()))
           .writeRaw(restoreWindow.toBytes())
+          .writeList(backups, (it, to) -> to.writeLong(it))
           .toBytes();
     }
   }
 
   private final Shard shard;
   private final ShardClock clock;
+  private final LetterHolds letterHolds;
   private Stored stored = Stored.FRESH;
   private boolean savedInEpoch;
 
   ShardMeta(Shard shard, ShardClock clock) {
     this.shard = shard;
     this.clock = clock;
+    this.letterHolds =
+        new LetterHolds(
+            shard, () -> save(stored.hasMemories(), stored.heir(), stored.topologyVersion()));
+  }
+
+  public LetterHolds letterHolds() {
+    return letterHolds;
   }
 
   /** Adds the clock to the open batch, if it is more than so far ahead of what was last saved. */
@@ -146,6 +168,7 @@ public final class ShardMeta {
   void restore(Stored found) {
     stored = found;
     clock.startAt(found.clockS(), found.receiptCapS());
+    found.backups().forEach(letterHolds::lease);
   }
 
   int heir() {
@@ -197,7 +220,8 @@ public final class ShardMeta {
             capS,
             earlierCapS,
             lullsUntil(nowS),
-            window);
+            window,
+            letterHolds.backups());
     savedInEpoch = true;
     stored = next;
     shard.put(Keys.META, next.toBytes());

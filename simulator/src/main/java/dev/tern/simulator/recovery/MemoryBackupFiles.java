@@ -37,6 +37,11 @@ final class MemoryBackupFiles implements BackupFiles {
   }
 
   @Override
+  public void delete(String name) {
+    files.remove(name);
+  }
+
+  @Override
   public void syncNames() {
     // Nothing here outlives the run.
   }

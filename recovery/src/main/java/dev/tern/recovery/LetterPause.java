@@ -1,0 +1,78 @@
+package dev.tern.recovery;
+
+import dev.tern.core.Limits;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.recovery.Errand;
+import dev.tern.core.recovery.Errand.Hold.Step;
+import dev.tern.core.recovery.Finding;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** Keeps every letter of some regions with its sender, for as long as a backup reads them. */
+final class LetterPause {
+  /** These errands are small, and letters wait for them. */
+  private static final int AT_ONCE = 256;
+
+  /** Each hold is renewed about every 6 s, which is a fifth of its lease. */
+  private static final int RENEWED_A_TICK = 16;
+
+  private static final int TICK_MS = 100;
+
+  private final Envoy envoy;
+  private final List<Topology.Region> regions;
+  private final long id;
+  private boolean lapsed;
+  private boolean ended;
+
+  LetterPause(Envoy envoy, List<Topology.Region> regions) {
+    this.envoy = envoy;
+    this.regions = regions;
+    this.id = envoy.loop().random().nextLong();
+  }
+
+  /** Completes once every shard holds its letters. Whatever comes of it, call {@link #end}. */
+  CompletableFuture<Void> begin() {
+    renewLater(0);
+    return sweep("hold the letters of", shard -> ask(shard, Step.BEGIN).thenRun(() -> {}));
+  }
+
+  /** Whether every shard has held its letters all the time since {@link #begin}. */
+  CompletableFuture<Boolean> lasted() {
+    return sweep(
+            "check on the letters of",
+            shard ->
+                ask(shard, Step.RENEW)
+                    .thenAccept(all -> lapsed |= all.contains(new Finding.Lapsed())))
+        .thenApply(_ -> !lapsed);
+  }
+
+  /** This never fails. A shard that does not hear of it lets its letters go by itself. */
+  CompletableFuture<Void> end() {
+    ended = true;
+    return sweep("release the letters of", shard -> ask(shard, Step.END).handle((_, _) -> null));
+  }
+
+  private void renewLater(int first) {
+    envoy
+        .loop()
+        .scheduleMs(
+            TICK_MS,
+            () -> {
+              if (!ended) {
+                for (int i = 0; i < RENEWED_A_TICK; i++) {
+                  var _ = ask((first + i) % Limits.SHARDS, Step.RENEW);
+                }
+                renewLater((first + RENEWED_A_TICK) % Limits.SHARDS);
+              }
+            });
+  }
+
+  private CompletableFuture<Void> sweep(String verb, IntFunction<CompletableFuture<Void>> job) {
+    return Sweep.run(envoy.loop(), verb, AT_ONCE, job, _ -> {});
+  }
+
+  private CompletableFuture<List<Finding>> ask(int shard, Step step) {
+    return Sweep.together(regions, region -> envoy.ask(region, shard, new Errand.Hold(id, step)));
+  }
+}
