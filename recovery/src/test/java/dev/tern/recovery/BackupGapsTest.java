@@ -107,6 +107,19 @@ final class BackupGapsTest {
   }
 
   @Test
+  void aLetterOfAnUpdateThatTheBackupLacksIsNotInItsReceiverEither() {
+    deployTheMarket(drill);
+    version(drill, "west", giver);
+    CompletableFuture<Manifest> backup = begin();
+    assertThat(drill.world.runUntil(() -> folder().files().exists("shard-0000.gz"), 5000)).isTrue();
+    Gift back = new Gift(1, friend, giver, 30, Fate.WELCOME);
+    assertThat(drill.call("south", SingleTraderRef.Requests.give(friend, back)))
+        .hasExactlyElementsOfTypes(Answer.Confirmed.class);
+
+    assertThat(giftsAfterRestoring(backup)).containsExactly(0L, 0L);
+  }
+
+  @Test
   void lettersStayPutThroughAFailoverAndGoOnAfterTheBackup() {
     deployTheMarket(drill);
     version(drill, "south", friend);
@@ -183,7 +196,7 @@ final class BackupGapsTest {
         .hasExactlyElementsOfTypes(Answer.Confirmed.class);
   }
 
-  /** How many were given, and how many taken. */
+  /** How many gifts the giver and his friend have each given or taken. */
   private List<Long> giftsAfterRestoring(CompletableFuture<Manifest> backup) {
     drill.await(backup);
     Drill next = new Drill(2, "tern-2", 3, "east");

@@ -1,0 +1,11 @@
+# O8. A restore left a sequencer's unsaved verdicts in the outbox, and a later leave crashed the shard for ever
+
+**Showed** The shard failed 1,071 times in five minutes, and its region never left.
+
+**Cause** `Feed.adopt` deleted a page whose state had never been saved, and then stored it. Nothing tracked it, so it outlived the actor.
+
+**Fix** The page is stored first, and then judged.
+
+**Test** `LateBequestTest.aRegionThatWasGivenABusySequencerByARestoreCanLeaveThroughARestart`, the first case. It failed without the fix.
+
+**Cost** None. A shard that an earlier build has already left with such a page beside a pointer is not healed.

@@ -1,0 +1,23 @@
+# U7. A letter that was delivered between two reads of a backup was lost by a restore
+
+**Showed** A gift was confirmed before a backup began. Its receiver's shard was read, it was delivered, and its sender's was read. After the
+restore the gold was in neither. The same befell a letter between two backups of single regions, which the runbook advised.
+
+**Cause** Shards are read at different times, and a sender forgets a letter once it is acknowledged.
+
+**Fix** Before it reads anything, a backup has every shard store a hold (`LetterPause`, `LetterHolds`). Under it no letter leaves, and no
+acknowledgement counts. So each sender is saved as it was before any receiver was read, plus letters that never left, and nothing is lost,
+repeated, or received without having been sent. A hold outlives a failover, and lapses after 30 s unless it is renewed. The backup checks at
+its end that none has lapsed and that no region has joined, and otherwise begins again. The runbook now has all regions named in one command.
+
+Letting letters flow and keeping them until the end would cost less, but a letter of an update that the backup lacks could then be in
+its receiver, and the update's retry would pay twice.
+
+**Test** `BackupGapsTest`. The first case failed without the fix, and each of the hold's parts was taken out and missed by another case there.
+
+**Cost** **Every letter waits for as long as a backup runs,** or for 30 s after one is killed, and a sender whose outbox fills meanwhile is refused.
+A backup has three more rounds over the shards, and one of all regions needs the directory at its end too. Wire and disk formats are 4; older disks are read.
+
+**Left** Two separate backups can still lose a letter that passes between them (`aBackupOfEachRegionWithTheClientsStoppedLosesNothing`, which is expected
+to fail). The second may come any time after the first, or never. To keep such a letter, its sender would have to keep all its letters without bound, or
+none could pass again after any backup. It is the loss of what a region confirmed after its last backup, and no procedure needs two backups any more.
