@@ -96,7 +96,7 @@ final class BackupGapsTest {
     List<Runnable> reads = new ArrayList<>();
     drill.slowRead = new Drill.SlowRead(ActorId.of(SingleTraderType.INSTANCE.id(), friend), reads);
     CompletableFuture<Manifest> backup = drill.beginBackup(folder());
-    drill.world.runForMs(300);
+    drill.world.runForMs(850);
     give();
     assertThat(drill.world.runUntil(() -> folder().files().exists("shard-0000.gz"), 5000)).isTrue();
     assertThat(reads).isNotEmpty();

@@ -84,7 +84,7 @@ final class CoverageTest {
   }
 
   @Test
-  void aBackupDuringWhichARestoreEndedHoldsTheRestoredActors() {
+  void aBackupDuringWhichARestoreEndedBeginsAgain() {
     BackupFolder monday = drill.backUp(parent.resolve("monday"));
     lose("west");
     CompletableFuture<Restore.Tally> restore = drill.beginRestore("east", monday);
@@ -95,6 +95,8 @@ final class CoverageTest {
     assertThat(restore).isNotDone();
 
     assertThat(drill.await(backup).omitted()).isEmpty();
+    assertThat(drill.backupProgress)
+        .contains("Beginning again, because the actors of west passed to its heir");
     Drill next = new Drill(2, "tern-2", 3, "east");
     next.restore("east", during);
     assertThat(ana(next)).containsExactly(1L);

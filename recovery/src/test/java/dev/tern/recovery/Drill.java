@@ -55,6 +55,7 @@ final class Drill {
   final World world;
   final SimCluster cluster;
   final SimProcess operator;
+  final List<String> backupProgress = new ArrayList<>();
   private final String name;
   private final Map<String, SimRegion> regions = new LinkedHashMap<>();
   private final Map<String, SimClient> clients = new LinkedHashMap<>();
@@ -139,7 +140,7 @@ final class Drill {
   }
 
   CompletableFuture<Manifest> beginBackup(BackupFolder to, String... regionNames) {
-    return Backup.take(envoy, name, List.of(regionNames), to, _ -> {});
+    return Backup.take(envoy, name, List.of(regionNames), to, backupProgress::add);
   }
 
   BackupFolder backUp(Path folder, String... regionNames) {
