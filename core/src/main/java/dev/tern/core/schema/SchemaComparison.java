@@ -27,8 +27,10 @@ final class SchemaComparison {
    *
    * @param carried whether the data only lies unused, and is whole when a build that knows it is
    *     back
+   * @param outdated whether the build would work on a dropped field in place of this one, which no
+   *     running host notices
    */
-  record Conflict(String problem, String remedy, boolean carried) {}
+  record Conflict(String problem, String remedy, boolean carried, boolean outdated) {}
 
   private final List<Conflict> conflicts = new ArrayList<>();
   private final Set<List<StructKey>> compared = new HashSet<>();
@@ -114,8 +116,14 @@ final class SchemaComparison {
       return;
     }
     compareDrops(path, now.name(), old.dropped(), now.dropped());
-    boolean carries =
-        isActor && now.fields().get().stream().noneMatch(it -> drops(old.dropped(), it.name()));
+    if (old.isClass() && !now.isClass()) {
+      stranded(
+          "%s is stored as a class, and this build makes it a record, in which a field that was added later would be zero and not its initial value"
+              .formatted(path),
+          "Keep %s a class, or add a field of another name for the record".formatted(now.name()));
+    }
+    compareNewFields(path, old, now);
+    boolean outdated = now.fields().get().stream().anyMatch(it -> drops(old.dropped(), it.name()));
     for (Field field : old.fields().get()) {
       String at = path + "." + field.name();
       Optional<Field> same = named(now.fields().get(), Field::name, field.name());
@@ -128,7 +136,22 @@ final class SchemaComparison {
                     .formatted(at, field.shape().describe()),
                 "If you renamed it, mark the new field @RenamedFrom(\"%1$s\"). To give its values up, mark %2$s @Dropped(\"%1$s\")"
                     .formatted(field.name(), now.name()),
-                carries));
+                isActor && !outdated,
+                outdated));
+      }
+    }
+  }
+
+  private void compareNewFields(String path, Shape.Struct old, Shape.Struct now) {
+    for (Field field : now.fields().get()) {
+      for (String dropped : now.dropped()) {
+        if (Field.idOf(dropped) == Field.idOf(field.name())
+            && named(old.fields().get(), Field::name, field.name()).isEmpty()) {
+          stranded(
+              "The new field %s.%s would be stored under the id of the dropped \"%s\", and take over its values"
+                  .formatted(path, field.name(), dropped),
+              "Give it another name");
+        }
       }
     }
   }
@@ -209,10 +232,10 @@ final class SchemaComparison {
   }
 
   private void carried(String problem, String remedy) {
-    conflicts.add(new Conflict(problem, remedy, true));
+    conflicts.add(new Conflict(problem, remedy, true, false));
   }
 
   private void stranded(String problem, String remedy) {
-    conflicts.add(new Conflict(problem, remedy, false));
+    conflicts.add(new Conflict(problem, remedy, false, false));
   }
 }

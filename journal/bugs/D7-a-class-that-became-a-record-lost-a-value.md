@@ -1,0 +1,12 @@
+# D7. Turning a class into a record zeroed a field that was added to it earlier
+
+**Showed** A class gained `int wear = 100`, and then became a record. Every actor that had had no update since the first build showed 0.
+
+**Cause** A field that the bytes lack has its initial value in a class, and zero in a record. The schema did not say which a struct is.
+
+**Fix** The schema marks the classes within an actor, by a prefix to a name that is only ever shown, so its format is unchanged. A build that makes one a record is refused.
+A schema that an earlier release recorded has no marks, so do not make that change in the very upgrade to this release.
+
+**Test** `ChangedByABuildTest`, which failed before the fix, and `SchemaHistoryTest`.
+
+**Cost** The change is refused even if the class never gained a field. A build with such classes has a new fingerprint, so its first start needs the directory, and is judged as a new build.
