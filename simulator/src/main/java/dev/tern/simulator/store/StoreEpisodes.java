@@ -25,6 +25,7 @@ final class StoreEpisodes {
     DAMAGED_DISK,
     DAMAGED_IDENTITY,
     FULL_DISK,
+    FAILED_SYNCS_AND_A_POWER_CUT,
     DISK_FAILS_FOR_GOOD,
     ROT_BESIDE_AN_EMPTY_DISK,
     TWO_BAD_DISKS,
@@ -109,6 +110,7 @@ final class StoreEpisodes {
       case DAMAGED_DISK -> spoilOne(disks::damage);
       case DAMAGED_IDENTITY -> spoilOne(disks::damageIdentity);
       case FULL_DISK -> refuseWrites();
+      case FAILED_SYNCS_AND_A_POWER_CUT -> failSyncs();
       case DISK_FAILS_FOR_GOOD -> failForGood();
       case ROT_BESIDE_AN_EMPTY_DISK -> rotAllButOne();
       case TWO_BAD_DISKS -> spoilTwo();
@@ -198,6 +200,16 @@ final class StoreEpisodes {
     victims.forEach(victim -> victim.disk.setCondition(SimDisk.Condition.SOUND));
   }
 
+  /** A hiccup of storage that all share. No disk is bad, so no operator may be needed. */
+  private void failSyncs() {
+    cluster.machines.forEach(machine -> machine.disk.failSyncs(true));
+    cluster.runMs(100, 3_000);
+    cluster.machines.forEach(machine -> machine.disk.failSyncs(false));
+    operator.heal();
+    cluster.machines.forEach(machine -> machine.halt(true));
+    startInAnyOrder();
+  }
+
   /** The node lives on. Another restarts meanwhile, and a spare comes only after that. */
   private void failForGood() {
     List<StoreMachine> order = cluster.shuffled();
@@ -218,7 +230,7 @@ final class StoreEpisodes {
     operator.require(failing + " kept its replicas", () -> {}, () -> failing.health().isEmpty());
     world.count("store: a failing node was relieved of its replicas");
     failing.halt(false);
-    cluster.machines.remove(failing);
+    cluster.retire(failing);
   }
 
   /** A log rots under a running node. Later no snapshot is whole, and no operator may be needed. */
@@ -368,14 +380,14 @@ final class StoreEpisodes {
     drained[0] = false; // A restart since then has ended the draining.
     operator.require(leaving + " was not drained", drain, () -> drained[0]);
     leaving.halt(false);
-    cluster.machines.remove(leaving);
+    cluster.retire(leaving);
   }
 
   /** A group that has restarted since waits for the lost node, until it is declared gone. */
   private void loseNode() {
     StoreMachine lost = cluster.any(cluster.machines);
     lost.halt(world.chance(0.5));
-    cluster.machines.remove(lost);
+    cluster.retire(lost);
     addNode();
     if (!operator.heals((int) cluster.shape.replaceAfterMs() + 8_000, () -> {})) {
       operator.heal(() -> operator.declareGone(lost));
