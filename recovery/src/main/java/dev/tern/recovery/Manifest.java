@@ -32,6 +32,20 @@ public record Manifest(
     return regions.stream().map(id -> region(id).name()).toList();
   }
 
+  /** The names of the regions that had actors of their own, lost or not, and were not read. */
+  public List<String> omitted() {
+    return topology.regions().stream()
+        .filter(it -> topology.successor(it.id()) == it.id() && !regions.contains(it.id()))
+        .map(it -> it.standing().lost() ? it.name() + " (lost)" : it.name())
+        .toList();
+  }
+
+  /** Whether it has every actor of a region, from that region or from its heir. */
+  boolean holds(int region) {
+    return inTransit == 0
+        && (regions.contains(region) || regions.contains(topology.successor(region)));
+  }
+
   /** Tells one backup from another by what it holds. */
   long id() {
     return digests.stream()

@@ -1,6 +1,7 @@
 package dev.tern.core.caller;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.Mark;
@@ -24,8 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class Watches {
   private static final long RETRY_MS = 100;
 
-  /** For a host whose build lacks the query, as it may for a while in an upgrade. */
+  /** For a host whose build lacks the query, as in an upgrade, or whose copy is behind. */
   private static final long SLOW_RETRY_MS = 1000;
+
+  private static final Answer NO_ROOM =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "this node holds too many large watched values; close some watches");
 
   private final Loop loop;
   private final Routes routes;
@@ -33,6 +39,8 @@ final class Watches {
   private final Map<Question, Shared> byQuestion = new LinkedHashMap<>();
   private final Map<Long, Shared> byId = new LinkedHashMap<>();
   private int listeners;
+  private long valueBytes;
+  private long mostValueBytes = Long.MAX_VALUE;
 
   Watches(Loop loop, Routes routes, Courier courier) {
     this.loop = loop;
@@ -42,6 +50,10 @@ final class Watches {
 
   int count() {
     return listeners;
+  }
+
+  void limitValues(long mostBytes) {
+    mostValueBytes = mostBytes;
   }
 
   /** Returns the way to stop. */
@@ -139,11 +151,30 @@ final class Watches {
         }
         case Answer.Refused it when it.cause() != Answer.Cause.OVERLOADED ->
             awaitAfterMs(SLOW_RETRY_MS);
+        case Answer.Rejected it when it.basis() != null -> endUnlessAhead(change);
         default -> end(change.answer());
       }
     }
 
+    /** A listener that has seen a later view than the one that threw waits for the copy. */
+    private void endUnlessAhead(Change rejection) {
+      awaitAfterMs(SLOW_RETRY_MS);
+      for (Listener listener : List.copyOf(audience)) {
+        if (rejection.mark().undoes(listener.seen)) {
+          end(listener, Mark.UNDONE);
+        } else if (rejection.mark().version() >= listener.seen.version()) {
+          end(listener, rejection.answer());
+        }
+      }
+    }
+
     private void spread(Change change) {
+      int growthBytes = Answers.payloadBytes(change.answer()) - latestBytes();
+      if (growthBytes > 0 && valueBytes > mostValueBytes) {
+        end(NO_ROOM);
+        return;
+      }
+      valueBytes += growthBytes;
       latest = change;
       seen = change.mark();
       for (Listener listener : List.copyOf(audience)) {
@@ -199,8 +230,13 @@ final class Watches {
           cancelRenewal();
           byQuestion.remove(question);
           byId.remove(id);
+          valueBytes -= latestBytes();
         }
       }
+    }
+
+    private int latestBytes() {
+      return latest == null ? 0 : Answers.payloadBytes(latest.answer());
     }
 
     private void cancelRenewal() {

@@ -1,13 +1,13 @@
 package dev.tern.server.http;
 
+import dev.tern.api.spi.Utf8;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * A request's path and parameters, decoded strictly: a lenient decoder would let two different keys
@@ -34,6 +34,13 @@ record Target(List<String> path, Map<String, String> parameters) {
       }
     }
     return new Target(path, parameters);
+  }
+
+  /** The path, in which only a slash that separates segments is written as one. */
+  String pathText() {
+    return path.stream()
+        .map(it -> it.replace("/", "%2F"))
+        .collect(Collectors.joining("/", "/", ""));
   }
 
   /** Whether the path is {@code /v1/resource} and then exactly {@code more} segments. */
@@ -78,10 +85,9 @@ record Target(List<String> path, Map<String, String> parameters) {
         throw BadRequest.malformed("a % needs two hex digits after it; write % itself as %25");
       }
     }
-    try {
-      return StandardCharsets.UTF_8.newDecoder().decode(bytes.flip()).toString();
-    } catch (CharacterCodingException e) {
-      throw BadRequest.malformed("the path is not UTF-8; percent-encode its UTF-8 bytes");
+    if (Utf8.decode(bytes.array(), 0, bytes.position()) instanceof String text) {
+      return text;
     }
+    throw BadRequest.malformed("the path is not UTF-8; percent-encode its UTF-8 bytes");
   }
 }
