@@ -145,4 +145,9 @@ public final class SimCluster {
   public long count(Stats.Event event) {
     return stats.stream().mapToLong(it -> it.count(event)).sum();
   }
+
+  /** How many updates await their verdicts. A host that has died still counts its own. */
+  public long backlog() {
+    return stats.stream().mapToLong(Stats::backlog).sum();
+  }
 }

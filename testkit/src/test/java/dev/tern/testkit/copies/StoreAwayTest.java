@@ -141,6 +141,21 @@ final class StoreAwayTest {
     assertThat(msOfFreshLookingViewsBelow(30)).as("ms for which it was shown").isZero();
   }
 
+  @Test
+  void aFailoverInsideAPartitionDoesNotStartTheCountOfStalenessAgain() {
+    ticker.cut((from, to) -> !from.region().equals(to.region()));
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
+    world.runForMs(10_000);
+    SimNode owner = owner();
+    owner.crash();
+    owner.start();
+    world.runForMs(20_000);
+    owner().crash();
+    world.runForMs(5000);
+
+    assertThat(((Answer.Confirmed) read()).staleMs()).isBetween(35_000L, 42_000L);
+  }
+
   private void publishToAll(SimClient client, long headline) {
     for (int i = 0; i < ACTORS; i++) {
       client.caller().call(TickerRef.Requests.publish("t" + i, headline), _ -> {});

@@ -1,0 +1,64 @@
+package dev.tern.testkit.backlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.Catalog;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The far region has so little memory that any idle copy of its falls dormant. */
+final class DormantCopyTest {
+  private static final String KEY = "vault";
+
+  private final World world = new World(1);
+  private final SimCluster cluster =
+      new SimCluster(world, new Catalog(List.of(VaultType.INSTANCE)), Wiring.DIRECT);
+
+  /** The leave cannot end, for the leaver has an update that awaits the far region. */
+  @Test
+  void itFollowsASequencerThatHasMovedToARegionWithinReach() {
+    start("first", 1 << 30);
+    SimRegion leaver = start("leaver", 1 << 30);
+    start("heir", 1 << 30);
+    SimClient away = start("away", 1 << 10).connect(CallerSettings.defaults());
+    SimClient leaving = leaver.connect(CallerSettings.defaults());
+    leaving.caller().call(VaultRef.Requests.enter(KEY), _ -> {});
+    away.caller().call(VaultRef.Requests.enter("held"), _ -> {});
+    world.runForMs(12_000);
+    away.caller().call(VaultRef.Requests.entries(KEY), _ -> {});
+    world.runForMs(2000);
+
+    cluster.links().add((from, to) -> isCut(from.region(), to.region()));
+    world.runForMs(2000);
+    List<Answer> answers = new ArrayList<>();
+    away.caller().call(VaultRef.Requests.enter(KEY), answers::add);
+    leaving.caller().call(VaultRef.Requests.enter("held"), _ -> {});
+    world.runForMs(3000);
+    assertThat(cluster.count(Stats.Event.COPY_FELL_DORMANT)).isPositive();
+    leaver.nodes().getFirst().requestLeave("heir");
+    world.runForMs(60_000);
+
+    assertThat(answers).last().isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private static boolean isCut(String from, String to) {
+    List<String> ends = List.of(from, to);
+    return ends.contains("away") && !ends.contains("heir") && !from.equals(to);
+  }
+
+  private SimRegion start(String name, long memoryBytes) {
+    SimRegion region = cluster.start(new RegionShape(name, 1, 1, 1, memoryBytes));
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    return region;
+  }
+}

@@ -1,0 +1,131 @@
+package dev.tern.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Instances;
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.testkit.cluster.Wiring;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A cut-off region's view, where its host cannot run an update, or load or save the state. */
+final class UnfitViewTest {
+  private static final String OLDER =
+      """
+      long lines;
+      String topic = "";
+      static final java.util.concurrent.atomic.AtomicBoolean JINXED = new java.util.concurrent.atomic.AtomicBoolean();
+      @OnLoad void wake() { if (JINXED.getAndSet(false)) throw new IllegalStateException("not now"); }
+      @Update void say() { lines++; }
+      @Update void quote(byte[] text) { lines++; }
+      @Update void cutTopic() { topic = Character.toString(0x1F426).substring(0, 1); }
+      @Update void clearTopic() { topic = ""; }
+      @Query long lines() { return lines; }
+      @Query long jinx() { JINXED.set(true); return 0; }
+      """;
+
+  private static final String NEWER = OLDER + "@Update void shout() { lines++; }";
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final ActorType<?> chat = CompiledActors.type("Chat", Instances.MULTI, NEWER);
+
+  @BeforeEach
+  void theEastIsCutOffWithOneConfirmedLine() {
+    scenario.deploy(new Catalog(List.of(chat)));
+    scenario.settled(scenario.inWest, request("say"));
+    scenario.settled(scenario.inEast, request("lines"));
+    scenario.partition();
+    scenario.world.runForMs(2000);
+  }
+
+  @Test
+  void aSuccessorWhoseBuildLacksAnUpdateShowsNoViewWithoutIt() {
+    List.of("say", "shout", "say").forEach(it -> ask(request(it)));
+    scenario.world.runForMs(1000);
+    ActorType<?> older = CompiledActors.type("Chat", Instances.MULTI, OLDER);
+    scenario.cluster.deployUnchecked(new Catalog(List.of(older)));
+    restartEast();
+
+    assertThat(ask(request("lines")))
+        .isInstanceOfSatisfying(
+            Answer.Refused.class, it -> assertThat(it.reason()).contains("build"));
+    assertThat(linesIn(ask(request("lines").withView(View.CONFIRMED)))).isOne();
+
+    scenario.heal();
+    scenario.world.runForMs(5000);
+    assertThat(linesIn(ask(request("lines")))).isEqualTo(4);
+    assertThat(ask(request("say"))).isInstanceOf(Answer.Tentative.class);
+  }
+
+  @Test
+  void aPrefixThatFailsToLoadOnceIsNotShownWithoutItsUpdates() {
+    List.of("say", "say", "say").forEach(it -> ask(request(it)));
+    scenario.world.runForMs(1000);
+    ask(request("jinx"));
+    restartEast();
+
+    assertThat(linesIn(ask(request("lines")))).isEqualTo(4);
+  }
+
+  @Test
+  void aViewThatCanBeSavedAgainTakesUpdatesAgain() {
+    ask(request("cutTopic"));
+    assertThat(quote(70)).hasOnlyElementsOfType(Answer.Tentative.class);
+    ask(request("clearTopic"));
+
+    assertThat(quote(70)).hasOnlyElementsOfType(Answer.Tentative.class);
+  }
+
+  @Test
+  @ExpectedToFail("M34")
+  void anUpdateThatCannotBeSavedDoesNotKeepOthersOut() {
+    ask(request("cutTopic"));
+
+    assertThat(quote(140)).hasOnlyElementsOfType(Answer.Tentative.class);
+  }
+
+  private void restartEast() {
+    scenario.east.nodes().getFirst().crash();
+    scenario.east.nodes().getFirst().start();
+    scenario.world.runForMs(10_000);
+  }
+
+  /** Sends so many updates of 100 kB. */
+  private List<Answer> quote(int times) {
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < times; i++) {
+      Output text = new Output();
+      text.writeVarLong(1 + 100_000).writeRaw(new byte[100_000]);
+      answers.add(ask(CompiledActors.request(chat, "c", "quote", text)));
+    }
+    return answers;
+  }
+
+  private Request request(String method) {
+    return CompiledActors.request(chat, "c", method, new Output());
+  }
+
+  private Answer ask(Request request) {
+    List<Answer> answers = new ArrayList<>();
+    scenario.inEast.caller().callOnce(request, false, answers::add);
+    assertThat(scenario.world.runUntil(() -> !answers.isEmpty(), 5000)).isTrue();
+    return answers.getFirst();
+  }
+
+  private static long linesIn(Answer view) {
+    assertThat(view).isInstanceOfAny(Answer.Tentative.class, Answer.Confirmed.class);
+    byte[] result =
+        view instanceof Answer.Tentative it ? it.result() : ((Answer.Confirmed) view).result();
+    return new Input(requireNonNull(result)).readLong();
+  }
+}
