@@ -45,12 +45,12 @@ public record UpdateReceipt(int region, ActorId actor, int method, CallId id, lo
     return new UpdateReceipt(region, actor, method, other, issuedAtS);
   }
 
-  static UpdateReceipt read(Input in) {
+  public static UpdateReceipt read(Input in) {
     return new UpdateReceipt(
         in.readVarInt(), ActorId.read(in), in.readInt(), CallId.read(in), in.readVarLong());
   }
 
-  void write(Output out) {
+  public void write(Output out) {
     out.writeVarLong(region);
     actor.write(out);
     out.writeInt(method);

@@ -29,6 +29,7 @@ final class RunningTasks {
 
   private final Shard shard;
   private final Caller caller;
+  private final Relays relays;
   private final Catalog catalog;
 
   /** Oldest first. */
@@ -36,9 +37,10 @@ final class RunningTasks {
 
   private boolean sweeping;
 
-  RunningTasks(Shard shard, Caller caller, Catalog catalog) {
+  RunningTasks(Shard shard, Caller caller, Relays relays, Catalog catalog) {
     this.shard = shard;
     this.caller = caller;
+    this.relays = relays;
     this.catalog = catalog;
   }
 
@@ -78,7 +80,7 @@ final class RunningTasks {
       earlier.abandon();
     }
     TaskLog log = new TaskLog(shard, records, call);
-    Task run = new Task(shard, caller, catalog, attempt, log, () -> runs.remove(name));
+    Task run = new Task(shard, caller, relays, catalog, attempt, log, () -> runs.remove(name));
     runs.put(name, run);
     if (!sweeping) {
       sweeping = true;

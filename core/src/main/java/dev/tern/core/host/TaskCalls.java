@@ -140,6 +140,8 @@ final class TaskCalls implements TaskContext {
             watched);
     if (!multi && callee.equals(call.actor())) {
       update.ownUpdate = ownUpdate(request, id);
+    } else if (update.kind == Kind.REGIONAL_UPDATE) {
+      update.regional = message(callee, request, id);
     }
     onCall.accept(update);
   }
@@ -177,19 +179,21 @@ final class TaskCalls implements TaskContext {
         || it.arguments().length > Limits.ARGUMENT_BYTES) {
       return null;
     }
-    return new TaskCall.OwnUpdate(
-        new CallMessage.Call(
-                0,
-                call.actor(),
-                it.method().id(),
-                id,
-                call.floor(),
-                it.view(),
-                it.ifVersion(),
-                false,
-                it.arguments())
-            .withCaller(callerName),
-        it.method());
+    return new TaskCall.OwnUpdate(message(call.actor(), it, id), it.method());
+  }
+
+  private CallMessage.Call message(ActorId callee, Request it, CallId id) {
+    return new CallMessage.Call(
+            0,
+            callee,
+            it.method().id(),
+            id,
+            call.floor(),
+            it.view(),
+            it.ifVersion(),
+            false,
+            it.arguments())
+        .withCaller(callerName);
   }
 
   private void add(

@@ -1,6 +1,7 @@
 package dev.tern.core.host;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.call.Answers;
 
 /** What a caller is told when a run of a task ends with no outcome. */
 final class TaskDoubts {
@@ -10,6 +11,10 @@ final class TaskDoubts {
   static final Answer QUARANTINED =
       new Answer.InDoubt(
           "the task has begun, and is now quarantined; retry with the same id once it is released");
+  static final Answer TURNED_AWAY =
+      new Answer.InDoubt(
+          "the task has begun, and one of its updates is quarantined or met a host whose build lacks"
+              + " it; retry with the same id after the release or the upgrade");
   static final Answer CUT_SHORT =
       new Answer.InDoubt("the task could not go on at this host; retry with the same id");
   static final Answer.InDoubt DIVERGED =
@@ -18,8 +23,8 @@ final class TaskDoubts {
               + " arguments, and have it take time and chance only from its context");
   static final Answer.InDoubt STRANDED =
       new Answer.InDoubt(
-          "the task is part done, and cannot safely repeat an update that it sent from another"
-              + " region or over 16 minutes ago; look at the actors that it calls");
+          "the task is part done, and cannot safely repeat an update that it sent through a"
+              + " lost region or over 16 minutes ago; look at the actors that it calls");
 
   static final Answer FORGOTTEN =
       new Answer.InDoubt(
@@ -28,4 +33,19 @@ final class TaskDoubts {
               + " no idempotency key, and otherwise look at the actors that it calls");
 
   private TaskDoubts() {}
+
+  /** Whether an answer shows that the task which gave it had no outcome yet. */
+  static boolean saysUnfinished(Answer answer) {
+    return answer.equals(INTERRUPTED) || answer.equals(TURNED_AWAY) || answer.equals(QUARANTINED);
+  }
+
+  /** What a task is in doubt for, if one of its updates ended in this way. */
+  static Answer causedBy(Answer failure) {
+    if (Answers.turnedAway(failure) || failure.equals(QUARANTINED)) {
+      return TURNED_AWAY;
+    }
+    return failure.equals(DIVERGED) || failure.equals(STRANDED) || failure.equals(TURNED_AWAY)
+        ? failure
+        : INTERRUPTED;
+  }
 }

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the runs of one task have done: its origin, its steps and at last its outcome. Each is a
- * record of its own that is written once, so a late copy from another region can undo nothing.
+ * record of its own that no other generation rewrites, so a late copy from another region can undo
+ * nothing. The steps last until the task has ended, so that no retry takes it for new.
  */
 final class TaskLog {
   /** Larger answers are left out of a step, and a retry cannot get past it. */
@@ -36,6 +37,9 @@ final class TaskLog {
   /** The fingerprint of such a step. No run's calls come to it. */
   private static final long UNREPEATABLE = 0;
 
+  /** Any later, a sweep may have begun on the steps, and the task is given up. */
+  private static final long FINISHABLE_FOR_S = Memory.LASTING_S / 2;
+
   /** What the first run drew or read, and every later run takes over. */
   private record Origin(long seed, long wallMs, int birthRegion) {}
 
@@ -43,13 +47,15 @@ final class TaskLog {
   private final TaskStorage storage;
   private final CallMessage.Call call;
   private final List<TaskStep> earlier = new ArrayList<>(0);
-  private final List<Long> keptAtS = new ArrayList<>(0);
 
   /** A run may outlast a restore, which then may have undone what it did at first. */
   private final int beganInEra;
 
   private Origin origin;
   private int length;
+
+  /** Whether the last entry is an amendment of this generation, which the next one replaces. */
+  private boolean amending;
 
   TaskLog(Shard shard, TaskStorage storage, CallMessage.Call call) {
     this.shard = shard;
@@ -69,10 +75,12 @@ final class TaskLog {
     storage.recall(
         outcomeId(),
         outcome -> {
-          if (outcome != null) {
-            then.accept(answerFrom(outcome));
-          } else {
+          if (outcome == null) {
             loadStep(then);
+          } else if (answerFrom(outcome).equals(TaskDoubts.STRANDED)) {
+            then.accept(giveUp());
+          } else {
+            then.accept(answerFrom(outcome));
           }
         });
   }
@@ -82,29 +90,52 @@ final class TaskLog {
     return earlier;
   }
 
-  /** When one of those was written, on the shard's clock. */
-  long keptAtS(int step) {
-    return keptAtS.get(step);
+  /** The exposure of an update that leaves now. */
+  Exposure now() {
+    Site site = shard.site();
+    return new Exposure(
+        site.cluster().region(), storage.generation(), shard.clockS(), site.loop().wallMs());
+  }
+
+  /** Whether a step can hold these answers, so that a retry can get past it. */
+  static boolean fit(List<TaskStep.Told> heard) {
+    long bytes = 0;
+    for (TaskStep.Told told : heard) {
+      bytes += Answers.payloadBytes(told.answer());
+    }
+    return bytes <= MOST_STEP_BYTES;
   }
 
   /** Adds a step to the open batch, or returns false if that cannot be done here and now. */
   boolean append(TaskStep step) {
+    int index = amending && step.isAmendment() ? length - 1 : length;
     Output out = new Output();
-    if (length == 0) {
+    if (index == 0) {
       out.writeLong(origin.seed()).writeLong(origin.wallMs()).writeVarLong(origin.birthRegion());
     }
-    long bytes = 0;
-    for (TaskStep.Told told : step.heard()) {
-      bytes += Answers.payloadBytes(told.answer());
+    (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent())).write(out);
+    if (!keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), true)) {
+      return false;
     }
-    (bytes > MOST_STEP_BYTES ? new TaskStep(List.of(), UNREPEATABLE, step.region()) : step)
-        .write(out);
-    return keep(stepId(length++), new Answer.Confirmed(0, out.toBytes()));
+    length = index + 1;
+    amending = step.isAmendment();
+    return true;
   }
 
-  /** As {@link #append}, for the outcome. */
+  /**
+   * As {@link #append}, for the outcome, which takes the place of the steps. It has to outlast any
+   * that lie in a region which the actor has left, for they may come back.
+   */
   boolean finish(Answer outcome) {
-    return keep(outcomeId(), outcome);
+    boolean moved =
+        !earlier.isEmpty() && earlier.getFirst().sent().generation() != storage.generation();
+    if (!keep(outcomeId(), outcome, moved)) {
+      return false;
+    }
+    for (int index = 0; index < length; index++) {
+      storage.delete(stepId(index));
+    }
+    return true;
   }
 
   /** Runs an update of the task's own actor, whose writes then follow those of the last step. */
@@ -165,8 +196,14 @@ final class TaskLog {
             if (length++ == 0) {
               origin = new Origin(in.readLong(), in.readLong(), in.readVarInt());
             }
-            earlier.add(TaskStep.read(in));
-            keptAtS.add(memory.keptAtS());
+            long ageS = memory.ageS(shard.clockS());
+            if (ageS > FINISHABLE_FOR_S) {
+              then.accept(giveUp());
+              return;
+            }
+            TaskStep step = TaskStep.read(in, shard.clockS() - ageS);
+            earlier.add(step);
+            amending = step.isAmendment() && step.sent().generation() == storage.generation();
             loadStep(then);
           } else {
             then.accept(found);
@@ -188,9 +225,16 @@ final class TaskLog {
     return TaskDoubts.FORGOTTEN;
   }
 
-  private boolean keep(CallId id, Answer value) {
+  /** Each repeat starts this outcome's term afresh, so the task is never forgotten by one. */
+  private Answer giveUp() {
+    keep(outcomeId(), TaskDoubts.STRANDED, true);
+    return TaskDoubts.STRANDED;
+  }
+
+  private boolean keep(CallId id, Answer value, boolean lasting) {
     return !shard.batchFull()
-        && storage.keep(id, new Memory(shard.clockS(), call.method(), value, beganInEra));
+        && storage.keep(
+            id, new Memory(shard.clockS(), call.method(), value, beganInEra, 0, lasting));
   }
 
   /** The log tells of other actors, which a restore may have taken back without it. */

@@ -5,7 +5,9 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.UpdateReceipt;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One entry of a {@link TaskLog}: what a task was told since the entry before, and what that led it
@@ -13,9 +15,12 @@ import java.util.List;
  *
  * @param heard in the order that the task's code was told them
  * @param fingerprint of all the calls that the task had made by then, in order
- * @param region where the task ran, and so where this step's calls were made
+ * @param sent where and when the task ran, and so made this step's calls
+ * @param amended by number, updates of earlier steps whose exposure has changed. An entry that has
+ *     any is an {@linkplain #amendment amendment}, and holds nothing else.
  */
-record TaskStep(List<Told> heard, long fingerprint, int region) {
+record TaskStep(
+    List<Told> heard, long fingerprint, Exposure sent, Map<Integer, Exposure> amended) {
   /** An answer to one of the task's calls, which are numbered from 0 as they are made. */
   record Told(int call, Answer answer) {
     private static Told read(Input in) {
@@ -38,11 +43,38 @@ record TaskStep(List<Told> heard, long fingerprint, int region) {
     }
   }
 
-  static TaskStep read(Input in) {
-    return new TaskStep(in.readList(Told::read), in.readLong(), in.readVarInt());
+  TaskStep(List<Told> heard, long fingerprint, Exposure sent) {
+    this(heard, fingerprint, sent, Map.of());
+  }
+
+  static TaskStep amendment(Exposure now, Map<Integer, Exposure> amended) {
+    return new TaskStep(List.of(), 0, now, amended);
+  }
+
+  boolean isAmendment() {
+    return !amended.isEmpty();
+  }
+
+  /** {@code writtenAtS} is on this shard's clock, to which all times are restated. */
+  static TaskStep read(Input in, long writtenAtS) {
+    List<Told> heard = in.readList(Told::read);
+    long fingerprint = in.readLong();
+    int region = in.readVarInt();
+    if (in.remaining() == 0) {
+      // Disk format 3 had no more.
+      return new TaskStep(heard, fingerprint, new Exposure(region, 0, writtenAtS, Long.MAX_VALUE));
+    }
+    Exposure sent = new Exposure(region, in.readVarLong(), writtenAtS, in.readLong());
+    Map<Integer, Exposure> amended = new LinkedHashMap<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      amended.put(in.readVarInt(), Exposure.read(in, writtenAtS));
+    }
+    return new TaskStep(heard, fingerprint, sent, amended);
   }
 
   void write(Output out) {
-    out.writeList(heard, Told::write).writeLong(fingerprint).writeVarLong(region);
+    out.writeList(heard, Told::write).writeLong(fingerprint).writeVarLong(sent.region());
+    out.writeVarLong(sent.generation()).writeLong(sent.sinceWallMs()).writeVarLong(amended.size());
+    amended.forEach((call, it) -> it.write(out.writeVarLong(call), sent.sinceS()));
   }
 }

@@ -7,6 +7,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Bequeathed;
@@ -20,6 +21,8 @@ import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.link.ShardMessage.Pull;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Redirect;
+import dev.tern.core.link.ShardMessage.Relay;
+import dev.tern.core.link.ShardMessage.Relayed;
 import dev.tern.core.link.ShardMessage.Returned;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.link.ShardMessage.Submit;
@@ -59,6 +62,14 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
       }
       case Returned it -> Answers.write(it.answer(), out.writeByte(1).writeVarLong(it.ticket()));
       case Redirect it -> it.location().write(out.writeByte(2).writeVarLong(it.ticket()));
+      case Relay it -> it.call().writeFields(out.writeByte(40).writeLong(it.ticket()));
+      case Relayed it -> {
+        Answers.write(it.answer(), out.writeByte(41).writeLong(it.ticket()));
+        out.writeBoolean(it.receipt() != null);
+        if (it.receipt() != null) {
+          it.receipt().write(out);
+        }
+      }
       case Moved it -> writeMoved(it, out.writeByte(3));
       case Pull it -> begin(4, it, out).writeVarLong(it.generation());
       case Handover it -> {
@@ -160,6 +171,10 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
       case 15 -> new FetchEstate(in.readLong(), in.readVarInt(), in.readBytes());
       case 16 -> new EstatePage(in.readLong(), in.readList(Envelope::readEntry), in.readBytes());
       case 20 -> new Watching(ActorId.read(in), CallMessage.read(in));
+      case 40 -> new Relay(in.readLong(), CallMessage.Call.readFields(in));
+      case 41 ->
+          new Relayed(
+              in.readLong(), Answers.read(in), in.readBoolean() ? UpdateReceipt.read(in) : null);
       default -> throw new Malformed("unknown kind of shard message");
     };
   }

@@ -167,7 +167,8 @@ public final class Departure {
     Legacy exceptClocks =
         memory -> {
           if (!Keys.isMemoryOfRegion(memory.key())) {
-            return Optional.of(memory);
+            // An actor took its outcomes along, and may have replaced them since.
+            return Keys.isOutcome(memory.key()) ? Optional.empty() : Optional.of(memory);
           }
           Estate.inheritedClock(shard, memory, beganS).ifPresent(clocks::add);
           return Optional.empty();

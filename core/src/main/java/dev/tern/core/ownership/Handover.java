@@ -7,9 +7,11 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.JoinedScan;
 import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Image;
 import dev.tern.core.store.Store;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +73,7 @@ final class Handover {
       shard.send(
           region,
           new ShardMessage.Handover(
-              id, shard.clockS(), image.header(), image.state(), verdicts, lastMemories));
+              id, shard.clockS(), image.header(), image.state(), verdicts, toSend(lastMemories)));
     }
   }
 
@@ -93,13 +95,28 @@ final class Handover {
           if (page.more() && !ended) {
             ownership.bequeath(
                 destination.region(),
-                page.entries(),
+                toSend(page.entries()),
                 List.of(),
                 () -> sendMemories(Keys.after(page.entries().getLast().key())));
           } else {
             ready(page.entries());
           }
         });
+  }
+
+  /** Outcomes keep their age. What is known only in one region starts a full term in the next. */
+  private List<Store.Entry> toSend(List<Store.Entry> stored) {
+    long nowS = shard.clockS();
+    List<Store.Entry> sent = new ArrayList<>(stored.size());
+    for (Store.Entry entry : stored) {
+      Memory memory = Memory.read(entry.value());
+      if (!Keys.isOutcome(entry.key())) {
+        sent.add(entry);
+      } else if (!memory.expired(nowS) || resident.sequencer() != null) {
+        sent.add(new Store.Entry(entry.key(), memory.leavingAt(nowS).toBytes()));
+      }
+    }
+    return sent;
   }
 
   private void ready(List<Store.Entry> memories) {

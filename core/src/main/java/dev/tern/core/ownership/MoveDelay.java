@@ -1,8 +1,8 @@
 package dev.tern.core.ownership;
 
 /**
- * Puts off an actor's handover for a moment while its tasks could not go on in another region. It
- * only spares them: a task that is cut off all the same tells its caller.
+ * Puts off an actor's handover for a moment while its tasks have updates that only this region can
+ * repeat. It only spares them a retry, and the way back here.
  */
 final class MoveDelay {
   /** Short enough for a call that asked for the move to be answered in time. */

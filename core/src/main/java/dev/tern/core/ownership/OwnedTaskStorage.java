@@ -51,8 +51,18 @@ final class OwnedTaskStorage implements TaskStorage {
       return false;
     }
     shard.memories().keep(resident.outcomeKey(id), record);
-    resident.noteMemory();
+    resident.noteMemory(record);
     return true;
+  }
+
+  @Override
+  public void delete(CallId id) {
+    shard.delete(resident.outcomeKey(id));
+  }
+
+  @Override
+  public long generation() {
+    return home.location().generation();
   }
 
   @Override

@@ -110,6 +110,8 @@ public final class Ownership {
       }
       case ShardMessage.Watching _,
           ShardMessage.Forward _,
+          ShardMessage.Relay _,
+          ShardMessage.Relayed _,
           ShardMessage.ToCopy _,
           ShardMessage.FetchEstate _,
           ShardMessage.EstatePage _ ->

@@ -129,8 +129,8 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
    * Says that a task has kept a memory. A sequencer's header may be saved only with its state, so
    * such an actor is always taken to have some.
    */
-  void noteMemory() {
-    long untilS = shard.clockS() + Outcomes.KEPT_S;
+  void noteMemory(Memory memory) {
+    long untilS = shard.clockS() + memory.termS();
     if (sequencer == null && memoriesUntilS < untilS) {
       memoriesUntilS = untilS;
       home.write(savedState(), Image.NO_BYTES);
@@ -453,7 +453,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         any = true;
         if (call.id().named()) {
           shard.memories().keep(outcomeKey(call.id()), call.method(), answers[index]);
-          memoriesUntilS = nowS + Outcomes.KEPT_S;
+          memoriesUntilS = Math.max(memoriesUntilS, nowS + Outcomes.KEPT_S);
         } else {
           clientele.add(call, answers[index], nowS);
         }

@@ -117,6 +117,11 @@ public final class Keys {
     return key[1] == 0;
   }
 
+  /** Whether a memory's key is that of an {@link #outcome}. */
+  public static boolean isOutcome(byte[] key) {
+    return !isMemoryOfRegion(key) && regionOfMemory(key) == 0;
+  }
+
   /** The region that a memory's key names. */
   public static int regionOfMemory(byte[] key) {
     return afterActor(key).readVarInt();

@@ -19,6 +19,12 @@ public interface TaskStorage {
   /** Adds a record to the open batch, or returns false if the actor has moved away. */
   boolean keep(CallId id, Memory record);
 
+  /** Deletes a record that will not be recalled again. Call it only after a {@link #keep}. */
+  void delete(CallId id);
+
+  /** Changes whenever the records are sent to another region, and never comes back. */
+  long generation();
+
   /** Runs an update of the task's own single-instance actor, in this epoch or not at all. */
   void callActor(Attempt attempt);
 
@@ -46,6 +52,16 @@ public interface TaskStorage {
       public boolean keep(CallId id, Memory record) {
         shard.memories().keep(Keys.memory(actor, region, id), record);
         return true;
+      }
+
+      @Override
+      public void delete(CallId id) {
+        shard.delete(Keys.memory(actor, region, id));
+      }
+
+      @Override
+      public long generation() {
+        return region;
       }
 
       @Override

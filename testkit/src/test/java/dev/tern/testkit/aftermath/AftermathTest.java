@@ -14,7 +14,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AftermathTest {
   @Test
-  @ExpectedToFail("E7")
   void aTaskThatABanLeavesHalfDoneCanBeFinishedAfterTheRelease() {
     Town town = new Town(1);
     for (int i = 0; i < 5; i++) {

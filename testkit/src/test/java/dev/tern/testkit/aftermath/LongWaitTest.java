@@ -27,7 +27,6 @@ final class LongWaitTest {
   }
 
   @Test
-  @ExpectedToFail("E6")
   void aTaskThatIsRetriedThroughoutALongCutIsFinishedAfterIt() {
     Town town = new Town(3);
     SimClient ana = town.player(0, "ana");
@@ -48,7 +47,6 @@ final class LongWaitTest {
   }
 
   @Test
-  @ExpectedToFail("E6")
   void aTaskThatIsRetriedEveryMinuteNeverPaysTwice() {
     Town town = new Town(3);
     SimClient ana = town.player(0, "ana");

@@ -74,7 +74,6 @@ final class EndlessGrowthTest {
   }
 
   @Test
-  @ExpectedToFail("G10")
   void theOutcomeOfAKeyExpiresEvenIfItsActorKeepsMoving() {
     for (int move = 0; move < 24; move++) {
       var client = move % 2 == 0 ? scenario.inWest : scenario.inEast;

@@ -3,6 +3,7 @@ package dev.tern.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Services;
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
@@ -16,6 +17,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.probe.Sight;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
 import dev.tern.testkit.world.Links;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task stops half-way, and its retry meets a world in which it would go another way. */
 final class TaskReplayTest {
@@ -209,15 +212,95 @@ final class TaskReplayTest {
   @ParameterizedTest
   @CsvSource({"14, true", "17, false"})
   void anUpdateIsRepeatedOnlyWhileItsOutcomeMustBeKnown(long minutes, boolean goesOn) {
-    confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
-    Request payOut = TreasuryRef.Requests.payOutAll("crown", "far").withIdempotencyKey("once");
-    stopHalfWay(payOut);
+    Request payOut = payOutUnheard();
     scenario.world.runForMs(minutes * 60_000);
 
     Answer answer = scenario.call(scenario.inWest, payOut).getFirst();
 
     assertThat(answer.toString()).contains(goesOn ? "Confirmed" : "over 16 minutes ago");
-    assertThat(balance("far")).isEqualTo(goesOn ? 90 : 0);
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
+  }
+
+  @Test
+  @ExpectedToFail("E30")
+  void aTaskWhoseUpdateWasAppliedUnheardCanBeFinishedAfterALongWait() {
+    Request payOut = payOutUnheard();
+    scenario.world.runForMs(30 * 60_000);
+
+    assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
+  }
+
+  @Test
+  void aTaskThatCannotBeFinishedNeverStartsAgainWhileItIsRetried() {
+    Request payOut = payOutUnheard();
+    confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 5));
+
+    for (int day = 2; day <= 12; day += 2) {
+      // Each shard's clock runs on, and no turn is spent on the wait.
+      scenario.cluster.nodes().forEach(node -> node.process().pause(2 * 86_400_000L));
+      scenario.world.runForMs(2 * 86_400_000L + 11 * 60_000);
+      assertThat(scenario.call(scenario.inWest, payOut).getFirst().toString())
+          .contains("part done");
+    }
+
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(5L, 90L);
+  }
+
+  @Test
+  void anUpdateThatWasOnlyEverRefusedIsMadeHoweverLateTheRetry() {
+    confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
+    Request payOut = TreasuryRef.Requests.payOutAll("crown", "far").withIdempotencyKey("once");
+    stopHalfWay(payOut);
+    scenario.world.runForMs(45 * 60_000);
+
+    assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
+
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
+  }
+
+  @Test
+  void aBranchThatWasAnsweredIsNotAskedAgainAfterALongCut() {
+    confirmed(scenario.inWest, TreasuryRef.Requests.change("near", 0));
+    Request levy =
+        TreasuryRef.Requests.levy("crown", List.of("near", "far")).withIdempotencyKey("once");
+    stopHalfWay(levy);
+    scenario.world.runForMs(45 * 60_000);
+
+    confirmed(scenario.inWest, levy);
+
+    assertThat(List.of(balance("crown"), balance("near"), balance("far")))
+        .containsExactly(30L, -10L, -20L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 25})
+  void aTaskThatAwaitsAVerdictGoesOnAfterItsActorHasMoved(int minutes) {
+    SimRegion south = scenario.cluster.start(new RegionShape("south", 1, 1, 1, 1 << 20));
+    SimClient inSouth = south.connect(CallerSettings.defaults());
+    assertThat(scenario.cluster.awaitReady(20_000)).isTrue();
+    scenario.world.runForMs(12_000);
+    String register = scenario.inEast.caller().mintKey();
+    scenario.call(scenario.inWest, MultiProbeRef.Requests.append(register, 0, 0));
+    confirmed(inSouth, TreasuryRef.Requests.balance("crown"));
+    Links.Cut cut = (from, to) -> from.region().equals("east") != to.region().equals("east");
+    scenario.cluster.links().add(cut);
+    Request task = TreasuryRef.Requests.noteAndPay("crown", register).withIdempotencyKey("once");
+    assertThat(scenario.call(scenario.inWest, task).getFirst()).isInstanceOf(Answer.InDoubt.class);
+    scenario.call(inSouth, TreasuryRef.Requests.balance("crown").withMoveHere());
+    confirmed(inSouth, TreasuryRef.Requests.balance("crown").withMoveHere());
+    for (int minute = 0; minute < minutes; minute++) {
+      assertThat(scenario.call(inSouth, task).getFirst()).isInstanceOf(Answer.InDoubt.class);
+      scenario.world.runForMs(60_000);
+    }
+    scenario.cluster.links().remove(cut);
+    scenario.world.runForMs(10_000);
+
+    confirmed(inSouth, task);
+
+    assertThat(scenario.cluster.count(Stats.Event.HANDOVER_TAKEN)).isEqualTo(1);
+    assertThat(balance("crown")).isEqualTo(-1);
+    Request look = MultiProbeRef.Requests.look(register).withView(View.LATEST);
+    assertThat(((Sight) confirmed(inSouth, look)).log()).containsExactly(0L, 1L);
   }
 
   @Test
@@ -233,6 +316,21 @@ final class TaskReplayTest {
     confirmed(scenario.inWest, pay);
 
     assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-5L, 5L);
+  }
+
+  /** Leaves a task half done, with an update that the east has applied and never answered. */
+  private Request payOutUnheard() {
+    confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
+    Request payOut = TreasuryRef.Requests.payOutAll("crown", "far").withIdempotencyKey("once");
+    Links.Cut noAnswers = (from, to) -> from.region().equals("east") && to.region().equals("west");
+    scenario.cluster.links().add(noAnswers);
+    assertThat(scenario.call(scenario.inWest, payOut).getFirst())
+        .isInstanceOf(Answer.InDoubt.class);
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.cluster.links().remove(noAnswers);
+    scenario.world.runForMs(15_000);
+    return payOut;
   }
 
   /**

@@ -40,7 +40,6 @@ final class UpgradeAftermathTest {
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
 
   @Test
-  @ExpectedToFail("E7")
   void aTaskThatMeetsAHostWithoutANewTypeCanBeFinishedAfterTheUpgrade() {
     Catalog newer = new Catalog(List.of(PouchType.INSTANCE, CofferType.INSTANCE));
     scenario.deploy(new Catalog(List.of(PouchType.INSTANCE)));
