@@ -22,6 +22,9 @@ final class Expiry {
   private static final String TIDYING = Reminder.RESERVED + "tidying";
   private static final long TIDY_AFTER_MS = (Outcomes.KEPT_S + 120) * 1000;
 
+  private static final long SOONEST_RETRY_MS = 5000;
+  private static final long LATEST_RETRY_MS = 3_600_000;
+
   /** A crash may lengthen a term by one part in this many, for a clock that was not saved. */
   private static final int PRECISION = 100;
 
@@ -91,6 +94,13 @@ final class Expiry {
       putOff(due, leftMs);
     }
     return leftMs <= 0;
+  }
+
+  /** Puts back a ripe deletion that could not be made, for as long again as it is overdue. */
+  void tryAgain(Reminder due) {
+    Term term = Term.of(due);
+    long overdueMs = shard.clock().nowMs() - term.beganMs() - term.lengthMs();
+    putOff(due, Math.clamp(overdueMs, SOONEST_RETRY_MS, LATEST_RETRY_MS));
   }
 
   void putOff(Reminder due, long delayMs) {

@@ -10,9 +10,11 @@ import dev.tern.core.ActorId;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -27,7 +29,7 @@ final class Letterbox {
   private final Shard shard;
   private final ActorType<?> type;
   private final Senders senders = new Senders();
-  private final List<Arrival> arrivals = new ArrayList<>(0);
+  private final Queue<Arrival> arrivals = new ArrayDeque<>(1);
 
   Letterbox(Shard shard, ActorType<?> type) {
     this.shard = shard;
@@ -39,6 +41,10 @@ final class Letterbox {
   }
 
   void add(Attempt attempt) {
+    // One that ran out of time while the actor waited for its turn is being sent again.
+    while (!arrivals.isEmpty() && arrivals.element().attempt().answered()) {
+      arrivals.remove();
+    }
     try {
       arrivals.add(new Arrival(attempt, Delivery.of(attempt.call().arguments())));
     } catch (Malformed e) {

@@ -3,7 +3,6 @@ package dev.tern.core.effects;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.Effect.Timer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +20,7 @@ final class Timers {
   private final Map<String, Running> running = new LinkedHashMap<>();
 
   /** Those that have run out, and can be cancelled until they are taken. */
-  private final SequencedMap<String, Send> due = new LinkedHashMap<>();
+  private final SequencedMap<String, Timer> due = new LinkedHashMap<>();
 
   private @Nullable Runnable letRest;
   private long weightBytes;
@@ -48,7 +47,7 @@ final class Timers {
     }
     Runnable ranOut =
         () -> {
-          due.put(timer.name(), timer.letter());
+          due.put(timer.name(), timer);
           onDue.run();
         };
     Loop.Timer clock = shard.site().loop().scheduleMs(timer.delayMs(), () -> shard.run(ranOut));
@@ -75,10 +74,10 @@ final class Timers {
     List.copyOf(running.keySet()).forEach(this::cancel);
   }
 
-  /** Removes the timer that ran out first, and returns its letter. */
-  Send takeDue() {
-    Map.Entry<String, Send> first = due.firstEntry();
-    cancel(first.getKey());
-    return first.getValue();
+  /** Removes the timer that ran out first, and returns it. */
+  Timer takeDue() {
+    Timer first = due.firstEntry().getValue();
+    cancel(first.name());
+    return first;
   }
 }

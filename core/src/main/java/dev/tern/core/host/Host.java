@@ -28,6 +28,7 @@ import dev.tern.core.shard.Outbox;
 import dev.tern.core.shard.Reads;
 import dev.tern.core.shard.ServingTime;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.SharedTime;
 import dev.tern.core.shard.Shelf;
 import dev.tern.core.shard.Silence;
 import dev.tern.core.shard.Site;
@@ -88,6 +89,7 @@ public final class Host implements Tenant {
             new Silence(loop),
             new RegionCheck(loop, directory),
             new ServingTime(loop),
+            new SharedTime(loop),
             stats,
             new ActorFailures(loop::wallMs),
             new Quarantine(loop, network, cluster, catalog, stats),

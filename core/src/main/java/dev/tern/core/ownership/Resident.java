@@ -47,6 +47,9 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
    */
   private static final long LONGEST_RUN_NANOS = 10_000_000;
 
+  /** That is a guess from earlier calls. This bounds a run of calls that prove much slower. */
+  private static final long LONGEST_PASS_NANOS = 100_000_000;
+
   private static final Answer TOO_MUCH_AT_ONCE =
       new Answer.Refused(
           Answer.Cause.OVERLOADED, "the calls before this one returned too much; try again");
@@ -361,7 +364,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       return;
     }
     long beganNanos = attempts.size() > 1 ? shard.site().loop().nanos() : 0;
-    Passes passes = new Passes(shard, id);
+    Passes passes = new Passes(shard, id, LONGEST_PASS_NANOS);
     Run run = new Run(attempts, passes);
     if (attempts.size() > 1) {
       nanosACall = (shard.site().loop().nanos() - beganNanos) / attempts.size();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param caller one of {@link Callers}, or a group of them
  * @param key null for every actor of the type
- * @param sinceMs on the wall clock. Of a backlog, only what was accepted by then is banned.
+ * @param sinceMs on the wall clock
  */
 public record Ban(
     long build, String caller, int type, int method, @Nullable String key, long sinceMs) {

@@ -15,9 +15,6 @@ public final class Callers {
   /** An actor's own reminders and timers, and its letters to itself. */
   public static final String SCHEDULE = "the schedule";
 
-  /** An accepted update at its sequencer, which does not know who sent it. */
-  public static final String JOURNAL = "the journal";
-
   private static final String PLAYERS = "any player";
   private static final String LETTERS = "any letter";
   private static final String PLAYER = "player ";

@@ -15,9 +15,6 @@ final class OffenceLog {
   /** So many offences ban a caller: everywhere if it is one, and on one actor if it is many. */
   private static final int OFFENCES = 3;
 
-  /** A backlog holds the offences that each region let in before it banned their caller. */
-  private static final int OFFENCES_OF_JOURNAL = 8;
-
   /** So many different callers close a method of one actor to their group. */
   private static final int CALLERS_OF_ACTOR = 5;
 
@@ -54,8 +51,7 @@ final class OffenceLog {
     if (caller.equals(Callers.ANYONE)) {
       put(ban(latest, caller, key));
     } else if (caller.equals(group)) {
-      int most = caller.equals(Callers.JOURNAL) ? OFFENCES_OF_JOURNAL : OFFENCES;
-      banIf(ban(latest, caller, key), Offence::id, most);
+      banIf(ban(latest, caller, key), Offence::id, OFFENCES);
       banIf(ofType, Offence::actor, ACTORS_OF_TYPE);
     } else {
       banIf(ban(latest, caller, null), Offence::id, OFFENCES);

@@ -30,8 +30,6 @@ import org.slf4j.LoggerFactory;
 /**
  * What one host declines to run. Its own offences count at once, with no wait for a store or
  * another host, and it reports them to the {@link BanKeeper}, whose bans then replace its own.
- *
- * <p>Any thread may ask for an objection, as one that orders updates beside the loop does.
  */
 public final class Quarantine {
   /** In place of a ban's id. */
@@ -39,6 +37,9 @@ public final class Quarantine {
 
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
   private static final long REPORT_EVERY_MS = 1000;
+
+  /** Ten times what a stop takes when many come in a row. */
+  private static final long REST_MS = 100;
 
   private final Loop loop;
   private final Network network;
@@ -50,6 +51,7 @@ public final class Quarantine {
   private volatile long build;
   private volatile List<Address> hosts = List.of();
   private long heardVersion;
+  private long restUntilMs = Long.MIN_VALUE;
   private boolean reporting;
   private @Nullable BanKeeper keeper;
 
@@ -85,33 +87,57 @@ public final class Quarantine {
     return inForce != null;
   }
 
-  /** Null if the call may run. */
+  /** Null if a new call may run. */
   public @Nullable Answer objection(Attempt attempt) {
-    return inForce == null
-        ? null
-        : objection(attempt.caller(), attempt.call().actor(), attempt.call().method(), 0);
+    if (!active()) {
+      return null;
+    }
+    Ban ban = covering(attempt.caller(), attempt.call().actor(), attempt.call().method());
+    if (ban == null) {
+      return null;
+    }
+    stats.add(Stats.Event.RUN_QUARANTINED);
+    return new Answer.Invalid(
+        Answer.Flaw.FORBIDDEN,
+        "this call is quarantined and was not run, because calls like it had to be stopped; a new build releases it, as does 'tern quarantine release %s'"
+            .formatted(ban.id()));
   }
 
   /**
-   * Null if the run may start.
-   *
-   * @param acceptedMs of an update in a backlog, its time on the wall clock
+   * Whether a letter, a reminder or a timer must wait. It was promised a turn, so a ban only makes
+   * it leave the loop to others after each stop.
    */
-  public @Nullable Answer objection(String caller, ActorId actor, int method, long acceptedMs) {
+  public boolean delays(String caller, ActorId actor, int method) {
+    return condemns(actor, method)
+        || (covering(caller, actor, method) != null && loop.millis() < restUntilMs);
+  }
+
+  /** Whether a run of the method has cost a node, so that all accepted work of it must wait. */
+  public boolean condemns(ActorId actor, int method) {
+    return covering(Callers.ANYONE, actor, method) != null;
+  }
+
+  /** The same, of any method of the actor. */
+  public boolean condemnsAnyOf(ActorId actor) {
+    Map<Ban, Ban> bans = inForce;
+    return bans != null
+        && bans.keySet().stream()
+            .anyMatch(
+                it ->
+                    it.caller().equals(Callers.ANYONE)
+                        && it.type() == actor.type()
+                        && actor.key().equals(it.key()));
+  }
+
+  private @Nullable Ban covering(String caller, ActorId actor, int method) {
     Map<Ban, Ban> bans = inForce;
     if (bans == null) {
       return null;
     }
-    boolean backlog = caller.equals(Callers.JOURNAL);
     for (String who : List.of(caller, Callers.groupOf(caller), Callers.ANYONE)) {
       for (String key : new String[] {actor.key(), null}) {
-        Ban ban = bans.get(new Ban(build, who, actor.type(), method, key, 0));
-        if (ban != null && !(backlog && who.equals(caller) && acceptedMs > ban.sinceMs())) {
-          stats.add(Stats.Event.RUN_QUARANTINED);
-          return new Answer.Invalid(
-              Answer.Flaw.FORBIDDEN,
-              "this call is quarantined and was not run, because calls like it had to be stopped; a new build releases it, as does 'tern quarantine release %s'"
-                  .formatted(ban.id()));
+        if (bans.get(new Ban(build, who, actor.type(), method, key, 0)) instanceof Ban ban) {
+          return ban;
         }
       }
     }
@@ -131,6 +157,7 @@ public final class Quarantine {
 
   /** Holds a run that was stopped against its caller. */
   public void stopped(String caller, ActorId actor, int method) {
+    restUntilMs = loop.millis() + REST_MS;
     count(new Offence(loop.random().nextLong(), build, caller, actor, method, loop.wallMs()));
   }
 

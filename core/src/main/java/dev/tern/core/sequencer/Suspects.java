@@ -2,9 +2,8 @@ package dev.tern.core.sequencer;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
-import dev.tern.core.quarantine.Callers;
-import dev.tern.core.shard.Conviction;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Stop;
 import dev.tern.core.state.Update;
 import java.util.HashMap;
@@ -48,11 +47,8 @@ final class Suspects {
       verdicts
           .computeIfAbsent(in.from.region, _ -> new HashMap<>())
           .put(in.latestPosition(), stop.verdict());
-      shard
-          .stoppedRuns()
-          .convicted(
-              new Conviction(
-                  id, culprit.method(), stop.error().kind(), culprit.id(), Callers.JOURNAL));
+      // It is held against nobody. Only the copy that accepted it knew its caller.
+      shard.site().stats().add(Stats.Event.RUN_CONVICTED);
     } else if (stop.during() != Stop.During.DECODING) {
       unexplained++;
       savingStopped |= saving;

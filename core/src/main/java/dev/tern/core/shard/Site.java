@@ -34,6 +34,7 @@ public record Site(
     Silence ofClaims,
     RegionCheck regionCheck,
     ServingTime servingTime,
+    SharedTime effectsTime,
     Stats stats,
     ActorFailures failures,
     Quarantine quarantine,

@@ -32,7 +32,6 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E9")
   void aDeletionThatFallsDueDuringABanIsNotForgotten() {
     Town town = new Town(1);
     SimClient rogue = town.player(0, "rogue");
@@ -53,7 +52,6 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E12")
   void onePlayerCannotHaveTheBacklogOfACutOffRegionRejected() {
     Town town = new Town(4);
     SimClient honest = town.player(3, "honest");
@@ -93,7 +91,6 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E12")
   void onePlayerCannotStopTheLettersOfAMultiInstanceActor() {
     Town town = new Town(1);
     SimClient rogue = town.player(0, "rogue");
@@ -105,7 +102,6 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E12")
   void theSoundLettersOfAConfirmedCallArriveThoughItsPlayerIsBanned() {
     Town town = new Town(1);
     SimClient ann = town.player(0, "ann");
@@ -120,7 +116,6 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E12")
   void aReminderFiresThoughThePlayerWhoSetItHasSinceBeenBanned() {
     Town town = new Town(1);
     SimClient host = town.player(0, "host");
