@@ -28,7 +28,6 @@ final class LateBequestTest {
   @TempDir Path folder;
 
   @Test
-  @ExpectedToFail("O5")
   void anOldOutcomeDoesNotReplaceThatOfAKeyWhichWasUsedAgain() {
     Request daily = SingleProbeRef.Requests.appendIfEven("ana", 7, 0).withIdempotencyKey("daily");
     drill.confirm("south", SingleProbeRef.Requests.append("ana", 1, 0));

@@ -26,6 +26,9 @@ final class Agenda {
   private long alarmMs = NO_ALARM;
   private long weightBytes;
 
+  /** Of those added since the alarm was set. Older ones may be overdue, and wait for the alarm. */
+  private long earliestAddedMs = Long.MAX_VALUE;
+
   Agenda(Alarms alarms, ActorId id) {
     this.alarms = alarms;
     this.id = id;
@@ -43,6 +46,7 @@ final class Agenda {
     cancel(reminder.name());
     byName.put(reminder.name(), reminder);
     byTime.add(reminder);
+    earliestAddedMs = Math.min(earliestAddedMs, reminder.dueMs());
     weightBytes += reminder.weightBytes();
   }
 
@@ -60,14 +64,13 @@ final class Agenda {
     weightBytes = 0;
   }
 
-  /** Removes and returns the earliest reminder, if it is due. */
-  @Nullable Reminder takeDue(long wallMs) {
-    if (byTime.isEmpty() || byTime.first().dueMs() > wallMs) {
-      return null;
-    }
-    Reminder due = byTime.first();
-    cancel(due.name());
-    return due;
+  /** The first reminder after one, or of all, if it is due. */
+  @Nullable Reminder dueAfter(@Nullable Reminder passed, long wallMs) {
+    return firstAfter(passed) instanceof Reminder it && it.dueMs() <= wallMs ? it : null;
+  }
+
+  @Nullable Reminder firstAfter(@Nullable Reminder passed) {
+    return passed != null ? byTime.higher(passed) : byTime.isEmpty() ? null : byTime.first();
   }
 
   boolean hasAlarmAt(long wallMs) {
@@ -76,7 +79,7 @@ final class Agenda {
 
   /** Sees to it that the alarm rings in time. The header must be saved in the same turn. */
   void keepAlarm() {
-    if (byTime.isEmpty() || alarmMs == NO_ALARM || byTime.first().dueMs() < alarmMs) {
+    if (byTime.isEmpty() || alarmMs == NO_ALARM || earliestAddedMs < alarmMs) {
       resetAlarm(1);
     }
   }
@@ -84,6 +87,7 @@ final class Agenda {
   /** Sets the alarm for the earliest reminder, but no sooner than a time. */
   void resetAlarm(long notBeforeMs) {
     clearAlarm();
+    earliestAddedMs = Long.MAX_VALUE;
     if (!byTime.isEmpty()) {
       alarmMs = Math.max(byTime.first().dueMs(), notBeforeMs);
       alarms.set(id, alarmMs);
@@ -100,6 +104,7 @@ final class Agenda {
   void read(Input in) {
     alarmMs = in.readVarLong();
     in.readList(Reminder::read).forEach(this::add);
+    earliestAddedMs = Long.MAX_VALUE;
   }
 
   void write(Output out) {

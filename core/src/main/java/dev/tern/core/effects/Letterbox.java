@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 final class Letterbox {
   private static final Logger LOG = LoggerFactory.getLogger(Letterbox.class);
 
+  /** Bounds the work of lining letters up, for most of which there may then be no time. */
+  private static final int MOST_LETTERS = 16_384;
+
   private record Arrival(Attempt attempt, Delivery delivery) {}
 
   private final Shard shard;
@@ -106,7 +109,8 @@ final class Letterbox {
       shard.site().stats().add(Stats.Event.LETTER_REPEATED, delivery.items().size() - fresh.size());
       if (!fresh.isEmpty() && heard.add(delivery.from())) {
         long room = roomBytes.applyAsLong(delivery);
-        for (Delivery.Item item : fresh) {
+        int share = Math.max(1, MOST_LETTERS / arrivals.size());
+        for (Delivery.Item item : fresh.subList(0, Math.min(share, fresh.size()))) {
           if (!canOpen(item.method())) {
             break;
           }

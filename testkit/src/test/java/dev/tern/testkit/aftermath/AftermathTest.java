@@ -52,6 +52,21 @@ final class AftermathTest {
   }
 
   @Test
+  void aDeletionThatWasStoppedIsMadeOnceItCanBe() {
+    Town town = new Town(1);
+    SimClient ana = town.player(0, "ana");
+    town.call(ana, PouchRef.Requests.curse("ana"));
+    town.call(ana, PouchRef.Requests.bequeath("ana", "heir"));
+    town.world.runForMs(600_000);
+    assertThat(Stall.STOPS.get()[0]).as("tries, ever further apart").isBetween(3, 10);
+
+    town.call(ana, PouchRef.Requests.bless("ana"));
+    town.world.runForMs(600_000);
+
+    assertThat(town.gold("heir")).isEqualTo(200);
+  }
+
+  @Test
   void onePlayerCannotHaveTheBacklogOfACutOffRegionRejected() {
     Town town = new Town(4);
     SimClient honest = town.player(3, "honest");

@@ -94,7 +94,6 @@ final class CloggedSenderTest {
   }
 
   @Test
-  @ExpectedToFail("E20")
   void aLetterToANeighbourLeavesWhileThousandsWaitForACutOffRegion() {
     Town town = new Town(3);
     SimClient ana = town.player(0, "ana");

@@ -107,7 +107,7 @@ final class QuarantineTest {
   }
 
   @Test
-  void aPoisonedBacklogGetsItsVerdictsUnrunAndLaterUpdatesRun() {
+  void eachUpdateOfAPoisonedBacklogIsStoppedOnceAndLaterUpdatesRun() {
     SimClient abroad = connect(away, "abroad");
     call(honest, enter(false));
     call(abroad, enter(false));
@@ -124,7 +124,7 @@ final class QuarantineTest {
     world.runForMs(30_000);
 
     assertThat(answers.stream().filter(Answer.Rejected.class::isInstance)).hasSize(200);
-    assertThat(stops()).as("eight at the sequencer, and one twice in rebases").isEqualTo(10);
+    assertThat(stops()).as("each at the sequencer, and one twice in rebases").isEqualTo(202);
     assertThat(call(abroad, enter(false))).isInstanceOf(Answer.Confirmed.class);
   }
 
@@ -161,7 +161,7 @@ final class QuarantineTest {
     IntStream.range(0, 10).forEach(_ -> call(rogue, TableRef.Requests.relay("bad", "t", true)));
     call(honest, TableRef.Requests.relay("good", "t", false));
 
-    assertThat(stops()).isEqualTo(3);
+    assertEachStoppedOnce(10, "player rogue");
     assertThat(moves("t")).isEqualTo(1);
   }
 
@@ -171,7 +171,7 @@ final class QuarantineTest {
     IntStream.range(0, 10).forEach(_ -> call(backend, TableRef.Requests.relay("bad", "t", true)));
     call(backend, TableRef.Requests.relay("good", "t", false));
 
-    assertThat(stops()).isEqualTo(3);
+    assertEachStoppedOnce(10, "actor Table/bad");
     assertThat(moves("t")).isEqualTo(1);
   }
 
@@ -182,7 +182,7 @@ final class QuarantineTest {
     }
     call(honest, TableRef.Requests.relayVia("first", "second", "t", false));
 
-    assertThat(stops()).isEqualTo(3);
+    assertEachStoppedOnce(10, "player rogue");
     assertThat(moves("t")).isEqualTo(1);
   }
 
@@ -194,7 +194,7 @@ final class QuarantineTest {
     call(honest, TableRef.Requests.relayOrKeep("hub", "~57~x", false));
     world.runForMs(5000);
 
-    assertThat(stops()).isEqualTo(3);
+    assertEachStoppedOnce(10, "player rogue");
     assertThat(moves("hub")).isEqualTo(1);
   }
 
@@ -207,7 +207,46 @@ final class QuarantineTest {
     call(honest, TableRef.Requests.moveLater("t0", 100, false));
 
     assertThat(moves("t0")).isEqualTo(1);
-    assertThat(stops()).isEqualTo(3);
+    assertEachStoppedOnce(20, "player rogue");
+  }
+
+  @Test
+  void theLettersOfABannedPlayerRestAfterEachStop() {
+    IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
+    for (int i = 0; i < 200; i++) {
+      rogue.caller().call(TableRef.Requests.relay("bad" + i, "t" + i, true), _ -> {});
+    }
+
+    world.runForMs(1000);
+    assertThat(stops()).as("ten a second on each host").isBetween(4, 3 + 3 * 11);
+
+    world.runForMs(120_000);
+    assertEachStoppedOnce(203, "player rogue");
+  }
+
+  @Test
+  void acceptedWorkOfAMethodThatCostANodeWaitsForItsRelease() {
+    SimClient abroad = connect(away, "abroad");
+    call(honest, enter(false));
+    call(abroad, enter(false));
+    call(honest, TableRef.Requests.moveLater("t", 30_000, false));
+    Links.Cut cut = (from, to) -> !from.region().equals(to.region());
+    cluster.links().add(cut);
+    List<Answer> answers = new ArrayList<>();
+    abroad.caller().call(enter(false), answers::add);
+    condemn(ActorId.of(HallType.INSTANCE.id(), "h"), HallType.ENTER.id());
+    condemn(ActorId.of(TableType.INSTANCE.id(), "t"), TableType.MOVE.id());
+    cluster.links().remove(cut);
+    call(honest, TableRef.Requests.relay("hub", "t", false));
+    world.runForMs(60_000);
+    assertThat(answers).hasOnlyElementsOfType(Answer.Tentative.class);
+    assertThat(moves("t")).isZero();
+
+    home.nodes().getFirst().quarantine().release(Quarantine.ALL);
+    world.runForMs(10_000);
+
+    assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(moves("t")).as("the reminder and the letter").isEqualTo(2);
   }
 
   @Test
@@ -298,6 +337,21 @@ final class QuarantineTest {
 
     assertQuarantined(call(honest, move("t", true)));
     assertThat(stops()).isZero();
+  }
+
+  private void condemn(ActorId actor, int method) {
+    SimNode dying = home.nodes().getLast();
+    dying.condemnAndCrash(actor, method);
+    world.runForMs(5000);
+    dying.start();
+    world.runForMs(5000);
+  }
+
+  private void assertEachStoppedOnce(int poisons, String onlyBanned) {
+    Quarantine operator = home.nodes().getFirst().quarantine();
+    assertThat(operator.bans().stream().map(operator::describe))
+        .containsExactly("move of every Table, for " + onlyBanned);
+    assertThat(stops()).isEqualTo(poisons);
   }
 
   private void restartAll() {
