@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
+import dev.tern.core.SecretRandom;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
@@ -20,7 +21,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -165,11 +165,10 @@ final class TaskLog {
     return ActorId.mintKey(origin.birthRegion(), stream("key " + ordinal));
   }
 
-  /** Random numbers that are the same in every run. One stream gives away nothing of another. */
+  /** Random numbers that are the same in every run. No draw gives away another. */
   RandomGenerator stream(String purpose) {
     byte[] name = purpose.getBytes(StandardCharsets.UTF_8);
-    return new SplittableRandom(
-        CallId.digestOf(new Output().writeLong(origin.seed()).writeRaw(name).toBytes()).client());
+    return new SecretRandom(new Output().writeLong(origin.seed()).writeRaw(name).toBytes());
   }
 
   /**

@@ -155,6 +155,7 @@ final class ForcedStop extends Thread {
     if (!stillStopped()
         || stack.length == 0
         || state == State.BLOCKED
+        || watched.sparesInitializerIn(stack)
         || (state == State.RUNNABLE && stack[0].isNativeMethod() && !inSocket(stack[0]))) {
       return false;
     }

@@ -30,10 +30,8 @@ class WatchdogTest {
   })
   void wovenCodeIsStoppedWhateverItCatches(String name, Kind kind)
       throws IOException, ReflectiveOperationException {
-    URL classes = Runaway.class.getProtectionDomain().getCodeSource().getLocation();
-    try (var loader = new WeavingLoader(List.of(), List.of(classes), getClass().getClassLoader())) {
-      Class<?> woven = loader.loadClass(Runaway.class.getName());
-      assertStopped((Runnable) woven.getField(name).get(null), kind);
+    try (var loader = newLoader()) {
+      assertStopped(woven(loader, Runaway.valueOf(name)), kind);
     }
   }
 
@@ -48,6 +46,34 @@ class WatchdogTest {
   void codeWithoutChecksIsStoppedByForce(Runaway code, Kind kind) {
     for (int i = 0; i < 3; i++) {
       assertStopped(code, kind);
+    }
+  }
+
+  @Test
+  void aSlowInitializerCostsItsRunNothing() throws IOException, ReflectiveOperationException {
+    try (var loader = newLoader()) {
+      run(woven(loader, FirstUse.OF_A_SLOW_CLASS));
+    }
+  }
+
+  @Test
+  void aClassThatAStoppedRunIsTheFirstToUseCanStillBeUsed()
+      throws IOException, ReflectiveOperationException {
+    try (var loader = newLoader()) {
+      Runnable stopped = woven(loader, FirstUse.AFTER_A_STOP);
+      assertThatExceptionOfType(RunStopped.class).isThrownBy(() -> run(stopped));
+
+      run(woven(loader, FirstUse.OF_A_SLOW_CLASS));
+    }
+  }
+
+  @Test
+  void anInitializerThatNeverEndsIsStopped() throws IOException, ReflectiveOperationException {
+    try (var loader = newLoader()) {
+      Runnable endless = woven(loader, FirstUse.OF_AN_ENDLESS_CLASS);
+      assertThatExceptionOfType(RunStopped.class).isThrownBy(() -> run(endless));
+
+      assertStopped(woven(loader, Runaway.LOOP), Kind.SPINNING);
     }
   }
 
@@ -69,6 +95,17 @@ class WatchdogTest {
     run(() -> Thread.currentThread().interrupt());
 
     assertThat(Thread.interrupted()).isFalse();
+  }
+
+  private static WeavingLoader newLoader() {
+    URL classes = Runaway.class.getProtectionDomain().getCodeSource().getLocation();
+    return new WeavingLoader(List.of(), List.of(classes), WatchdogTest.class.getClassLoader());
+  }
+
+  private static Runnable woven(WeavingLoader loader, Enum<?> code)
+      throws ReflectiveOperationException {
+    return (Runnable)
+        loader.loadClass(code.getDeclaringClass().getName()).getField(code.name()).get(null);
   }
 
   private static void assertStopped(Runnable code, Kind kind) {

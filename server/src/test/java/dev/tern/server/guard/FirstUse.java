@@ -1,0 +1,46 @@
+package dev.tern.server.guard;
+
+/** Code that is the first to use a class. Public, since tests load it again with checks woven in. */
+public enum FirstUse implements Runnable {
+  OF_A_SLOW_CLASS,
+  OF_AN_ENDLESS_CLASS,
+  AFTER_A_STOP;
+
+  private static final class Slow {
+    static final boolean READY = nap(400);
+  }
+
+  private static final class Endless {
+    static final boolean READY = nap(Long.MAX_VALUE);
+  }
+
+  @Override
+  public void run() {
+    switch (this) {
+      case OF_A_SLOW_CLASS -> require(Slow.READY);
+      case OF_AN_ENDLESS_CLASS -> require(Endless.READY);
+      case AFTER_A_STOP -> {
+        try {
+          Thread.sleep(Long.MAX_VALUE);
+        } catch (InterruptedException _) {
+          require(Slow.READY);
+        }
+      }
+    }
+  }
+
+  private static boolean nap(long ms) {
+    try {
+      Thread.sleep(ms);
+      return true;
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static void require(boolean ready) {
+    if (!ready) {
+      throw new AssertionError();
+    }
+  }
+}
