@@ -19,8 +19,7 @@ import java.util.Map;
  * @param amended by number, updates of earlier steps whose exposure has changed. An entry that has
  *     any is an {@linkplain #amendment amendment}, and holds nothing else.
  */
-record TaskStep(
-    List<Told> heard, long fingerprint, Exposure sent, Map<Integer, Exposure> amended) {
+record TaskStep(List<Told> heard, long fingerprint, Exposure sent, Map<Integer, Exposure> amended) {
   /** An answer to one of the task's calls, which are numbered from 0 as they are made. */
   record Told(int call, Answer answer) {
     private static Told read(Input in) {

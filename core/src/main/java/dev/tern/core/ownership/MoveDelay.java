@@ -5,8 +5,8 @@ package dev.tern.core.ownership;
  * repeat. It only spares them a retry, and the way back here.
  */
 final class MoveDelay {
-  /** Short enough for a call that asked for the move to be answered in time. */
-  private static final long LONGEST_MS = 1000;
+  /** Over before a {@link Search} asks again, so that the call which asked is answered in time. */
+  private static final long LONGEST_MS = 500;
 
   private int tasks;
   private long untilMs = Long.MAX_VALUE;

@@ -26,7 +26,8 @@ final class CondemnedMethods {
   }
 
   boolean holdUp(Follower from) {
-    if (!shard.site().quarantine().condemnsAnyOf(id) || from.inbox.stream().noneMatch(this::hasAny)) {
+    if (!shard.site().quarantine().condemnsAnyOf(id)
+        || from.inbox.stream().noneMatch(this::hasAny)) {
       return false;
     }
     if (!waiting) {
@@ -47,7 +48,8 @@ final class CondemnedMethods {
     boolean[] found = {false};
     batch.forEach(
         (update, _) ->
-            found[0] = found[0] || (!update.isWithdrawal() && quarantine.condemns(id, update.method())));
+            found[0] =
+                found[0] || (!update.isWithdrawal() && quarantine.condemns(id, update.method())));
     return found[0];
   }
 }

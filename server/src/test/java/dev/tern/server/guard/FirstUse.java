@@ -1,6 +1,8 @@
 package dev.tern.server.guard;
 
-/** Code that is the first to use a class. Public, since tests load it again with checks woven in. */
+/**
+ * Code that is the first to use a class. Public, since tests load it again with checks woven in.
+ */
 public enum FirstUse implements Runnable {
   OF_A_SLOW_CLASS,
   OF_AN_ENDLESS_CLASS,

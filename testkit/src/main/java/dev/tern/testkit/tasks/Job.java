@@ -39,6 +39,6 @@ public record Job(long id, String path, List<Branch> branches) {
 
   /** Whether Tern may rightly find that a retry cannot go on. */
   boolean mayStayPartDone() {
-    return branches.stream().anyMatch(it -> it.kind().compareTo(Kind.POOL) >= 0);
+    return branches.stream().anyMatch(it -> it.kind() == Kind.GAMBLE);
   }
 }

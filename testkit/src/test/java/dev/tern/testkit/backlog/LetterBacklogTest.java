@@ -56,7 +56,9 @@ final class LetterBacklogTest {
 
     assertThat(waitsMs.size()).as("players' updates confirmed").isEqualTo(600);
     assertThat(waitsMs.stream().max(Long::compare).orElseThrow()).isLessThan(600);
-    assertThat(counts.stream().map(LetterBacklogTest::jobs)).hasSize(forges).containsOnly((long) jobsEach);
+    assertThat(counts.stream().map(LetterBacklogTest::jobs))
+        .hasSize(forges)
+        .containsOnly((long) jobsEach);
   }
 
   private SimCluster start() {

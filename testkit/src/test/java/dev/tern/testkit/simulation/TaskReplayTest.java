@@ -184,7 +184,6 @@ final class TaskReplayTest {
   }
 
   @Test
-  @ExpectedToFail("P-11")
   void aTaskThatAsksForAMoveIsServedWhileItsActorRunsOtherTasks() {
     assertThat(taskWithMoveBeside(60)).singleElement().isInstanceOf(Answer.Confirmed.class);
   }
