@@ -232,9 +232,6 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 
 ## Known, and not fixed
 
-On `195b009a` the audit's `bad-code` [failed its check that each bad letter is accounted for](../audit/README.md#results). Three players were banned one offence sooner than the scenario intends, so their fallbacks and the sound letters behind them became dead letters.
-Nothing was lost. We have not established whether Tern or the scenario miscounts.
-
 ### These can give a wrong answer
 
 These were found by reading.
@@ -260,8 +257,7 @@ These were found by reading.
 - A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks. Its status says
   so, and it goes on once both have the type (`UpgradeTest`).
 - **One player can still close a method through letters that [name no player](../docs/operating/quarantine.md#what-earns-a-ban),** above all those of a multi-instance actor, whose journal names no caller.
-  He can have such a hub banned, or fill its room for dead letters. He can also fill the room of a hub that he reaches through another actor's letters, and two players who each send a burst of 1 MiB can fill any hub's.
-  The first firing of a reminder that a player set is stopped by a ban on him, even if others depend on it.
+  He can fill such a hub's room for dead letters. He can also fill the room of a hub that he reaches through another actor's letters, and two players who each send a burst of 1 MiB can fill any hub's.
 - A letter whose receiver stays out of reach is retried for
   ever, and keeps its sender awake. It cannot be rejected, for an earlier attempt may have got through.
 - Letters that keep multiplying around a ring of actors stall once each holds 8 MiB.

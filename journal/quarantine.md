@@ -11,13 +11,13 @@ A host did not know the caller of an HTTP call or of a forwarded one, and the id
 in it. A name that a client gives is ignored. A call with no token carries nothing more than before, unless it is forwarded.
 
 A sequencer gets updates in batches that name nobody. The copy that accepts an update also runs it, and knows the caller, so it is the copy that bans him. What is left is a backlog that is
-poison only on the sequencer's state, as after a partition. A lasting ban on that would close the lobby, so this one covers only the updates that were accepted before it.
+poison only on the sequencer's state, as after a partition. A ban on that [threw honest updates away](bugs/E12-a-ban-throws-away-accepted-work.md), so there is none: each update is run, and the sequencer pauses after a stop.
 
 ## Letters and reminders
 
 At first a letter was held against its sender. One player could then have a hub banned with three letters, or a type's reminders with sixteen. Now the player's name is stored
 with each letter that his call causes, behind a flag in a byte that was there already, and travels in the delivery. It is looked up only when an update has asked for an effect.
-An actor's own reminders do not pass it on, or banning a player would end the repeating reminder of every lobby that he had happened to open.
+An actor's own reminders do not pass it on, or banning a player would slow the repeating reminder of every lobby that he had happened to open.
 
 The same name divides the room for dead letters. Refusing a player at 64 KiB is not enough, since a burst of 1 MiB gets in before its first letter fails. So only
 64 KiB of his count against the others. A letter's turn is never refused for its player's share, because the honest letters behind it would wait too.
@@ -41,7 +41,7 @@ That also showed that a ban which stops at copies had earned could make a sequen
 
 ## What is left
 
-- Players behind a service, or behind a multi-instance actor that sends letters, cannot be told apart. One who controls 5 actors that send letters can close a method of an actor to letters.
+- Players behind a service, or behind a multi-instance actor that sends letters, cannot be told apart. One who controls 5 actors that send letters can slow the letters of one method of an actor.
 - A watch is not held against a player, since its runs are shared. One who varies a poisoned query's arguments in each watch is never banned.
-- A backlog's ban compares the wall clocks of two regions. If the copy's is ahead, a few more updates are run and stopped.
+- A player whose letters are poison is slowed, and never shut out, for the call that sends them is sound.
 - A run that costs the only host of a region is not recorded, because the keeper is on that host.

@@ -17,7 +17,7 @@ task did the same (C3). Java no longer has `Thread.stop`, an interrupt ends neit
    `CompletableFuture.join` with a wait that an interrupt ends. The first check throws `RunStopped`. Checks then pass for up to 30 ms, so that
    `finally` blocks can release what they hold. After that every check throws, which carries the stop out of any loop that catches it.
 5. A run that has not ended after 60 ms is in the JDK or in a library. **`ForcedStop`** suspends the thread through the JVM's tool interface,
-   sees that it is not within Tern's core, the logger, a class loader or an initializer of the JDK, and throws the stop into it. On Linux a signal wakes it from a socket.
+   sees that it is not within Tern's core, the logger, a class loader or a static initializer, and throws the stop into it. On Linux a signal wakes it from a socket.
    This ends a regular expression, an endless stream, an uninterruptible lock and a socket's read.
 6. However the code ends, the run ends in `RunStopped`, and the interrupt is cleared. The thread is the loop's own, so nothing is left behind that could commit.
 
@@ -83,7 +83,7 @@ A short limit could reject honest runs, so it is hedged:
 - Spinning shortens only the limit of runs that mostly compute, and blocking that of runs that mostly wait.
 - One tick is charged at most half of a short limit, so a pause that shows up as CPU time convicts nobody.
 - The limit stays at twice the longest run of the method that the thread has finished in the last ten seconds.
-- Later stops do not prolong the two seconds. Loading, saving and static initializers keep their limits.
+- Later stops do not prolong the two seconds. Loading and saving keep their limits.
 
 ## Which classes are woven
 
@@ -104,4 +104,4 @@ shares its class path with its program, so those classes are not loaded again, a
 - In a burst, an honest run that takes over 10 ms, and is much slower than its method's recent runs, is stopped and counts towards a ban.
   A player who can make a method slow without being stopped can keep its limit long.
 - A run that takes 300 ms each time is never stopped.
-- A static initializer that is stopped leaves its class unusable until the node restarts, which is why it gets four times the limit.
+- A static initializer that is stopped leaves its class unusable until the node restarts. So it is [stopped](bugs/E14-a-stop-breaks-a-class.md) only if it fills the heap, or takes 25 times the limit.

@@ -41,7 +41,7 @@ The seeds showed that this was not enough. One branch did not catch its failure,
 held both, so the task was rejected half-way. Tern cannot see whether a failure was caught, so a step now holds at most one.
 
 Steps are separate records, each written once. One record that grows would be read back before each write, and a late page of an
-old handover could overwrite it with a shorter one.
+old handover could overwrite it with a shorter one. They last until the outcome replaces them, and [amendments](bugs/E6-a-long-cut-pays-twice.md) between them say which updates are still safe to repeat.
 
 ## What it costs
 
@@ -92,8 +92,8 @@ than its actor's restore is refused. It is not put in doubt, because its caller 
 ## What is left
 
 - An update of a multi-instance actor has an id in one region. If the task's actor moves while such an update is unanswered, the retry
-  cannot repeat it, and says so. At first a mere login could cause that, so a move now waits up to a second for such a task to end.
+  [repeats it through that region](bugs/O2-a-leave-strands-tasks.md), and so needs it within reach. A move waits half a second for such a task to end.
 - A result of blocking work that is not a number, text or bytes has no encoding. The work is done again, and the fingerprint judges what follows.
-- The limit of 16 minutes is measured on the shard's clock, which stands still while the shard has no owner, and a move gives the log a new term.
-  So it stops most retries that come too late, and not all. Like any call, a task that is repeated after 15 minutes may apply an update again.
-- The records stay for 20 minutes, even when a Java client has taken the answer.
+- An update that may have been applied unheard [cannot be repeated after 16 minutes](bugs/E30-an-unheard-update-strands-its-task.md).
+  Those are on the shard's clock, so after a long outage it [may be repeated too late](bugs/E31-an-outage-makes-an-update-look-young.md).
+- The outcome stays for 20 minutes, even when a Java client has taken the answer.

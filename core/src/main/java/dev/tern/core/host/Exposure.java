@@ -10,35 +10,33 @@ import dev.tern.api.spi.Output;
  * @param generation of the task's storage at that time
  * @param sinceS on the clock of the task's shard, and so below 0 if that has not run for so long
  */
-record Exposure(int region, long generation, long sinceS, long sinceWallMs) {
+record Exposure(int region, long generation, long sinceS) {
   /** Every attempt was refused or turned away, so the update may be made anywhere at any time. */
-  static final Exposure NONE = new Exposure(0, 0, 0, 0);
+  static final Exposure NONE = new Exposure(0, 0, 0);
 
   /** With the longest run on top, this is still less than the time that an outcome is kept. */
   private static final long REPEATABLE_FOR_S = 16 * 60;
 
-  /** A shard's clock stands still while it has no owner, and a wall clock may be set back. */
   boolean tooOldAt(Exposure now) {
-    return now.sinceS - sinceS > REPEATABLE_FOR_S
-        || now.sinceWallMs - 1000 * REPEATABLE_FOR_S > sinceWallMs;
+    return now.sinceS - sinceS > REPEATABLE_FOR_S;
   }
 
   /** The same update, of which its receiver has said that it still knew at a later time. */
   Exposure renewedAt(Exposure later) {
-    return new Exposure(region, generation, later.sinceS, later.sinceWallMs);
+    return new Exposure(region, generation, later.sinceS);
   }
 
   static Exposure read(Input in, long writtenAtS) {
     int region = in.readVarInt();
     return region == 0
         ? NONE
-        : new Exposure(region, in.readVarLong(), writtenAtS - in.readVarLong(), in.readLong());
+        : new Exposure(region, in.readVarLong(), writtenAtS - in.readVarLong());
   }
 
   void write(Output out, long nowS) {
     out.writeVarLong(region);
     if (region != 0) {
-      out.writeVarLong(generation).writeVarLong(nowS - sinceS).writeLong(sinceWallMs);
+      out.writeVarLong(generation).writeVarLong(nowS - sinceS);
     }
   }
 }

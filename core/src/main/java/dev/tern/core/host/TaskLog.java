@@ -92,9 +92,7 @@ final class TaskLog {
 
   /** The exposure of an update that leaves now. */
   Exposure now() {
-    Site site = shard.site();
-    return new Exposure(
-        site.cluster().region(), storage.generation(), shard.clockS(), site.loop().wallMs());
+    return new Exposure(shard.site().cluster().region(), storage.generation(), shard.clockS());
   }
 
   /** Whether a step can hold these answers, so that a retry can get past it. */

@@ -61,9 +61,9 @@ record TaskStep(List<Told> heard, long fingerprint, Exposure sent, Map<Integer, 
     int region = in.readVarInt();
     if (in.remaining() == 0) {
       // Disk format 3 had no more.
-      return new TaskStep(heard, fingerprint, new Exposure(region, 0, writtenAtS, Long.MAX_VALUE));
+      return new TaskStep(heard, fingerprint, new Exposure(region, 0, writtenAtS));
     }
-    Exposure sent = new Exposure(region, in.readVarLong(), writtenAtS, in.readLong());
+    Exposure sent = new Exposure(region, in.readVarLong(), writtenAtS);
     Map<Integer, Exposure> amended = new LinkedHashMap<>();
     for (int left = in.readCount(); left > 0; left--) {
       amended.put(in.readVarInt(), Exposure.read(in, writtenAtS));
@@ -73,7 +73,7 @@ record TaskStep(List<Told> heard, long fingerprint, Exposure sent, Map<Integer, 
 
   void write(Output out) {
     out.writeList(heard, Told::write).writeLong(fingerprint).writeVarLong(sent.region());
-    out.writeVarLong(sent.generation()).writeLong(sent.sinceWallMs()).writeVarLong(amended.size());
+    out.writeVarLong(sent.generation()).writeVarLong(amended.size());
     amended.forEach((call, it) -> it.write(out.writeVarLong(call), sent.sinceS()));
   }
 }

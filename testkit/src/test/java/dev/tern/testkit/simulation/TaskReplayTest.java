@@ -261,6 +261,40 @@ final class TaskReplayTest {
   }
 
   @Test
+  @ExpectedToFail("E31")
+  void anUpdateIsNotAppliedAgainAfterItsTasksRegionWasLongDown() {
+    Request payOut = payOutUnheard();
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.world.runForMs(35 * 60_000);
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(15_000);
+
+    scenario.call(scenario.inWest, payOut);
+
+    assertThat(balance("far")).isEqualTo(90);
+  }
+
+  @Test
+  void aCrashDoesNotMakeTheUpdateOfATaskThatIsRetriedLookYoung() {
+    Request payOut = payOutUnheard();
+    scenario.partition();
+    for (int minute = 1; minute <= 33; minute++) {
+      scenario.call(scenario.inWest, payOut);
+      if (minute % 3 == 0) {
+        scenario.west.nodes().forEach(SimNode::crash);
+        scenario.west.nodes().forEach(SimNode::start);
+      }
+      scenario.world.runForMs(60_000);
+    }
+    scenario.heal();
+    scenario.world.runForMs(15_000);
+
+    scenario.call(scenario.inWest, payOut);
+
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
+  }
+
+  @Test
   void aTaskThatCannotBeFinishedNeverStartsAgainWhileItIsRetried() {
     Request payOut = payOutUnheard();
     confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 5));

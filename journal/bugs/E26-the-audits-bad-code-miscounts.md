@@ -1,0 +1,11 @@
+# E26. The audit's `bad-code` miscounted, and never ran half of its poisons
+
+**Showed** It failed `bad-letter-accounted-for` three times. And `throw`, `huge-array` and `fill-heap` never ran in a single-instance update, a letter or a reminder.
+
+**Cause** A call, a letter and a reminder all run `Trap.act`, so each kind of poison is three stops, and its player was banned before his second kind. That his letters then died was [E12](E12-a-ban-throws-away-accepted-work.md).
+
+**Fix** Each kind that has to be stopped has a player of its own, the letter goes first, and bans are released after each kind. No check was changed.
+
+**Test** `BadCodeCountTest` shows the count. @E26@
+
+**Cost** None.
