@@ -7,6 +7,6 @@
 **Fix** A woven initializer says when it begins and ends, and no check throws and no interrupt or force arrives in between. The watchdog does not charge its time to the run.
 It is stopped only if it fills the heap, or takes 25 times the run limit, which is 10 s.
 
-**Test** `WatchdogTest#aSlowInitializerCostsItsRunNothing` and `#aClassThatAStoppedRunIsTheFirstToUseCanStillBeUsed` fail without the fix. A third case stops one that never ends. @E14@
+**Test** `WatchdogTest#aSlowInitializerCostsItsRunNothing` and `#aClassThatAStoppedRunIsTheFirstToUseCanStillBeUsed` fail without the fix. A third case stops one that never ends. In the first case, run again on a real node, both later calls were confirmed.
 
 **Cost** A slow initializer holds its loop until it ends, once on each node, and that loop may lose its shards. One that never ends holds it for 10 s, not 1.6. Each class is woven in two passes.

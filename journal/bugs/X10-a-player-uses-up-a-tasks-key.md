@@ -6,6 +6,6 @@
 
 **Fix** It hashes bytes that begin with 0xFF, which no key's UTF-8 has.
 
-**Test** `ScopeTest#aPlayerCannotPickAnIdThatBecomesThatOfATasksKey` fails without the fix. @X10@
+**Test** `ScopeTest#aPlayerCannotPickAnIdThatBecomesThatOfATasksKey` fails without the fix. In the first case, run again on a real node, he was charged.
 
 **Cost** In a secured cluster, a player's retry across this upgrade is a new call, and his earlier receipts are not found. Let players' calls end before it.

@@ -6,6 +6,6 @@
 
 **Fix** Both are now a `SecretRandom`: SHA-256 of a seed and a count. A loop's seed is 256 bits from the system. The simulator keeps its own generator.
 
-**Test** `RandomDrawsTest` fails without the fix. @X5@
+**Test** `RandomDrawsTest` fails without the fix. It covers the loop's generator, and not a task's own draws. The first case, run again on a real node, passed.
 
 **Cost** One hash for every four draws. A task that is unfinished at this upgrade draws other numbers and keys after it, so if it had used any, its retry is in doubt.

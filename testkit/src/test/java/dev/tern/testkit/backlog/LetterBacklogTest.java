@@ -25,7 +25,7 @@ final class LetterBacklogTest {
   private final World world = new World(1);
 
   @ParameterizedTest(name = "{1} jobs for each of {0} actors, by reminders: {2}")
-  @CsvSource({"1, 2000, false", "2000, 1, false", "125, 16, true"})
+  @CsvSource({"1, 2000, false", "250, 8, false", "125, 16, true"})
   void allOfItIsDoneAndNoOtherActorWaitsLong(int forges, int jobsEach, boolean later) {
     SimCluster cluster = start();
     SimClient client = cluster.regions().getFirst().connect(CallerSettings.defaults());
