@@ -28,7 +28,7 @@ final class RandomDrawsTest {
   }
 
   private static long unshift(long value, int by) {
-    return value ^ (value >>> by) ^ (value >>> 2 * by);
+    return value ^ (value >>> by) ^ (value >>> (2 * by));
   }
 
   private static long inverse(long odd) {

@@ -9,6 +9,9 @@ import dev.tern.core.port.Loop;
 public final class SharedTime {
   public static final long SLICE_NANOS = 20_000_000;
 
+  /** What took longer was a pause of the process, or a run that has been stopped. */
+  private static final long LONGEST_REST_NANOS = 300_000_000;
+
   private final Loop loop;
   private long usedNanos;
 
@@ -23,13 +26,14 @@ public final class SharedTime {
 
   /**
    * Counts work that began at a time and has just ended. One long run cannot be cut short, so the
-   * loop's calls then get twice what it overran, for they need several turns each.
+   * loop's calls then get as long as it overran, for they need several turns each.
    */
   public void charge(long beganNanos) {
     boolean alreadySpent = spent();
     usedNanos += loop.nanos() - beganNanos;
     if (spent() && !alreadySpent) {
-      loop.schedule(2 * Math.max(0, usedNanos - 2 * SLICE_NANOS), () -> usedNanos = 0);
+      long restNanos = Math.clamp(usedNanos - 2 * SLICE_NANOS, 0, LONGEST_REST_NANOS);
+      loop.schedule(restNanos, () -> usedNanos = 0);
     }
   }
 }
