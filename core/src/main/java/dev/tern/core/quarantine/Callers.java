@@ -21,7 +21,14 @@ public final class Callers {
   private static final String CLIENT = "client ";
   private static final String ACTOR = "actor ";
 
+  private static final String LETTERS_OF = "the letters of ";
+
   private Callers() {}
+
+  /** In a ban, the letters, reminders and timers that a caller has caused. They wait. */
+  static String lettersOf(String caller) {
+    return LETTERS_OF + caller;
+  }
 
   /** Empty if the identity has no subject. */
   public static String of(Identity identity) {
@@ -49,6 +56,9 @@ public final class Callers {
 
   /** Whom a ban names when many like this caller offend. One that speaks for many is its own. */
   static String groupOf(String caller) {
+    if (caller.startsWith(LETTERS_OF)) {
+      return lettersOf(groupOf(caller.substring(LETTERS_OF.length())));
+    }
     if (caller.startsWith(PLAYER) || caller.startsWith(CLIENT)) {
       return PLAYERS;
     }

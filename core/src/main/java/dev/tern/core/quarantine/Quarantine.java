@@ -105,10 +105,10 @@ public final class Quarantine {
 
   /**
    * Whether a letter, a reminder or a timer must wait. It was promised a turn, so a ban only makes
-   * it leave the loop to others after each stop.
+   * it leave the loop to others after each stop, unless to run it might cost the node.
    */
   public boolean delays(String caller, ActorId actor, int method) {
-    return condemns(actor, method)
+    return covering(Callers.lettersOf(caller), actor, method) != null
         || (covering(caller, actor, method) != null && loop.millis() < restUntilMs);
   }
 
@@ -159,6 +159,13 @@ public final class Quarantine {
   public void stopped(String caller, ActorId actor, int method) {
     restUntilMs = loop.millis() + REST_MS;
     count(new Offence(loop.random().nextLong(), build, caller, actor, method, loop.wallMs()));
+  }
+
+  /**
+   * The same again, if it took too much memory. A stop frees none that was put in a static field.
+   */
+  public void filledHeap(String caller, ActorId actor, int method) {
+    stopped(Callers.lettersOf(caller), actor, method);
   }
 
   /**

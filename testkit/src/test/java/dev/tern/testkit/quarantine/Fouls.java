@@ -8,12 +8,15 @@ import dev.tern.api.spi.RunStopped;
 final class Fouls {
   static final ThreadLocal<int[]> STOPS = ThreadLocal.withInitial(() -> new int[1]);
 
+  static final ThreadLocal<RunStopped.Kind> KIND =
+      ThreadLocal.withInitial(() -> RunStopped.Kind.SPINNING);
+
   private Fouls() {}
 
   static void stopIf(boolean foul) {
     if (foul) {
       STOPS.get()[0]++;
-      throw new RunStopped(RunStopped.Kind.SPINNING);
+      throw new RunStopped(KIND.get());
     }
   }
 }

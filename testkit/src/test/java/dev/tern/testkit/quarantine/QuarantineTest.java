@@ -6,6 +6,7 @@ import dev.tern.api.Identity;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.access.KeyPattern;
@@ -41,6 +42,7 @@ final class QuarantineTest {
 
   QuarantineTest() {
     Fouls.STOPS.remove();
+    Fouls.KIND.remove();
     KeyPattern any = KeyPattern.parse("*");
     cluster.secure(
         List.of(
@@ -222,6 +224,24 @@ final class QuarantineTest {
 
     world.runForMs(120_000);
     assertEachStoppedOnce(203, "player rogue");
+  }
+
+  @Test
+  void theLettersOfAPlayerWhoKeepsFillingTheHeapWaitForARelease() {
+    Fouls.KIND.set(RunStopped.Kind.MEMORY);
+    IntStream.range(0, 5)
+        .forEach(i -> call(rogue, TableRef.Requests.moveLater("t" + i, 100, true)));
+    call(rogue, TableRef.Requests.relay("hub", "t", false));
+    call(honest, TableRef.Requests.moveLater("t", 100, false));
+    world.runForMs(60_000);
+    assertThat(stops()).isEqualTo(3);
+    assertThat(moves("t")).isEqualTo(1);
+
+    home.nodes().getFirst().quarantine().release(Quarantine.ALL);
+    world.runForMs(10_000);
+
+    assertThat(stops()).isEqualTo(5);
+    assertThat(moves("t")).isEqualTo(2);
   }
 
   @Test
