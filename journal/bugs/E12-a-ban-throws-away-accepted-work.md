@@ -7,10 +7,10 @@
 **Fix** `Quarantine.objection` now takes only a new call. Accepted work can only ask whether it must wait. Under a ban, letters and reminders wait for 100 ms after each stop on their loop, and then run.
 The sequencer runs every update, and the ban on a backlog is gone. A method that has cost a node is not run at all: its accepted work waits for a release or a new build.
 
-At first that was all, and the audit's five leaking reminders then cost two nodes, for nothing ended them. So stops for memory earn a second ban, under which their caller's letters wait too.
+At first that was all, and the audit's five leaking reminders then cost two nodes, for nothing ended them. So stops for memory earn a second ban, under which their caller's letters are still set aside: [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md).
 
 **Test** The four first cases in `AftermathTest` failed before, and pass. `QuarantineTest` adds the rest after a stop, and work that waits for a release; both fail without the fix.
 Six of its cases counted three stops and then none. They now demand that each poison is stopped exactly once, and five of them that the ban names the right caller.
 
 **Cost** Each poisoned letter or accepted update costs a stop, so a poisoned backlog drains at about ten a second, and holds up what is behind it. A player can go on causing such stops through letters, at that rate.
-Letters that wait for a release hold up those behind them, and one player who fills the heap can so stop a hub's letters to one actor. After a run that cost its node, a region's queue for that actor waits for an operator.
+After a run that cost its node, the letters behind one of that method, and a region's queue for that actor, wait for an operator.

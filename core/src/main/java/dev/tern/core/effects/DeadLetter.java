@@ -15,7 +15,7 @@ import dev.tern.core.state.Effect.Send;
 public record DeadLetter(long number, long failedMs, Cause cause, Send letter) {
   /** Why a letter failed, other than by its receiver's own decision. */
   public enum Cause {
-    FAULT("its update threw or was stopped; see the receiver's log"),
+    FAULT("its update threw, was stopped or is quarantined; see the receiver's log"),
     UNFIT("its method was dropped, its arguments do not fit, or it made the state too large"),
     NO_REGION("its receiver's key names a region that had not joined");
 

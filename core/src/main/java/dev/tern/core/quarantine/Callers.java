@@ -25,7 +25,7 @@ public final class Callers {
 
   private Callers() {}
 
-  /** In a ban, the letters, reminders and timers that a caller has caused. They wait. */
+  /** In a ban, the letters, reminders and timers that a caller has caused. */
   static String lettersOf(String caller) {
     return LETTERS_OF + caller;
   }

@@ -105,11 +105,19 @@ public final class Quarantine {
 
   /**
    * Whether a letter, a reminder or a timer must wait. It was promised a turn, so a ban only makes
-   * it leave the loop to others after each stop, unless to run it might cost the node.
+   * it leave the loop to others after each stop.
    */
   public boolean delays(String caller, ActorId actor, int method) {
-    return covering(Callers.lettersOf(caller), actor, method) != null
+    return condemns(actor, method)
         || (covering(caller, actor, method) != null && loop.millis() < restUntilMs);
+  }
+
+  /**
+   * Whether it must fail unrun, because its caller keeps filling the heap. To run it might cost the
+   * node, and to have it wait would let him hold up all the letters behind it.
+   */
+  public boolean setsAside(String caller, ActorId actor, int method) {
+    return covering(Callers.lettersOf(caller), actor, method) != null;
   }
 
   /** Whether a run of the method has cost a node, so that all accepted work of it must wait. */

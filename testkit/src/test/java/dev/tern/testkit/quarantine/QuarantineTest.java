@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class QuarantineTest {
   private final World world = new World(1);
@@ -227,21 +228,29 @@ final class QuarantineTest {
   }
 
   @Test
-  void theLettersOfAPlayerWhoKeepsFillingTheHeapWaitForARelease() {
+  void theRemindersOfAPlayerWhoKeepsFillingTheHeapAreKeptUnrun() {
     Fouls.KIND.set(RunStopped.Kind.MEMORY);
     IntStream.range(0, 5)
         .forEach(i -> call(rogue, TableRef.Requests.moveLater("t" + i, 100, true)));
-    call(rogue, TableRef.Requests.relay("hub", "t", false));
     call(honest, TableRef.Requests.moveLater("t", 100, false));
-    world.runForMs(60_000);
+    world.runForMs(10_000);
+
     assertThat(stops()).isEqualTo(3);
+    assertThat(cluster.nodes().stream().mapToLong(SimNode::deadLetters).sum()).isEqualTo(5);
     assertThat(moves("t")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("E32")
+  void aSoundLetterOfAPlayerWhoHasFilledTheHeapArrivesAfterTheRelease() {
+    Fouls.KIND.set(RunStopped.Kind.MEMORY);
+    IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
+    call(rogue, TableRef.Requests.relay("hub", "t", false));
 
     home.nodes().getFirst().quarantine().release(Quarantine.ALL);
     world.runForMs(10_000);
 
-    assertThat(stops()).isEqualTo(5);
-    assertThat(moves("t")).isEqualTo(2);
+    assertThat(moves("t")).isEqualTo(1);
   }
 
   @Test
