@@ -1,18 +1,15 @@
 package dev.tern.simulator.store;
 
+import static dev.tern.simulator.store.ScriptedStore.GROUP;
+import static dev.tern.simulator.store.ScriptedStore.failuresOf;
+import static dev.tern.simulator.store.ScriptedStore.leaderFirst;
+import static dev.tern.simulator.store.ScriptedStore.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Address;
 import dev.tern.simulator.disk.SimDisk;
-import dev.tern.store.raft.group.Health;
-import dev.tern.store.raft.group.scrub.ScrubSettings;
-import dev.tern.store.raft.wire.GroupView;
-import dev.tern.testkit.simulation.Report;
-import dev.tern.testkit.world.Mishaps;
-import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -21,29 +18,63 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store's known losses. Each must end in a wait for an operator, or in nothing being lost. */
 final class SilentLossesTest {
-  private static final int TIMINGS = 10;
-  private static final String GROUP = GroupView.nameOf(0);
+  /** Members look at each other once a second, and save what they saw a second later. */
+  private static final int SEEN_SINCE_MS = 3_000;
 
   /** The damaged disk still shows how far its log went, which is further than any other does. */
   @Test
-  @ExpectedToFail("S7")
   void aDamagedDiskThatWasAheadStopsAnOldDiskAndALaggard() {
-    playOldDiskBeside(
-        (cluster, damaged) -> {
-          new DiskFaults(cluster).destroyLogs(damaged);
-          damaged.disk.flip("/store/" + GROUP + "/committed", 70);
-        });
+    playOldDiskBeside(0, SilentLossesTest::destroyLogsAndCommitMark);
+  }
+
+  private static void destroyLogsAndCommitMark(StoreCluster cluster, StoreMachine damaged) {
+    new DiskFaults(cluster).destroyLogs(damaged);
+    damaged.disk.flip("/store/" + GROUP + "/committed", 70);
   }
 
   @Test
   @ExpectedToFail("S7")
   void anEmptyDiskStopsAnOldDiskAndALaggard() {
-    playOldDiskBeside((_, emptied) -> emptied.disk = new SimDisk());
+    playOldDiskBeside(0, (_, emptied) -> emptied.disk = new SimDisk());
+  }
+
+  /** The laggard has seen that member hold more than the copy does. */
+  @Test
+  void aLaggardStopsADiskThatIsOlderThanItselfBesideAnEmptyOrDestroyedOne() {
+    playOldDiskBeside(SEEN_SINCE_MS, (_, emptied) -> emptied.disk = new SimDisk());
+    playOldDiskBeside(SEEN_SINCE_MS, SilentLossesTest::destroyLogsAndCommitMark);
+  }
+
+  @Test
+  void aLaggardStopsADiskThatIsOlderThanItselfThoughTheThirdMemberIsDeclaredGone() {
+    declareGoneBesideAnOldDisk(SEEN_SINCE_MS);
+  }
+
+  @Test
+  @ExpectedToFail("S6")
+  void declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing() {
+    declareGoneBesideAnOldDisk(0);
+  }
+
+  private static void declareGoneBesideAnOldDisk(int ageMs) {
+    play(
+        (cluster, episodes) -> {
+          List<StoreMachine> order = leaderFirst(cluster);
+          StoreMachine old = order.get(1);
+          SimDisk copy = old.disk.copy();
+          cluster.world.runForMs(ageMs);
+          order.getLast().halt(true);
+          cluster.world.runForMs(4_000);
+          order.forEach(machine -> machine.halt(false));
+          old.disk = copy;
+          order.subList(1, 3).forEach(StoreMachine::start);
+
+          episodes.operator.heals(20_000, () -> episodes.operator.declareGone(order.getFirst()));
+        });
   }
 
   /** The laggard knows of confirmed entries that both others lack, so a disk has gone back. */
   @Test
-  @ExpectedToFail("S7")
   void aLaggardStopsTwoDisksThatAreOlderThanItself() {
     play(
         (cluster, _) -> {
@@ -60,12 +91,14 @@ final class SilentLossesTest {
         });
   }
 
-  private static void playOldDiskBeside(BiConsumer<StoreCluster, StoreMachine> spoil) {
+  /** The copy is taken this long before the laggard is cut off. */
+  private static void playOldDiskBeside(int ageMs, BiConsumer<StoreCluster, StoreMachine> spoil) {
     play(
         (cluster, episodes) -> {
           List<StoreMachine> order = leaderFirst(cluster);
           StoreMachine old = order.get(1);
           SimDisk copy = old.disk.copy();
+          cluster.world.runForMs(ageMs);
           episodes.nemesis.isolate(order.get(2));
           cluster.world.runForMs(4_000);
           order.forEach(machine -> machine.halt(false));
@@ -85,16 +118,20 @@ final class SilentLossesTest {
 
   /** No operator says anything. The member that has every write is only started 2 s later. */
   @Test
-  @ExpectedToFail("S5")
   void twoOldDisksAndAReplacedMemberWaitForTheNodeThatReplacedIt() {
     play(
         (cluster, _) ->
             rollBackToBeforeAReplacement(cluster, it -> startWithAllListed(cluster, it)));
   }
 
-  /** Nothing names the newcomer, so the group goes on. Tern must not delete the only copy. */
   @Test
   @ExpectedToFail("S5")
+  void theyWaitForItThoughNoConfigurationNamesIt() {
+    play((cluster, _) -> rollBackToBeforeAReplacement(cluster, StoreMachine::start));
+  }
+
+  /** Nothing names the newcomer, so the group goes on. Tern must not delete the only copy. */
+  @Test
   void thatNodesReplicaIsNotDeleted() {
     List<Long> deleted = new ArrayList<>();
     failuresOf(
@@ -130,7 +167,6 @@ final class SilentLossesTest {
 
   /** The survivor is only down, and nobody has declared it gone. */
   @Test
-  @ExpectedToFail("S5")
   void anAcceptedLossDoesNotGoOnFromAReplacedMemberWhileItsReplacementIsDown() {
     play(
         (cluster, episodes) -> {
@@ -151,7 +187,6 @@ final class SilentLossesTest {
 
   /** Only one of the two members beyond the cut is declared gone. */
   @Test
-  @ExpectedToFail("S5")
   void aMemberThatWasDeclaredGoneLeadsNoSecondGroup() {
     play(
         (cluster, episodes) -> {
@@ -175,7 +210,7 @@ final class SilentLossesTest {
             cluster.world.runForMs(250);
           }
 
-          assertThat(cluster.machines.stream().filter(SilentLossesTest::leads)).hasSizeLessThan(2);
+          assertThat(cluster.machines.stream().filter(ScriptedStore::leads)).hasSizeLessThan(2);
         });
   }
 
@@ -195,41 +230,5 @@ final class SilentLossesTest {
     machine.start();
     assertThat(cluster.world.runUntil(() -> !machine.status().endsWith("is down"), 1_000)).isTrue();
     machine.ask(node -> node.identity().nameSeeds(all));
-  }
-
-  private static boolean leads(StoreMachine machine) {
-    return machine.health().get(GROUP) instanceof Health it && it.phase() == Health.Phase.LEADING;
-  }
-
-  private static List<StoreMachine> leaderFirst(StoreCluster cluster) {
-    return cluster.machines.stream().sorted(Comparator.comparing(it -> !leads(it))).toList();
-  }
-
-  private static void play(BiConsumer<StoreCluster, StoreEpisodes> script) {
-    List<String> failures = failuresOf(script);
-    assertThat(failures).as("%d of %d timings fail", failures.size(), TIMINGS).isEmpty();
-  }
-
-  private static List<String> failuresOf(BiConsumer<StoreCluster, StoreEpisodes> script) {
-    long scrubMs = ScrubSettings.DEFAULT.intervalMs();
-    StoreShape shape =
-        new StoreShape(3, 1, false, List.of(0, 1), 12_000, 1 << 20, scrubMs, Mishaps.NONE);
-    List<String> failures = new ArrayList<>();
-    for (long seed = 1; seed <= TIMINGS; seed++) {
-      Report report =
-          StoreSimulation.run(
-              seed,
-              new World(seed),
-              shape,
-              cluster -> {
-                StoreEpisodes episodes = new StoreEpisodes(cluster);
-                episodes.begin();
-                script.accept(cluster, episodes);
-              });
-      if (report.failure() != null) {
-        failures.add("seed " + seed + ": " + report.failure().getMessage());
-      }
-    }
-    return failures;
   }
 }
