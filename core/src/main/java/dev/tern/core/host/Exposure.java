@@ -11,8 +11,7 @@ import dev.tern.api.spi.Output;
  * @param sinceS on the clock of the task's shard, and so below 0 if that has not run for so long
  */
 record Exposure(int region, long generation, long sinceS) {
-  /** Every attempt was refused or turned away, so the update may be made anywhere at any time. */
-  static final Exposure NONE = new Exposure(0, 0, 0);
+  private static final long NEVER = Long.MAX_VALUE;
 
   /** With the longest run on top, this is still less than the time that an outcome is kept. */
   private static final long REPEATABLE_FOR_S = 16 * 60;
@@ -26,17 +25,26 @@ record Exposure(int region, long generation, long sinceS) {
     return new Exposure(region, generation, later.sinceS);
   }
 
+  /** The same update, of which every attempt was refused or turned away. It does not age. */
+  Exposure takenBack() {
+    return new Exposure(region, generation, NEVER);
+  }
+
+  boolean isTakenBack() {
+    return sinceS == NEVER;
+  }
+
   static Exposure read(Input in, long writtenAtS) {
-    int region = in.readVarInt();
-    return region == 0
-        ? NONE
-        : new Exposure(region, in.readVarLong(), writtenAtS - in.readVarLong());
+    return new Exposure(
+        in.readVarInt(),
+        in.readVarLong(),
+        in.readBoolean() ? NEVER : writtenAtS - in.readVarLong());
   }
 
   void write(Output out, long nowS) {
-    out.writeVarLong(region);
-    if (region != 0) {
-      out.writeVarLong(generation).writeVarLong(nowS - sinceS);
+    out.writeVarLong(region).writeVarLong(generation).writeBoolean(isTakenBack());
+    if (!isTakenBack()) {
+      out.writeVarLong(nowS - sinceS);
     }
   }
 }

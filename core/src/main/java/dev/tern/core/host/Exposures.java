@@ -38,15 +38,16 @@ final class Exposures {
     Exposure now = log.now();
     for (TaskCall call : open) {
       Exposure earlier = byCall.get(call.number);
-      if (Exposure.NONE.equals(earlier)) {
-        byCall.put(call.number, now);
+      if (earlier == null) {
+        continue;
+      }
+      call.doubtful = !earlier.isTakenBack();
+      if ((call.doubtful && earlier.tooOldAt(now))
+          || (call.kind == Kind.REGIONAL_UPDATE && topology.passesLoss(earlier.region()))) {
+        call.state = State.STRANDED;
+      } else if (!call.doubtful) {
+        byCall.put(call.number, earlier.renewedAt(now));
         changed = true;
-      } else if (earlier != null) {
-        call.doubtful = true;
-        if (earlier.tooOldAt(now)
-            || (call.kind == Kind.REGIONAL_UPDATE && topology.passesLoss(earlier.region()))) {
-          call.state = State.STRANDED;
-        }
       }
     }
     return save();
@@ -71,7 +72,7 @@ final class Exposures {
   void runEnded(Collection<TaskCall> open) {
     for (TaskCall call : open) {
       if (call.state == State.STALLED && !call.doubtful) {
-        byCall.put(call.number, Exposure.NONE);
+        byCall.computeIfPresent(call.number, (_, it) -> it.takenBack());
         changed = true;
       }
     }
