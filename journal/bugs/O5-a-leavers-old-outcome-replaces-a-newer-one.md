@@ -4,8 +4,9 @@
 
 **Cause** A leaver bequeathed all its memories, with the outcomes that its actors had long since taken along.
 
-**Fix** It no longer bequeaths those. Only a handover carries an actor's own outcomes.
+**Fix** In part: outcomes are bequeathed with their age, and expired ones are not. That does not mend the first case, presumably because the leaver's restart sets its clock back.
+We also tried to bequeath none. The case then passed, but receipts seed 2570 applied a key twice: by reading, pages that went ahead of a handover reach the heir only in this way.
 
-**Test** `LateBequestTest#anOldOutcomeDoesNotReplaceThatOfAKeyWhichWasUsedAgain`, the first case, failed before and passes.
+**Test** `LateBequestTest#anOldOutcomeDoesNotReplaceThatOfAKeyWhichWasUsedAgain` is expected to fail.
 
-**Cost** None. A leave sends less.
+**Cost** None.

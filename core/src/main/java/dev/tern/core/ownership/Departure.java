@@ -7,6 +7,7 @@ import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.shard.JoinedScan;
 import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
@@ -166,9 +167,15 @@ public final class Departure {
     List<Store.Entry> clocks = new ArrayList<>(List.of(Estate.clock(shard, beganS)));
     Legacy exceptClocks =
         memory -> {
+          if (Keys.isOutcome(memory.key())) {
+            // It may have come ahead of an actor whose handover will now go to the heir.
+            Memory outcome = Memory.read(memory.value()).leavingAt(shard.clockS());
+            return outcome.expired(shard.clockS())
+                ? Optional.empty()
+                : Optional.of(new Store.Entry(memory.key(), outcome.toBytes()));
+          }
           if (!Keys.isMemoryOfRegion(memory.key())) {
-            // An actor took its outcomes along, and may have replaced them since.
-            return Keys.isOutcome(memory.key()) ? Optional.empty() : Optional.of(memory);
+            return Optional.of(memory);
           }
           Estate.inheritedClock(shard, memory, beganS).ifPresent(clocks::add);
           return Optional.empty();

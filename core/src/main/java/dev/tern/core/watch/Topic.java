@@ -15,6 +15,8 @@ import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,12 +61,19 @@ final class Topic {
   private Mark mark = Mark.START;
   private int waiting;
   private long chargedBytes;
+
+  /** By how much the result of an evaluation, which waits for its turn, exceeds the value. */
+  private int arrivingBytes;
+
   private boolean outdated = true;
 
   /** From the start of an evaluation to the end of the rest after it. */
   private boolean busy;
 
   private boolean ended;
+
+  /** They are cancelled at the end, or they would keep the question, uncounted, until they ran. */
+  private final List<Loop.Timer> timers = new ArrayList<>(2);
 
   /** This topic's name as a watcher of the region that has the actor; that region, or 0 if here. */
   private final long relayId;
@@ -79,7 +88,7 @@ final class Topic {
     this.question = question;
     this.ofHome = ofHome;
     this.relayId = loop.random().nextLong();
-    shard.schedule(Await.RENEW_MS, this::refresh);
+    later(Await.RENEW_MS, this::refresh);
   }
 
   boolean knows(long watch) {
@@ -112,13 +121,15 @@ final class Topic {
       return;
     }
     if (Value.of(change.answer()) instanceof Value relayed) {
-      if (relayed.version() >= mark.version()) {
+      if (!fits(change.answer())) {
+        end(Topics.NO_ROOM);
+      } else if (relayed.version() >= mark.version()) {
         publish(relayed);
       }
       awaitRelay();
     } else {
       // Whatever went wrong there, a query of our own finds the actor or meets the same failure.
-      shard.schedule(RETRY_MS, this::outdate);
+      later(RETRY_MS, this::outdate);
     }
   }
 
@@ -131,6 +142,7 @@ final class Topic {
 
   void end(Answer failure) {
     ended = true;
+    timers.forEach(Loop.Timer::cancel);
     topics.remove(question);
     watchers.forEach(
         (watch, watcher) -> {
@@ -162,6 +174,8 @@ final class Topic {
 
   private void evaluated(Answer answer, long versionBefore, long spentNanos) {
     long restMs = RETRY_MS;
+    arrivingBytes = 0;
+    charge();
     if (Value.of(answer) instanceof Value fresh) {
       if (ofHome && fresh.version() < versionBefore) {
         // The query is linearizable, so only a restore does this.
@@ -185,7 +199,7 @@ final class Topic {
     } else {
       end(answer);
     }
-    shard.schedule(
+    later(
         restMs,
         () -> {
           busy = false;
@@ -235,9 +249,6 @@ final class Topic {
    * message lost between regions, and moves on a query that reads the clock.
    */
   private void refresh() {
-    if (ended) {
-      return;
-    }
     long nowMs = loop.millis();
     watchers.values().removeIf(watcher -> nowMs - watcher.heardAtMs > Await.FORGOTTEN_AFTER_MS);
     waiting = (int) watchers.values().stream().filter(it -> it.waiting != null).count();
@@ -246,8 +257,19 @@ final class Topic {
     } else {
       charge();
       outdate();
-      shard.schedule(Await.RENEW_MS, this::refresh);
+      later(Await.RENEW_MS, this::refresh);
     }
+  }
+
+  /** A watch is let in before its value is known, so a value that has grown is judged again. */
+  private boolean fits(Answer answer) {
+    return !(answer instanceof Answer.Confirmed || answer instanceof Answer.Tentative)
+        || Answers.payloadBytes(answer) <= valueBytes()
+        || !topics.overdrawn();
+  }
+
+  private int valueBytes() {
+    return value == null ? 0 : Answers.payloadBytes(value.answer());
   }
 
   private void charge() {
@@ -257,9 +279,24 @@ final class Topic {
             : TOPIC_BYTES
                 + question.weightBytes()
                 + (long) WATCHER_BYTES * watchers.size()
-                + (value == null ? 0 : Answers.payloadBytes(value.answer()));
+                + valueBytes()
+                + arrivingBytes;
     topics.desk.budget().take(bytes - chargedBytes);
     chargedBytes = bytes;
+  }
+
+  private void later(long delayMs, Runnable turn) {
+    if (!ended) {
+      Loop.Timer[] timer = new Loop.Timer[1];
+      timer[0] =
+          loop.scheduleMs(
+              delayMs,
+              () -> {
+                timers.remove(timer[0]);
+                shard.run(turn);
+              });
+      timers.add(timer[0]);
+    }
   }
 
   private void inNextTurn(Runnable turn) {
@@ -278,8 +315,12 @@ final class Topic {
 
     @Override
     public boolean send(Message message) {
-      if (message instanceof CallMessage.Reply reply) {
+      if (message instanceof CallMessage.Reply reply && fits(reply.answer())) {
+        arrivingBytes = Math.max(0, Answers.payloadBytes(reply.answer()) - valueBytes());
+        charge();
         inNextTurn(() -> evaluated(reply.answer(), versionBefore, spentNanos));
+      } else if (message instanceof CallMessage.Reply) {
+        inNextTurn(() -> end(Topics.NO_ROOM));
       }
       return true;
     }
