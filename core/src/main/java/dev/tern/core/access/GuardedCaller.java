@@ -50,21 +50,23 @@ public final class GuardedCaller implements Tern {
   @Override
   public void call(Request request, Consumer<Answer> given) {
     if (admits(request, given)) {
-      start(request, caller.newStream(), given);
+      start(request, caller.newStream(), 0, given);
     }
   }
 
-  /** See {@link Caller#call(Request, UpdateStream, Consumer)}. */
-  public void call(Request request, UpdateStream stream, Consumer<Answer> given) {
+  /** See {@link Caller#call(Request, UpdateStream, long, Consumer)}. */
+  public void call(
+      Request request, UpdateStream stream, long leastVersion, Consumer<Answer> given) {
     boolean toCopy =
         request.method().kind() == ActorMethod.Kind.UPDATE
             && request.method().type().instances() == Instances.MULTI;
     if (admits(request, given) && (!toCopy || admitsNumber(stream.id(), given))) {
-      start(request, stream, given);
+      start(request, stream, leastVersion, given);
     }
   }
 
-  private void start(Request request, UpdateStream stream, Consumer<Answer> given) {
+  private void start(
+      Request request, UpdateStream stream, long leastVersion, Consumer<Answer> given) {
     Consumer<Answer> listener = charging(request.arguments().length, given);
     if (listener == null) {
       return;
@@ -73,7 +75,7 @@ public final class GuardedCaller implements Tern {
       CallId id = idOf(request);
       caller.call(named(request), scope.inward(id), stream, outward(id, listener));
     } else {
-      caller.call(named(request), stream, listener);
+      caller.call(named(request), stream, leastVersion, listener);
     }
   }
 

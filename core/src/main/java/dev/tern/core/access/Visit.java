@@ -142,6 +142,8 @@ public final class Visit implements Peer {
   /** Each await earns one change at most, so a watch is judged anew for every value. */
   private @Nullable Answer objectionOfRules(Ask ask) {
     return switch (ask) {
+      // Once its id is hashed with the subject, no host could tell that it had none.
+      case Call it when lacksId(it) -> Call.TAKEN_FOR_A_QUERY;
       case Call it -> objection(it.actor(), it.method(), it.arguments(), it.moveHere());
       case Await it ->
           objection(it.actor(), it.question().method(), it.question().arguments(), false);
@@ -153,6 +155,11 @@ public final class Visit implements Peer {
       case Track it ->
           !lapsed() && policy.allowsAnUpdate(pass.identity(), it.actor()) ? null : NO_UPDATES;
     };
+  }
+
+  private boolean lacksId(Call call) {
+    return policy.catalog().method(call.actor(), call.method()) instanceof ActorMethod method
+        && call.lacksIdFor(method);
   }
 
   private @Nullable Answer objection(ActorId actor, int methodId, byte[] arguments, boolean moves) {

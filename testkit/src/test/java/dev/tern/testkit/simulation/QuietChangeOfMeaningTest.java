@@ -17,7 +17,6 @@ import dev.tern.testkit.cluster.Wiring;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Builds that the schema check admits, and values that it has no say in, which lose data. */
 final class QuietChangeOfMeaningTest {
@@ -126,7 +125,6 @@ final class QuietChangeOfMeaningTest {
 
   /** The compiler itself advises this change, for a query that assigns a field. */
   @Test
-  @ExpectedToFail("U14")
   void anOldClientIsNotConfirmedAnUpdateThatWasNotRun() {
     ActorType<?> before =
         CompiledActors.type(
