@@ -10,9 +10,11 @@ import dev.tern.core.ActorId;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -22,12 +24,15 @@ import org.slf4j.LoggerFactory;
 final class Letterbox {
   private static final Logger LOG = LoggerFactory.getLogger(Letterbox.class);
 
+  /** Bounds the work of lining letters up, for most of which there may then be no time. */
+  private static final int MOST_LETTERS = 16_384;
+
   private record Arrival(Attempt attempt, Delivery delivery) {}
 
   private final Shard shard;
   private final ActorType<?> type;
   private final Senders senders = new Senders();
-  private final List<Arrival> arrivals = new ArrayList<>(0);
+  private final Queue<Arrival> arrivals = new ArrayDeque<>(1);
 
   Letterbox(Shard shard, ActorType<?> type) {
     this.shard = shard;
@@ -39,6 +44,10 @@ final class Letterbox {
   }
 
   void add(Attempt attempt) {
+    // One that ran out of time while the actor waited for its turn is being sent again.
+    while (!arrivals.isEmpty() && arrivals.element().attempt().answered()) {
+      arrivals.remove();
+    }
     try {
       arrivals.add(new Arrival(attempt, Delivery.of(attempt.call().arguments())));
     } catch (Malformed e) {
@@ -100,7 +109,8 @@ final class Letterbox {
       shard.site().stats().add(Stats.Event.LETTER_REPEATED, delivery.items().size() - fresh.size());
       if (!fresh.isEmpty() && heard.add(delivery.from())) {
         long room = roomBytes.applyAsLong(delivery);
-        for (Delivery.Item item : fresh) {
+        int share = Math.max(1, MOST_LETTERS / arrivals.size());
+        for (Delivery.Item item : fresh.subList(0, Math.min(share, fresh.size()))) {
           if (!canOpen(item.method())) {
             break;
           }

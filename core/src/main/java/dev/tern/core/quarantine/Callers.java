@@ -15,16 +15,20 @@ public final class Callers {
   /** An actor's own reminders and timers, and its letters to itself. */
   public static final String SCHEDULE = "the schedule";
 
-  /** An accepted update at its sequencer, which does not know who sent it. */
-  public static final String JOURNAL = "the journal";
-
   private static final String PLAYERS = "any player";
   private static final String LETTERS = "any letter";
   private static final String PLAYER = "player ";
   private static final String CLIENT = "client ";
   private static final String ACTOR = "actor ";
 
+  private static final String LETTERS_OF = "the letters of ";
+
   private Callers() {}
+
+  /** In a ban, the letters, reminders and timers that a caller has caused. */
+  static String lettersOf(String caller) {
+    return LETTERS_OF + caller;
+  }
 
   /** Empty if the identity has no subject. */
   public static String of(Identity identity) {
@@ -52,6 +56,9 @@ public final class Callers {
 
   /** Whom a ban names when many like this caller offend. One that speaks for many is its own. */
   static String groupOf(String caller) {
+    if (caller.startsWith(LETTERS_OF)) {
+      return lettersOf(groupOf(caller.substring(LETTERS_OF.length())));
+    }
     if (caller.startsWith(PLAYER) || caller.startsWith(CLIENT)) {
       return PLAYERS;
     }

@@ -17,13 +17,15 @@ final class SimulationTest {
   /**
    * Alarms, which no sound run raises, and branches that the probes are too small or too quick to
    * reach. Only a restore outdates an outcome or loses a log, so {@code RecoverySimulationTest}
-   * asks for those.
+   * asks for those. Only a lost region or a wait of many minutes strands a task, as in {@code
+   * TaskReplayTest}.
    */
   private static final List<String> UNREACHED =
       List.of(
           "host: SHARD_CRASHED",
           "host: CHECKSUM_MISMATCH",
           "host: OUTCOME_OUTDATED",
+          "host: TASK_STRANDED",
           "host: TASK_MAYBE_FORGOTTEN");
 
   private static final List<String> EVENTS =
