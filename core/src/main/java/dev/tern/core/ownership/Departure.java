@@ -7,6 +7,7 @@ import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.shard.JoinedScan;
 import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
@@ -166,6 +167,13 @@ public final class Departure {
     List<Store.Entry> clocks = new ArrayList<>(List.of(Estate.clock(shard, beganS)));
     Legacy exceptClocks =
         memory -> {
+          if (Keys.isOutcome(memory.key())) {
+            // It may have come ahead of an actor whose handover will now go to the heir.
+            Memory outcome = Memory.read(memory.value()).leavingAt(shard.clockS());
+            return outcome.expired(shard.clockS())
+                ? Optional.empty()
+                : Optional.of(new Store.Entry(memory.key(), outcome.toBytes()));
+          }
           if (!Keys.isMemoryOfRegion(memory.key())) {
             return Optional.of(memory);
           }

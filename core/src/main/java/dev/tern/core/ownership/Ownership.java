@@ -113,6 +113,8 @@ public final class Ownership {
       }
       case ShardMessage.Watching _,
           ShardMessage.Forward _,
+          ShardMessage.Relay _,
+          ShardMessage.Relayed _,
           ShardMessage.ToCopy _,
           ShardMessage.AwaitJournals _,
           ShardMessage.JournalsResolved _,

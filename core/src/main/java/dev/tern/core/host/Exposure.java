@@ -1,0 +1,50 @@
+package dev.tern.core.host;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+
+/**
+ * Through which region, and since when, an update of a task may have taken effect unheard. Its
+ * receiver forgets an outcome in time, so this says whether it is still safe to repeat.
+ *
+ * @param generation of the task's storage at that time
+ * @param sinceS on the clock of the task's shard, and so below 0 if that has not run for so long
+ */
+record Exposure(int region, long generation, long sinceS) {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** With the longest run on top, this is still less than the time that an outcome is kept. */
+  private static final long REPEATABLE_FOR_S = 16 * 60;
+
+  boolean tooOldAt(Exposure now) {
+    return now.sinceS - sinceS > REPEATABLE_FOR_S;
+  }
+
+  /** The same update, of which its receiver has said that it still knew at a later time. */
+  Exposure renewedAt(Exposure later) {
+    return new Exposure(region, generation, later.sinceS);
+  }
+
+  /** The same update, of which every attempt was refused or turned away. It does not age. */
+  Exposure takenBack() {
+    return new Exposure(region, generation, NEVER);
+  }
+
+  boolean isTakenBack() {
+    return sinceS == NEVER;
+  }
+
+  static Exposure read(Input in, long writtenAtS) {
+    return new Exposure(
+        in.readVarInt(),
+        in.readVarLong(),
+        in.readBoolean() ? NEVER : writtenAtS - in.readVarLong());
+  }
+
+  void write(Output out, long nowS) {
+    out.writeVarLong(region).writeVarLong(generation).writeBoolean(isTakenBack());
+    if (!isTakenBack()) {
+      out.writeVarLong(nowS - sinceS);
+    }
+  }
+}
