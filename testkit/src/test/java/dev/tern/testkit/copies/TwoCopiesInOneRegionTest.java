@@ -24,15 +24,10 @@ final class TwoCopiesInOneRegionTest {
   @Test
   @ExpectedToFail("M10")
   void theHostsHeartbeatsStopReachingTheCoordinator() {
+    loseHeartbeats(new Stage(false), 0);
     for (int afterMs = 0; afterMs < 400; afterMs += 25) {
       // A successor first asks the sequencer, and the way to a far one would hide the overlap.
-      Stage it = new Stage(true);
-      SimProcess reader = it.reader.process();
-      it.ticker.world.runForMs(afterMs);
-      it.ticker.cut((from, to) -> from == it.host && to == it.coordinator);
-      it.ticker.cut((from, to) -> from == reader ? to != it.host : to == reader && from != it.host);
-
-      assertThat(it.staleViewsAtMs(5000)).isEmpty();
+      loseHeartbeats(new Stage(true), afterMs);
     }
   }
 
@@ -54,6 +49,15 @@ final class TwoCopiesInOneRegionTest {
             "stale views, from %s to %s ms",
             stale.stream().findFirst(), stale.reversed().stream().findFirst())
         .isZero();
+  }
+
+  private static void loseHeartbeats(Stage it, int afterMs) {
+    SimProcess reader = it.reader.process();
+    it.ticker.world.runForMs(afterMs);
+    it.ticker.cut((from, to) -> from == it.host && to == it.coordinator);
+    it.ticker.cut((from, to) -> from == reader ? to != it.host : to == reader && from != it.host);
+
+    assertThat(it.staleViewsAtMs(5000)).isEmpty();
   }
 
   private static final class Stage {
