@@ -62,6 +62,17 @@ class NewerLibraryTest {
     assertThat(loads(withNewer("Purse", cached))).isTrue();
   }
 
+  /** A client has the actors' jar for its references, and none of the server's libraries. */
+  @Test
+  void aTypeLoadsWithoutTheClassesOfFieldsThatAreNotStored() throws IOException {
+    Compilation game =
+        Compilation.of(
+            "class Ledger {} @Actor(Instances.SINGLE) class Hero { transient Ledger ledger; long gold; }");
+    Files.delete(game.classes().resolve("game/Ledger.class"));
+
+    assertThat(loads(game)).isTrue();
+  }
+
   private static Compilation withNewer(String name, String source) throws IOException {
     Compilation game = Compilation.of(HERO + ITEM + PURSE);
     Path file = Path.of("game", name + ".class");

@@ -1,5 +1,8 @@
 package dev.tern.api.spi.codec;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,18 +14,13 @@ import java.util.stream.Stream;
  * generated for. One from a library can be replaced by itself, and the schema would not show that.
  */
 public final class Declarations {
+  private static final int NOT_STORED = Modifier.STATIC | Modifier.TRANSIENT;
+
   private Declarations() {}
 
   /** Returns the codec, or throws a {@link LinkageError} if the stored fields are others. */
   public static <T> Codec<T> requireFields(Class<T> struct, List<String> compiled, Codec<T> codec) {
-    List<String> found = new ArrayList<>();
-    for (Class<?> owner = struct; owner != null; owner = owner.getSuperclass()) {
-      Stream.of(owner.getDeclaredFields())
-          .filter(it -> (it.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
-          .filter(it -> !it.isSynthetic())
-          .forEach(it -> found.add(it.getName()));
-    }
-    requireSame(struct.getName(), sorted(found), sorted(compiled));
+    requireSame(struct.getName(), sorted(storedFields(struct)), sorted(compiled));
     // Components of one type could change places, and the constructor would still link.
     if (struct.isRecord()) {
       requireSame(
@@ -31,6 +29,37 @@ public final class Declarations {
           compiled);
     }
     return codec;
+  }
+
+  private static List<String> storedFields(Class<?> struct) {
+    List<String> found = new ArrayList<>();
+    for (Class<?> owner = struct; owner != null; owner = owner.getSuperclass()) {
+      try {
+        Stream.of(owner.getDeclaredFields())
+            .filter(it -> (it.getModifiers() & NOT_STORED) == 0 && !it.isSynthetic())
+            .forEach(it -> found.add(it.getName()));
+      } catch (NoClassDefFoundError missing) {
+        found.addAll(storedFieldsInFile(owner, missing));
+      }
+    }
+    return found;
+  }
+
+  /** Reflection loads the class of every field, and a client need not have that of a service. */
+  private static List<String> storedFieldsInFile(Class<?> owner, NoClassDefFoundError missing) {
+    try (InputStream file =
+        owner.getResourceAsStream("/" + owner.getName().replace('.', '/') + ".class")) {
+      if (file == null) {
+        throw missing;
+      }
+      return ClassFile.of().parse(file.readAllBytes()).fields().stream()
+          .filter(it -> (it.flags().flagsMask() & (NOT_STORED | ClassFile.ACC_SYNTHETIC)) == 0)
+          .map(it -> it.fieldName().stringValue())
+          .toList();
+    } catch (IOException e) {
+      missing.addSuppressed(e);
+      throw missing;
+    }
   }
 
   static void requireConstants(String name, Enum<?>[] constants, List<String> compiled) {
