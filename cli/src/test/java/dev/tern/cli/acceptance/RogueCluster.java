@@ -17,7 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
@@ -63,28 +63,28 @@ final class RogueCluster implements AutoCloseable {
   }
 
   /**
-   * Repeats a call under one key until it is decided, since a stop that takes long on busy cores
-   * rightly leaves it in doubt. A ban that those repeats earn is released. Any other is the answer.
+   * Makes a call, whose answer stands unless it is in doubt, as after a stop that takes long on
+   * busy cores. Only then is it repeated under its key, through the pauses and bans that this
+   * earns.
    */
   Reply insist(HttpEntrance http, String path, String... arguments) {
     String key = UUID.randomUUID().toString();
-    AtomicInteger attempts = new AtomicInteger();
-    Supplier<Reply> attempt =
+    Predicate<Reply> open =
+        it -> it.inDoubt() || (it.is(Status.TENTATIVE) && !path.endsWith("wait=tentative"));
+    Reply first = http.callWithKey(key, path, arguments);
+    if (!open.test(first)) {
+      return first;
+    }
+    Supplier<Reply> repeat =
         () -> {
           Reply reply = http.callWithKey(key, path, arguments);
-          if (attempts.incrementAndGet() > 1 && isBan(reply)) {
+          if (isBan(reply)) {
             quarantine("release", "all");
-            return Reply.of(Status.REFUSED, reply.detail());
           }
           return reply;
         };
     return Patience.until(
-        path,
-        attempt,
-        it ->
-            it.is(Status.TENTATIVE)
-                ? path.endsWith("wait=tentative")
-                : !it.inDoubt() && !it.is(Status.REFUSED));
+        path, repeat, it -> !open.test(it) && !it.is(Status.REFUSED) && !isBan(it));
   }
 
   private static boolean isBan(Reply reply) {
