@@ -37,11 +37,27 @@ public final class Schema {
   }
 
   public static Schema of(Collection<? extends ActorType<?>> types) {
-    Output out = new Output().writeBoolean(types.stream().anyMatch(ActorType::hasEffects));
-    ShapeTable shapes = new ShapeTable();
-    out.writeList(
-        types.stream().sorted(Comparator.comparing(ActorType::storedName)).toList(),
-        (type, _) -> write(type, shapes, out));
+    return of(
+        types.stream().anyMatch(ActorType::hasEffects),
+        types.stream().map(Schema::stored).sorted(Comparator.comparing(StoredType::name)).toList(),
+        new ShapeTable());
+  }
+
+  private static StoredType stored(ActorType<?> type) {
+    return new StoredType(
+        type.storedName(),
+        type.instances(),
+        type.state(),
+        type.methods().stream()
+            .filter(it -> it.kind() == ActorMethod.Kind.UPDATE)
+            .map(it -> new StoredUpdate(it.storedName(), it.parameters()))
+            .sorted(Comparator.comparing(StoredUpdate::name))
+            .toList());
+  }
+
+  private static Schema of(boolean hasEffects, List<StoredType> types, ShapeTable shapes) {
+    Output out = new Output().writeBoolean(hasEffects);
+    out.writeList(types, (type, _) -> write(type, shapes, out));
     byte[] bytes = out.toBytes();
     try {
       return new Schema(
@@ -51,16 +67,13 @@ public final class Schema {
     }
   }
 
-  private static void write(ActorType<?> type, ShapeTable shapes, Output out) {
-    out.writeString(type.storedName()).writeByte(type.instances().ordinal());
+  private static void write(StoredType type, ShapeTable shapes, Output out) {
+    out.writeString(type.name()).writeByte(type.kind().ordinal());
     shapes.writeActor(type.state(), out);
     out.writeList(
-        type.methods().stream()
-            .filter(it -> it.kind() == ActorMethod.Kind.UPDATE)
-            .sorted(Comparator.comparing(ActorMethod::storedName))
-            .toList(),
+        type.updates(),
         (update, _) ->
-            out.writeString(update.storedName())
+            out.writeString(update.name())
                 .writeList(
                     update.parameters(),
                     (it, _) -> shapes.write(it.shape(), out.writeString(it.name()))));
@@ -69,6 +82,11 @@ public final class Schema {
   /** The same for all builds that store the same, whatever their code does. */
   public long fingerprint() {
     return fingerprint;
+  }
+
+  /** What the same source had in releases that did not mark classes. */
+  long unmarkedFingerprint() {
+    return of(hasEffects(), types(), ShapeTable.withoutMarks()).fingerprint;
   }
 
   /** Whether any of its actors can set a reminder. */

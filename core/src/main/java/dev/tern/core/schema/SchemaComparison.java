@@ -27,8 +27,8 @@ final class SchemaComparison {
    *
    * @param carried whether the data only lies unused, and is whole when a build that knows it is
    *     back
-   * @param outdated whether the build would work on a dropped field in place of this one, which no
-   *     running host notices
+   * @param outdated whether the build would work on a dropped field, whose value may have moved
+   *     anywhere, which no running host notices
    */
   record Conflict(String problem, String remedy, boolean carried, boolean outdated) {}
 
@@ -123,7 +123,8 @@ final class SchemaComparison {
           "Keep %s a class, or add a field of another name for the record".formatted(now.name()));
     }
     compareNewFields(path, old, now);
-    boolean outdated = now.fields().get().stream().anyMatch(it -> drops(old.dropped(), it.name()));
+    boolean carries =
+        isActor && now.fields().get().stream().noneMatch(it -> drops(old.dropped(), it.name()));
     for (Field field : old.fields().get()) {
       String at = path + "." + field.name();
       Optional<Field> same = named(now.fields().get(), Field::name, field.name());
@@ -136,14 +137,23 @@ final class SchemaComparison {
                     .formatted(at, field.shape().describe()),
                 "If you renamed it, mark the new field @RenamedFrom(\"%1$s\"). To give its values up, mark %2$s @Dropped(\"%1$s\")"
                     .formatted(field.name(), now.name()),
-                isActor && !outdated,
-                outdated));
+                carries,
+                false));
       }
     }
   }
 
   private void compareNewFields(String path, Shape.Struct old, Shape.Struct now) {
     for (Field field : now.fields().get()) {
+      if (drops(old.dropped(), field.name())) {
+        conflicts.add(
+            new Conflict(
+                "This build uses the field %s.%s, which was dropped, and whose value may have moved"
+                    .formatted(path, field.name()),
+                "Give it another name",
+                true,
+                true));
+      }
       for (String dropped : now.dropped()) {
         if (Field.idOf(dropped) == Field.idOf(field.name())
             && named(old.fields().get(), Field::name, field.name()).isEmpty()) {

@@ -21,9 +21,16 @@ public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffec
   /** How many changes of the schema a cluster can go back. */
   private static final int MOST_REMEMBERED = 256;
 
-  /** Whether a build of this schema has been admitted before. */
+  /**
+   * Whether a build of this schema has been admitted before, perhaps by a release that did not mark
+   * classes. Such a build counts as new only if it is the latest, so that its marks get recorded.
+   */
   public boolean includes(Schema build) {
-    return deployed.contains(build.fingerprint());
+    if (deployed.contains(build.fingerprint())) {
+      return true;
+    }
+    long unmarked = build.unmarkedFingerprint();
+    return unmarked != latest.fingerprint() && deployed.contains(unmarked);
   }
 
   /**
@@ -34,7 +41,7 @@ public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffec
     boolean goingBack = includes(build);
     String found =
         conflicts(build)
-            .filter(it -> !(goingBack && it.carried()))
+            .filter(it -> !(goingBack && it.carried()) || leavesBehind(it, build))
             .map(it -> "\n- " + it.problem() + ". " + it.remedy() + ".")
             .collect(Collectors.joining());
     String wayBack =
@@ -51,15 +58,9 @@ public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffec
    * the latest always serves on.
    */
   public String objectionToServingOn(Schema build) {
-    if (deployed.size() < 2 || deployed.get(deployed.size() - 2) == build.fingerprint()) {
-      return "";
-    }
     return conflicts(build)
-        .filter(Conflict::outdated)
-        .map(
-            it ->
-                it.problem()
-                    + ", and uses a field that has since been dropped, whose value may have moved there. It serves no more; start the node on the latest build.")
+        .filter(it -> leavesBehind(it, build))
+        .map(it -> it.problem() + ". It serves no more; start the node on the latest build.")
         .findFirst()
         .orElse("");
   }
@@ -91,6 +92,13 @@ public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffec
         backup.includes(latest) ? backup.latest : latest,
         join(backup.deployed, deployed),
         hadEffects || backup.hadEffects);
+  }
+
+  private boolean leavesBehind(Conflict conflict, Schema build) {
+    return conflict.outdated()
+        && deployed.size() >= 2
+        && !List.of(build.fingerprint(), build.unmarkedFingerprint())
+            .contains(deployed.get(deployed.size() - 2));
   }
 
   private Stream<Conflict> conflicts(Schema build) {

@@ -42,6 +42,15 @@ final class ShapeTable {
   private final Map<StructKey, Integer> written = new HashMap<>();
   private final List<Shape.Struct> read = new ArrayList<>();
 
+  private String classMark = CLASS;
+
+  /** Writes as earlier releases did. */
+  static ShapeTable withoutMarks() {
+    ShapeTable table = new ShapeTable();
+    table.classMark = "";
+    return table;
+  }
+
   void write(Shape shape, Output out) {
     switch (shape) {
       case Shape.Primitive it -> begin(Kind.PRIMITIVE, out).writeByte(it.ordinal());
@@ -52,7 +61,8 @@ final class ShapeTable {
         writeNames(it.storedNames(), begin(Kind.ENUM, out).writeString(it.name()));
         writeNames(it.dropped(), out);
       }
-      case Shape.Struct it -> writeStruct(it, it.isClass() ? CLASS : "", begin(Kind.STRUCT, out));
+      case Shape.Struct it ->
+          writeStruct(it, it.isClass() ? classMark : "", begin(Kind.STRUCT, out));
       case Shape.ListOf it -> write(it.element(), begin(Kind.LIST, out));
       case Shape.SetOf it -> write(it.element(), begin(Kind.SET, out));
       case Shape.MapOf it -> {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine that was down for two releases comes back as it was, with its old disk and jar. */
 final class LongAbsentBuildTest {
@@ -83,7 +84,39 @@ final class LongAbsentBuildTest {
 
     assertThat(earnInAll()).containsOnly(300L);
     assertThat(absent.ready()).isFalse();
-    assertThat(absent.status().problem()).contains("Purse.coins", "latest build");
+    assertThat(absent.status().problem()).contains("Purse.gold", "latest build");
+  }
+
+  @Test
+  void norOneWhoseValueHasLeftItsActor() {
+    String bank = "@Update void sendToBank() {}";
+
+    assertStopsServing(
+        purse("", "int gold;"), purse("", "int gold;" + bank), purse("@Dropped(\"gold\")", bank));
+  }
+
+  /** The release that moves the value changes only code, so the schemas show no such release. */
+  @Test
+  @ExpectedToFail("D21")
+  void norOneWhoseValueHasMovedToAFieldThatItHas() {
+    assertStopsServing(
+        purse("", "int gold; long coins; @Update long earn() { return coins + (gold += 100); }"),
+        MOVING,
+        MOVED);
+  }
+
+  private static void assertStopsServing(
+      ActorType<?> first, ActorType<?> moving, ActorType<?> moved) {
+    SimCluster cluster = new SimCluster(new World(1), build(first), Wiring.DIRECT);
+    List<SimNode> nodes = cluster.start(new RegionShape("west", 3, 1, 1, 1 << 20)).nodes();
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    nodes.getLast().crash();
+    restart(cluster, moving, nodes.subList(0, 2));
+    restart(cluster, moved, nodes.subList(0, 2));
+
+    restart(cluster, first, nodes.subList(2, 3));
+
+    assertThat(nodes).extracting(SimNode::ready).containsExactly(true, true, false);
   }
 
   @Test
@@ -96,11 +129,15 @@ final class LongAbsentBuildTest {
   }
 
   private void restart(ActorType<?> type, List<SimNode> nodes) {
+    restart(cluster, type, nodes);
+  }
+
+  private static void restart(SimCluster cluster, ActorType<?> type, List<SimNode> nodes) {
     cluster.deploy(build(type));
     for (SimNode node : nodes) {
       node.crash();
       node.start();
-      world.runForMs(30_000);
+      cluster.world().runForMs(30_000);
     }
   }
 

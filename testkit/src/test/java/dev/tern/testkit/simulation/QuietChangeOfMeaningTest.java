@@ -76,18 +76,7 @@ final class QuietChangeOfMeaningTest {
 
   @Test
   void suchAStringDoesNotMakeEachLaterRejectionRunAllTheUpdatesAgain() {
-    ActorType<?> board =
-        CompiledActors.type(
-            "Board",
-            Instances.SINGLE,
-            """
-            static class Runs { static long count; static void add() { count++; } }
-            String name;
-            @Update public void spoil() { name = "a" + (char) 0xD83C; }
-            @Update public void visit() { Runs.add(); }
-            @Update public void complain() { throw new Rejected("no"); }
-            @Query public long runs() { return Runs.count; }
-            """);
+    ActorType<?> board = spoilableBoard(Instances.SINGLE);
     scenario.deploy(new Catalog(List.of(board)));
     settled(request(board, "visit"));
     List<Answer> visits = new ArrayList<>();
@@ -103,6 +92,45 @@ final class QuietChangeOfMeaningTest {
     assertThat(visits).hasSize(50).hasOnlyElementsOfType(Answer.Confirmed.class);
     Request runs = request(board, "runs");
     assertThat((Long) result(runs, settled(runs))).isLessThan(150);
+  }
+
+  @Test
+  @ExpectedToFail("D20")
+  void norInTheViewOfACopyThatIsCutOff() {
+    ActorType<?> board = spoilableBoard(Instances.MULTI);
+    scenario.deploy(new Catalog(List.of(board)));
+    settled(request(board, "visit"));
+    scenario.settled(scenario.inEast, request(board, "visit"));
+    scenario.partition();
+    Request runs = request(board, "runs");
+    scenario.call(scenario.inEast, request(board, "spoil"));
+    long before = (Long) tentativeResult(runs);
+
+    for (int i = 0; i < 50; i++) {
+      scenario.call(scenario.inEast, request(board, "visit"));
+      scenario.call(scenario.inEast, request(board, "complain"));
+    }
+
+    assertThat((Long) tentativeResult(runs) - before).isLessThan(300);
+  }
+
+  private Object tentativeResult(Request query) {
+    Answer.Tentative answer = (Answer.Tentative) scenario.call(scenario.inEast, query).getFirst();
+    return ((TypedMethod<?>) query.method()).decode(requireNonNull(answer.result()));
+  }
+
+  private static ActorType<?> spoilableBoard(Instances kind) {
+    return CompiledActors.type(
+        "Board",
+        kind,
+        """
+        static class Runs { static long count; static void add() { count++; } }
+        String name;
+        @Update public void spoil() { name = "a" + (char) 0xD83C; }
+        @Update public void visit() { Runs.add(); }
+        @Update public void complain() { throw new Rejected("no"); }
+        @Query public long runs() { return Runs.count; }
+        """);
   }
 
   @Test

@@ -133,6 +133,35 @@ final class SchemaHistoryTest {
     assertThat(history.objection(hero(first))).contains("lacks the field Hero.coins");
   }
 
+  @Test
+  void norIfItUsesAFieldThatWasDroppedAndIsNotTheBuildJustBefore() {
+    String moving = "int gold; @Update void bank() {}";
+    SchemaHistory history =
+        after("int gold;", moving, "@Dropped(\"gold\") :: @Update void bank() {}");
+
+    assertThat(history.objection(hero(moving))).isEmpty();
+    assertThat(history.objection(hero("int gold;"))).contains("Hero.gold", "dropped");
+  }
+
+  /** Releases that did not mark classes recorded one just as they did a record. */
+  @Test
+  void aBuildFromBeforeClassesWereMarkedMayComeBackWhenItIsCompiledAgain() {
+    String recorded = "record Pet(int age) {} Pet pet;";
+    Schema again = hero("static class Pet { int age; } Pet pet;");
+    SchemaHistory history = after(recorded, recorded + " long gems;");
+
+    assertThat(history.objection(again)).isEmpty();
+    assertThat(history.with(again)).isEqualTo(history);
+  }
+
+  @Test
+  void ifItIsTheLatestItsClassesAreMarkedFromThenOn() {
+    String recorded = "record Pet(int age) {} Pet pet;";
+    SchemaHistory history = after(recorded, "static class Pet { int age; } Pet pet;");
+
+    assertThat(history.objection(hero(recorded))).contains("Keep Pet a class");
+  }
+
   /** By way of its bytes, as a node gets it. */
   private static SchemaHistory after(String... builds) {
     SchemaHistory history = SchemaHistory.NONE;
