@@ -81,6 +81,20 @@ final class RedoLog {
     return same;
   }
 
+  List<Update> updates() {
+    List<Update> all = new ArrayList<>(size);
+    for (Stretch stretch : stretches) {
+      stretch.source.forEach(
+          (update, at) -> {
+            if (stretch.applied.get(at)) {
+              all.add(update);
+            }
+          });
+    }
+    latest.forEach(applied -> all.add(applied.update()));
+    return all;
+  }
+
   private void pack() {
     int bytes = 0;
     for (Applied applied : latest) {

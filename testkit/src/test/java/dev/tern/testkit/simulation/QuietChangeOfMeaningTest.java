@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Instances;
+import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
@@ -95,7 +96,6 @@ final class QuietChangeOfMeaningTest {
   }
 
   @Test
-  @ExpectedToFail("D20")
   void norInTheViewOfACopyThatIsCutOff() {
     ActorType<?> board = spoilableBoard(Instances.MULTI);
     scenario.deploy(new Catalog(List.of(board)));
@@ -114,6 +114,25 @@ final class QuietChangeOfMeaningTest {
     assertThat((Long) tentativeResult(runs) - before).isLessThan(300);
   }
 
+  @Test
+  void thatViewLeavesOutJustWhatTheSequencerRejects() {
+    ActorType<?> board = spoilableBoard(Instances.MULTI);
+    scenario.deploy(new Catalog(List.of(board)));
+    settled(request(board, "visit"));
+    scenario.settled(scenario.inEast, request(board, "visit"));
+    scenario.partition();
+    Request log = request(board, "log");
+
+    for (String method : "visit spoil visit visit visit spoil visit complain complain".split(" ")) {
+      scenario.call(scenario.inEast, request(board, method));
+    }
+
+    assertThat(tentativeResult(log)).isEqualTo("vvvvvvv");
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+    assertThat(result(log, settled(log.withView(View.LATEST)))).isEqualTo("vvvvvvv");
+  }
+
   private Object tentativeResult(Request query) {
     Answer.Tentative answer = (Answer.Tentative) scenario.call(scenario.inEast, query).getFirst();
     return ((TypedMethod<?>) query.method()).decode(requireNonNull(answer.result()));
@@ -125,9 +144,10 @@ final class QuietChangeOfMeaningTest {
         kind,
         """
         static class Runs { static long count; static void add() { count++; } }
-        String name;
-        @Update public void spoil() { name = "a" + (char) 0xD83C; }
-        @Update public void visit() { Runs.add(); }
+        String log = "";
+        @Update public void spoil() { log += (char) 0xD83C; }
+        @Update public void visit() { Runs.add(); log += "v"; }
+        @Query public String log() { return log; }
         @Update public void complain() { throw new Rejected("no"); }
         @Query public long runs() { return Runs.count; }
         """);
