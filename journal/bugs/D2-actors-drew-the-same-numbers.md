@@ -9,3 +9,5 @@
 **Test** `SameDrawsTest`, of which three cases failed before the fix. The first case, on three real nodes, now passes.
 
 **Cost** One SHA-256 for a call that asks for random numbers. While two releases run, a tentative draw can differ from the verdict, as it always may.
+
+**Attacked** By reading. Nothing was found. Queries of one actor in one millisecond still draw alike, as they have no id.

@@ -12,3 +12,5 @@ A pass that must start again runs nothing more, or a state that cannot be saved 
 **Test** `RedoKeepsOldLettersTest`, with a case for each of the three. Each failed without its part of the fix.
 
 **Cost** A query that follows an update within one commit costs an encoding of the state. A rejected update that follows a good one runs twice.
+
+**Attacked** By reading: second rejections, first updates, deletions, letters and the sequencer's second ordering. Nothing was found.

@@ -10,3 +10,5 @@ and a subclass of an expiring class that has no `@Expires` of its own: to guess 
 **Test** `InheritedHooksTest`, which failed before the fix, and `MistakesTest`.
 
 **Cost** Those three no longer compile.
+
+**Attacked** By reading: overrides, and superclasses in a jar, whose annotations the compiler does see. Nothing was found.

@@ -10,3 +10,6 @@ A schema that an earlier release recorded has no marks, so do not make that chan
 **Test** `ChangedByABuildTest`, which failed before the fix, and `SchemaHistoryTest`.
 
 **Cost** The change is refused even if the class never gained a field. A build with such classes has a new fingerprint, so its first start needs the directory, and is judged as a new build.
+
+**Attacked** The new fingerprint made every earlier build a stranger. A cluster that had gone back a build refused that same source once it was compiled again, and could not go back to any.
+Now a schema is also known by its fingerprint without the marks. `SchemaHistoryTest#aBuildFromBeforeClassesWereMarked*` failed before that. A real cluster that 675720e5 had written, and taken a build forward and back, then served both sources compiled again.

@@ -9,3 +9,5 @@
 **Test** `ChangedByABuildTest`, which failed before the fix, and `SchemaHistoryTest`.
 
 **Cost** One pair of names in 16 million is refused.
+
+**Attacked** By reading. Nothing was found.

@@ -9,3 +9,5 @@
 **Test** `StallStateTest`, which failed before the fix.
 
 **Cost** None.
+
+**Attacked** By reading. The JDK's hashed sets and maps claim no order, so they are still sorted. Nothing was found.

@@ -15,3 +15,5 @@ The only cure is to refuse every update whose argument lacks a component, which 
 **Test** `NewComponentTest`. Its two new cases failed without the fix. `anOlderClientThatPassesTheRecordBackDoesNotEraseIt`, whose caller makes its record, is still expected to fail.
 
 **Cost** A weak entry for each such object, only while builds differ. A record that carries a newer field waits if it is passed to an old host.
+
+**Attacked** By reading: tasks that resume on another build, and dropped components. Nothing was found beyond what is left above.

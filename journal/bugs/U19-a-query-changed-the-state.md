@@ -16,3 +16,5 @@ Tracking writes in woven code has not been tried.
 **Test** `UnprovedPurityTest`, which failed before the fix, and `SimulatedTernTest`. `norTwoCopiesOfALargeState` is expected to fail.
 
 **Cost** One decoding for each query of a small state, and for each turn from queries to updates. A `transient` cache lasts no longer than that.
+
+**Attacked** By reading. The ballast makes no case easier: the case of two copies runs with none, as it did, and the large state is the harder one for what is saved.

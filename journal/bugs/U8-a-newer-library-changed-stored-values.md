@@ -9,3 +9,6 @@
 **Test** `NewerLibraryTest`, of which two cases failed before the fix.
 
 **Cost** Some reflection at start. A Java client with such a pair of jars fails in the same way.
+
+**Attacked** The check loaded the class of every field, so a client that lacked the class of a `transient` service could no longer load the type. It now reads the class file in that case.
+`NewerLibraryTest#aTypeLoadsWithoutTheClassesOfFieldsThatAreNotStored` failed before that.

@@ -1,0 +1,14 @@
+# D20. One unsavable update made each later rejection at a copy repeat all before it
+
+**Showed** A cut-off copy accepted an update that stored half an emoji. Fifty good updates and fifty rejected ones then took 1,325 runs of the good ones.
+Every query that returned the string was rejected too, until the partition ended.
+
+**Cause** Since [U1](U1-rejected-update-kept-its-change.md) every rejection is undone from the last checkpoint, and since [U9](U9-half-an-emoji-was-stored-as-a-question-mark.md) such a view can take none.
+
+**Fix** When an undo cannot checkpoint a tentative view, the view finds an update that is to blame, by halves, and goes on without it. It stays in the journal.
+The sequencer rejects it as well, when it undoes the same rejection. If the search is stopped, the view goes back to what it held.
+
+**Test** `QuietChangeOfMeaningTest#norInTheViewOfACopyThatIsCutOff`, which failed before the fix, and `#thatViewLeavesOutJustWhatTheSequencerRejects`. No test stops the search.
+
+**Cost** For each such update, one turn encodes and decodes the view about ten times, if a thousand updates came since its checkpoint.
+Until some update is rejected nothing looks, so the view still holds the string, and a query that returns it is rejected.
