@@ -13,4 +13,4 @@ The leak's upper bound is the number of calls that really were in doubt. Each cl
 **Cost** They no longer demand that a stop is answered within one call's time, and their calls now carry keys.
 
 **Attacked** The replacement also repeated a call that was refused at its first attempt, and then released every ban. That would have passed a node which wrongly refuses an innocent call for a while.
-Now the first answer stands unless it leaves the outcome open. Both classes then passed their one run, on eight cores beside two builds.
+Now the first answer stands unless it leaves the outcome open. Both classes then passed their one run, on eight shared cores.
