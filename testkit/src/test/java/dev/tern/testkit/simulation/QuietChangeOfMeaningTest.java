@@ -123,7 +123,8 @@ final class QuietChangeOfMeaningTest {
     scenario.partition();
     Request log = request(board, "log");
 
-    for (String method : "visit spoil visit visit visit spoil visit complain complain".split(" ")) {
+    for (String method :
+        "visit spoil visit visit visit spoil visit complain complain".split(" ", -1)) {
       scenario.call(scenario.inEast, request(board, method));
     }
 
