@@ -3,6 +3,7 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.call.Answers;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.port.Loop;
 import dev.tern.core.sequencer.Verdicts;
@@ -69,7 +70,8 @@ final class Receipts {
    * Answers a query. A view must not show an update whose own answer waits, and may yet be retried.
    */
   void show(Attempt query, Answer answer) {
-    if (unanswered > 0 && answer instanceof Answer.Tentative && !shard.storeSlow()) {
+    boolean tentative = Answers.basisOf(answer) instanceof Answer.Basis it && it.tentative();
+    if (unanswered > 0 && tentative && !shard.storeSlow()) {
       answerOnceJournaled(query, answer, 0);
     } else {
       query.answer(answer);
@@ -97,19 +99,12 @@ final class Receipts {
 
   /** Records the ends of a page of updates. The copy must be saved afterwards. */
   void decide(Verdicts page) {
-    page.forEach((run, method) -> decide(believed(run), method));
-  }
-
-  /** By the time a withdrawal was ordered, the sequencer may have forgotten applying its key. */
-  private VerdictRun believed(VerdictRun run) {
-    return run.kind() == VerdictRun.Kind.LOST && shard.clockS() >= run.firstVersion()
-        ? VerdictRun.bare(VerdictRun.Kind.UNKNOWN, run.first(), 1)
-        : run;
+    page.forEach(this::decide);
   }
 
   /**
-   * Rejects an update that no epoch journaled or may still accept, so that a late repeat of it
-   * cannot be accepted either.
+   * Rejects a numbered update that no epoch journaled or may still accept, so that a late repeat of
+   * it cannot be accepted either.
    */
   void lose(CallId call, int method) {
     shard.site().stats().add(Stats.Event.UPDATE_LOST);

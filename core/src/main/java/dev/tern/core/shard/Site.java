@@ -16,9 +16,12 @@ import dev.tern.core.store.Store;
  * @param ofLookUps and {@code ofClaims} tell whether the directory has stopped answering them
  * @param resting holds the actors that are idle in memory
  * @param keyFilters bounds the filters of stored keys, which take their room from the idle actors
+ * @param copyMemory bounds the copies that cannot rest, which take their room from them too
  * @param lingering bounds the large actors that stay decoded between calls
  * @param queued bounds the tentative updates held in memory; beyond it they spill to the journal
  * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
+ * @param tracking bounds the tracks that wait, and the verdicts on their way to clients; beyond it
+ *     tracks are dropped
  * @param scratch for encoding within one call, never across a callback
  * @param leaseMs the term of a lease, or 0 for none; see {@link Tenure#leased}
  */
@@ -39,9 +42,11 @@ public record Site(
     Quarantine quarantine,
     Shelf resting,
     Budget keyFilters,
+    CopyMemory copyMemory,
     Budget lingering,
     Budget queued,
     Budget unconfirmed,
+    Budget tracking,
     Output scratch,
     long leaseMs,
     Thresholds thresholds) {}
