@@ -31,9 +31,7 @@ public record DeadLetter(long number, long failedMs, Cause cause, Send letter) {
     }
 
     static Cause of(Answer failure) {
-      return failure instanceof Answer.Invalid it && it.flaw() != Answer.Flaw.FORBIDDEN
-          ? UNFIT
-          : FAULT;
+      return failure instanceof Answer.Invalid ? UNFIT : FAULT;
     }
 
     static Cause read(Input in) {

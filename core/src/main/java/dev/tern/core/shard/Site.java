@@ -37,6 +37,7 @@ public record Site(
     Silence ofClaims,
     RegionCheck regionCheck,
     ServingTime servingTime,
+    SharedTime effectsTime,
     Stats stats,
     ActorFailures failures,
     Quarantine quarantine,

@@ -14,7 +14,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AftermathTest {
   @Test
-  @ExpectedToFail("E7")
   void aTaskThatABanLeavesHalfDoneCanBeFinishedAfterTheRelease() {
     Town town = new Town(1);
     for (int i = 0; i < 5; i++) {
@@ -33,7 +32,6 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E9")
   void aDeletionThatFallsDueDuringABanIsNotForgotten() {
     Town town = new Town(1);
     SimClient rogue = town.player(0, "rogue");
@@ -54,7 +52,21 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E12")
+  void aDeletionThatWasStoppedIsMadeOnceItCanBe() {
+    Town town = new Town(1);
+    SimClient ana = town.player(0, "ana");
+    town.call(ana, PouchRef.Requests.curse("ana"));
+    town.call(ana, PouchRef.Requests.bequeath("ana", "heir"));
+    town.world.runForMs(600_000);
+    assertThat(Stall.STOPS.get()[0]).as("tries, ever further apart").isBetween(3, 10);
+
+    town.call(ana, PouchRef.Requests.bless("ana"));
+    town.world.runForMs(600_000);
+
+    assertThat(town.gold("heir")).isEqualTo(200);
+  }
+
+  @Test
   void onePlayerCannotHaveTheBacklogOfACutOffRegionRejected() {
     Town town = new Town(4);
     SimClient honest = town.player(3, "honest");
@@ -94,7 +106,6 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E12")
   void onePlayerCannotStopTheLettersOfAMultiInstanceActor() {
     Town town = new Town(1);
     SimClient rogue = town.player(0, "rogue");
@@ -106,7 +117,6 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E12")
   void theSoundLettersOfAConfirmedCallArriveThoughItsPlayerIsBanned() {
     Town town = new Town(1);
     SimClient ann = town.player(0, "ann");
@@ -121,7 +131,6 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E12")
   void aReminderFiresThoughThePlayerWhoSetItHasSinceBeenBanned() {
     Town town = new Town(1);
     SimClient host = town.player(0, "host");
