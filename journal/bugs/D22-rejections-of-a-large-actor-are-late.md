@@ -7,6 +7,6 @@ Before that fix the slowest took 0.65 s. No count was wrong in the runs that cou
 
 **Cause** Each rejection that follows a good update costs an encoding and two decodings, at the copy and again at the sequencer. Why those calls wait, and are not refused, was not established.
 
-**Fix** Not tried. The fixes of L2 and L11 kept the actor's neighbours served, but did not end the lateness.
+**Fix** Not tried. The fixes that bound a turn by time did not end it: with them, on busy cores, 388 of 1,783 answers were late, the slowest after 2.8 s.
 
 **Test** `./tern bugs D22`.
