@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Instances;
+import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
@@ -75,18 +76,7 @@ final class QuietChangeOfMeaningTest {
 
   @Test
   void suchAStringDoesNotMakeEachLaterRejectionRunAllTheUpdatesAgain() {
-    ActorType<?> board =
-        CompiledActors.type(
-            "Board",
-            Instances.SINGLE,
-            """
-            static class Runs { static long count; static void add() { count++; } }
-            String name;
-            @Update public void spoil() { name = "a" + (char) 0xD83C; }
-            @Update public void visit() { Runs.add(); }
-            @Update public void complain() { throw new Rejected("no"); }
-            @Query public long runs() { return Runs.count; }
-            """);
+    ActorType<?> board = spoilableBoard(Instances.SINGLE);
     scenario.deploy(new Catalog(List.of(board)));
     settled(request(board, "visit"));
     List<Answer> visits = new ArrayList<>();
@@ -102,6 +92,65 @@ final class QuietChangeOfMeaningTest {
     assertThat(visits).hasSize(50).hasOnlyElementsOfType(Answer.Confirmed.class);
     Request runs = request(board, "runs");
     assertThat((Long) result(runs, settled(runs))).isLessThan(150);
+  }
+
+  @Test
+  void norInTheViewOfACopyThatIsCutOff() {
+    ActorType<?> board = spoilableBoard(Instances.MULTI);
+    scenario.deploy(new Catalog(List.of(board)));
+    settled(request(board, "visit"));
+    scenario.settled(scenario.inEast, request(board, "visit"));
+    scenario.partition();
+    Request runs = request(board, "runs");
+    scenario.call(scenario.inEast, request(board, "spoil"));
+    long before = (Long) tentativeResult(runs);
+
+    for (int i = 0; i < 50; i++) {
+      scenario.call(scenario.inEast, request(board, "visit"));
+      scenario.call(scenario.inEast, request(board, "complain"));
+    }
+
+    assertThat((Long) tentativeResult(runs) - before).isLessThan(300);
+  }
+
+  @Test
+  void thatViewLeavesOutJustWhatTheSequencerRejects() {
+    ActorType<?> board = spoilableBoard(Instances.MULTI);
+    scenario.deploy(new Catalog(List.of(board)));
+    settled(request(board, "visit"));
+    scenario.settled(scenario.inEast, request(board, "visit"));
+    scenario.partition();
+    Request log = request(board, "log");
+
+    for (String method :
+        "visit spoil visit visit visit spoil visit complain complain".split(" ", -1)) {
+      scenario.call(scenario.inEast, request(board, method));
+    }
+
+    assertThat(tentativeResult(log)).isEqualTo("vvvvvvv");
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+    assertThat(result(log, settled(log.withView(View.LATEST)))).isEqualTo("vvvvvvv");
+  }
+
+  private Object tentativeResult(Request query) {
+    Answer.Tentative answer = (Answer.Tentative) scenario.call(scenario.inEast, query).getFirst();
+    return ((TypedMethod<?>) query.method()).decode(requireNonNull(answer.result()));
+  }
+
+  private static ActorType<?> spoilableBoard(Instances kind) {
+    return CompiledActors.type(
+        "Board",
+        kind,
+        """
+        static class Runs { static long count; static void add() { count++; } }
+        String log = "";
+        @Update public void spoil() { log += (char) 0xD83C; }
+        @Update public void visit() { Runs.add(); log += "v"; }
+        @Query public String log() { return log; }
+        @Update public void complain() { throw new Rejected("no"); }
+        @Query public long runs() { return Runs.count; }
+        """);
   }
 
   @Test
