@@ -12,3 +12,7 @@ The sequencer rejects it as well, when it undoes the same rejection. If the sear
 
 **Cost** For each such update, one turn encodes and decodes the view about ten times, if a thousand updates came since its checkpoint.
 Until some update is rejected nothing looks, so the view still holds the string, and a query that returns it is rejected.
+
+**Attacked** If many updates fail without the one that is left out, and a second keeps the view unsavable, each of them repeated all before it, in one turn: 5,344 runs for 100 (`UnfitViewTest#leavingOut*`).
+Now the update stays in the view if more than four would fail, and [M34](M34-unsavable-update-keeps-others-out.md) is what follows.
+By reading, the sequencer may yet confirm an update that was left out, if a later one mends the state and the sequencer has no rejection in between. It then counts as one that failed on the view.

@@ -15,3 +15,6 @@ The calls that a copy has held are served in slices too.
 With real processes, all 150,138 updates were now confirmed within 10 s and no other call failed. In the case of E2, all 60 reads were served, and the slowest bystander took 25 ms.
 
 **Cost** After a failover the actor's tentative view and updates are refused for as long as its journal takes to run. No design can skip that work.
+
+**Attacked** By reading, and with successors that cannot load the prefix or run the journal, which found [M32](M32-view-skips-what-its-host-cannot-run.md).
+Calls that waited for a load still run in one turn if the view is whole at once. That is E17.

@@ -12,3 +12,5 @@ The view is charged to the host's [budget for copies](M4-many-copies-fill-the-he
 With real processes no node died now: 1 GB of updates was accepted and confirmed. An actor that keeps its arguments took 102, and refused the rest.
 
 **Cost** While the view is too large, even an update that would shrink it is refused. A successor whose journal passes 24 MiB on its prefix has no tentative view until verdicts come.
+
+**Attacked** With views that cannot be encoded. That found [M33](M33-mended-view-still-refuses.md) and [M34](M34-unsavable-update-keeps-others-out.md).

@@ -19,3 +19,7 @@ A tentative view that has yet to be rebased keeps the staleness that the copy ha
 
 **Cost** After a shard has moved, the first call to each of its copies waits a round trip to the sequencer, and each side saves a header. We did not measure that under load.
 After an outage nothing waits, but the first answers carry a `staleMs`, which for a quiet actor may be far too large: it counts from the copy's last save.
+
+**Attacked** By reading, and with `StoreAwayTest#aFailoverInside*` for (c), which passed. It was not run without the fix. Another run of `./tern promises store links` held both lines again.
+The two runs above each had one update that lost its place. Their records show K18: it was lost with its host, and the load repeated its key, on a timer of its own, before the successor was asked about its receipt.
+No repeat fell in that gap in the recorded run before the fix, or in this one. The fix holds back calls and not such questions, so by reading it does not widen the gap.

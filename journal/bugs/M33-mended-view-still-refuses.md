@@ -6,8 +6,8 @@ The fix of [L3](L3-view-fills-the-heap.md) brought this.
 
 **Cause** A checkpoint that has failed is tried again only once the updates have doubled. The view reached its bound first, and then took no more.
 
-**Fix** A view tries once more before it refuses. If that fails, the refusal names the true reason.
+**Fix** A view or a rebase tries once more before it gives up. If that fails, the refusal names the true reason.
 
-**Test** `UnfitViewTest#aViewThatCanBeSavedAgain*`. It failed before.
+**Test** `UnfitViewTest#aViewThatCanBeSavedAgain*` and `#soDoesThatOfASuccessor`. Both failed before.
 
 **Cost** One more encoding before such a refusal.

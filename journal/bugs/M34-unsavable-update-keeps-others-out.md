@@ -2,8 +2,8 @@
 
 Open. The fix of [L3](L3-view-fills-the-heap.md) brought this, in place of a full heap and undos of any length.
 
-**Showed** One update left half an emoji in a field. After 8 MiB of further arguments, the actor's updates were refused until the partition healed. Half a second of running them has the same effect,
-and a few rejections reach that soon, since each runs them all again. Reads are served, nothing is lost, and the refusal says why. It breaks promise 5.
+**Showed** One update left half an emoji in a field. After 8 MiB of further arguments, the actor's updates were refused until the partition healed. Half a second of running them has the same effect.
+A rejection before then mostly ends it, by the mend of D20. Reads are served, nothing is lost, and the refusal says why. It breaks promise 5.
 
 **Cause** A view that cannot be encoded takes no checkpoint, so it must keep every update since the last in order to undo one.
 

@@ -17,3 +17,6 @@ With real processes, the node of 256 MiB now took 91,081 updates, refused the re
 
 **Cost** A dormant copy needs the region's store to serve again, and its callers hear their verdicts only when they next ask, within 4 s. Dormant names may take an eighth of `host.memory_mib`, at about 230 bytes each;
 beyond that, updates that would have to wait are refused. After a failover, journals that nobody calls are taken up at 5,000 a second at most. A copy's weight is an estimate: three times its state for each view.
+
+**Attacked** By reading each way into and out of dormancy, and with two cases. Both stranded a journal: [M30](M30-accepted-without-a-subscription.md) and [M31](M31-dormant-copy-ignores-the-heir.md).
+With those mended, 1,000 fresh seeds passed, in 325 of which a copy fell dormant.

@@ -30,6 +30,13 @@ final class UnfitViewTest {
       @Update void quote(byte[] text) { lines++; }
       @Update void cutTopic() { topic = Character.toString(0x1F426).substring(0, 1); }
       @Update void clearTopic() { topic = ""; }
+      static class Runs { static long count; static void add() { count++; } }
+      String motto = "";
+      @Update void cutMotto() { motto = Character.toString(0x1F426).substring(0, 1); }
+      @Update void nod() { Runs.add(); }
+      @Update void reply() { if (topic.isEmpty()) throw new Rejected("there is no topic"); lines++; }
+      @Update void complain() { throw new Rejected("no"); }
+      @Query long runs() { return Runs.count; }
       @Query long lines() { return lines; }
       @Query long jinx() { JINXED.set(true); return 0; }
       """;
@@ -59,11 +66,11 @@ final class UnfitViewTest {
     assertThat(ask(request("lines")))
         .isInstanceOfSatisfying(
             Answer.Refused.class, it -> assertThat(it.reason()).contains("build"));
-    assertThat(linesIn(ask(request("lines").withView(View.CONFIRMED)))).isOne();
+    assertThat(numberIn(ask(request("lines").withView(View.CONFIRMED)))).isOne();
 
     scenario.heal();
     scenario.world.runForMs(5000);
-    assertThat(linesIn(ask(request("lines")))).isEqualTo(4);
+    assertThat(numberIn(ask(request("lines")))).isEqualTo(4);
     assertThat(ask(request("say"))).isInstanceOf(Answer.Tentative.class);
   }
 
@@ -74,7 +81,7 @@ final class UnfitViewTest {
     ask(request("jinx"));
     restartEast();
 
-    assertThat(linesIn(ask(request("lines")))).isEqualTo(4);
+    assertThat(numberIn(ask(request("lines")))).isEqualTo(4);
   }
 
   @Test
@@ -84,6 +91,36 @@ final class UnfitViewTest {
     ask(request("clearTopic"));
 
     assertThat(quote(70)).hasOnlyElementsOfType(Answer.Tentative.class);
+  }
+
+  /** So many small updates come first that no checkpoint is due again for long. */
+  @Test
+  void soDoesThatOfASuccessor() {
+    ask(request("cutTopic"));
+    for (int i = 0; i < 600; i++) {
+      ask(request("say"));
+    }
+    ask(request("clearTopic"));
+    assertThat(quote(300)).hasOnlyElementsOfType(Answer.Tentative.class);
+    restartEast();
+
+    assertThat(numberIn(ask(request("lines")))).isEqualTo(901);
+  }
+
+  /** Without the topic each reply fails, and the motto keeps each undo from taking a checkpoint. */
+  @Test
+  void leavingOutAnUnsavableUpdateDoesNotRepeatTheRestForEachThatNeededIt() {
+    ask(request("cutTopic"));
+    ask(request("cutMotto"));
+    for (int i = 0; i < 100; i++) {
+      ask(request("nod"));
+      ask(request("reply"));
+    }
+    long before = numberIn(ask(request("runs")));
+    ask(request("complain"));
+
+    assertThat(numberIn(ask(request("runs"))) - before).isLessThan(1000);
+    assertThat(numberIn(ask(request("lines")))).isEqualTo(101);
   }
 
   @Test
@@ -122,7 +159,7 @@ final class UnfitViewTest {
     return answers.getFirst();
   }
 
-  private static long linesIn(Answer view) {
+  private static long numberIn(Answer view) {
     assertThat(view).isInstanceOfAny(Answer.Tentative.class, Answer.Confirmed.class);
     byte[] result =
         view instanceof Answer.Tentative it ? it.result() : ((Answer.Confirmed) view).result();
