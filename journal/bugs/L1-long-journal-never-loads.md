@@ -17,4 +17,4 @@ With real processes, all 150,138 updates were now confirmed within 10 s and no o
 **Cost** After a failover the actor's tentative view and updates are refused for as long as its journal takes to run. No design can skip that work.
 
 **Attacked** By reading, and with successors that cannot load the prefix or run the journal, which found [M32](M32-view-skips-what-its-host-cannot-run.md).
-Calls that waited for a load still run in one turn if the view is whole at once. That is E17.
+By reading, the calls that waited for a load still run in one turn if the view is whole at once. It would take a slow store and a nearly saturated actor to show that, and no case was written.
