@@ -9,6 +9,6 @@ A copy without a subscription ignores pushes, and only another call began one.
 
 **Fix** A copy that has anything in its journal begins a subscription if it has none.
 
-**Test** `CopyMemoryTest#coldCopiesThatWere*`. It failed before.
+**Test** `CopyMemoryTest#coldCopiesThatWere*`. It failed before, and does without this fix even with that of [M35](M35-held-calls-wait-for-the-chores.md).
 
 **Cost** None but the requests that were missing.

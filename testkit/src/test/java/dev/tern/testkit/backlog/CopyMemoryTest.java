@@ -108,21 +108,38 @@ final class CopyMemoryTest {
     assertThat(count(Stats.Event.UPDATE_SEQUENCED)).isEqualTo(2 + VAULTS + 1);
   }
 
-  /** Their sequencers are unknown, so each first call waits until it is almost a second old. */
   @Test
   void coldCopiesThatWereInTheWayWhileTheirCallsWaitedGetTheirVerdicts() {
     vaults.partition();
+    List<Answer> answers = enterCold();
+    vaults.pauseAway(300);
+    vaults.world.runForMs(10_000);
+    vaults.heal();
+    vaults.world.runForMs(90_000);
+
+    assertThat(vaults.cluster.backlog()).isZero();
+    assertThat(answers).filteredOn(Answer.Tentative.class::isInstance).hasSizeGreaterThan(3000);
+  }
+
+  @Test
+  void callsDoNotRunOutOfTimeBehindTheChoresOfOtherCopies() {
+    vaults.partition();
+    List<Answer> answers = enterCold();
+    vaults.world.runForMs(3000);
+
+    assertThat(answers).hasSize(6000);
+    answers.removeIf(Answer.Tentative.class::isInstance);
+    assertThat(answers).hasSizeLessThan(3000).allSatisfy(it -> assertOverloaded(it, "no memory"));
+  }
+
+  /** The sequencers are unknown, so each call waits until it is almost a second old. */
+  private List<Answer> enterCold() {
     List<Answer> answers = new ArrayList<>();
     for (int i = 0; i < 6000; i++) {
       vaults.away.caller().callOnce(VaultRef.Requests.enter("cold" + i), false, answers::add);
       vaults.world.runForMs(i % 50 == 0 ? 10 : 0);
     }
-    vaults.world.runForMs(10_000);
-    vaults.heal();
-    vaults.world.runForMs(90_000);
-
-    assertThat(answers).filteredOn(Answer.Tentative.class::isInstance).hasSizeGreaterThan(4000);
-    assertThat(vaults.cluster.backlog()).isZero();
+    return answers;
   }
 
   /** Gives the first answers. Nobody asks for the verdicts, which would wake the copies. */

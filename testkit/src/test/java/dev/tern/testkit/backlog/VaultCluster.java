@@ -91,6 +91,10 @@ final class VaultCluster {
     awayNode.start();
   }
 
+  void pauseAway(long ms) {
+    awayNode.process().pause(ms);
+  }
+
   /** From now on, {@link Effort} takes its time in the far region. */
   void slowDownAway() {
     awayNode.process().starve(600_000, Effort.READING_NANOS);
