@@ -9,3 +9,5 @@
 **Test** `TransportTest.aNodeSendsNothingToANodeOfAnotherRegionThanItDialled`, `OtherRegionsStoreIT` and `ForeignPlanTest` each fail without the fix. Rerun on real processes, the first case deleted nothing, and every actor was served once the setting was corrected.
 
 **Cost** Such an address now counts as a node that does not answer, and the log says why. A group most of which has restarted waits for it, until it is taken off the list or declared gone. The welcome uses a text that was empty, so nodes with and without the fix still talk; one that names no region is not checked.
+
+**Attacked** By reading: no dial of a node uses a made-up region, an older node ignores the welcome's text, and a client is told none. Nothing was found.

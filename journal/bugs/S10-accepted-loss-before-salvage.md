@@ -9,3 +9,5 @@
 **Test** `EmptiedMajorityGapsTest.anAcceptedLossGivesUpNothingThatTheSurvivorCanSalvage`, with the word given when asked for and at once. Both fail without the fix. `GuardTest.noWordOfAnOperatorsPutsAnEmptyGroupInPlaceOfDamagedData` now expects a salvage where it expected a plain wait.
 
 **Cost** Beside a damaged disk, an accepted loss takes effect up to four election timeouts after the salvage last advanced.
+
+**Attacked** By reading: a word that is given before, during or after the salvage. Nothing was found beyond the slow step above.

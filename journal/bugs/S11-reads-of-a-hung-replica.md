@@ -9,3 +9,5 @@
 **Test** `HungReplicaReadsTest`, the case that showed it, fails without the fix. Its replicas are stubs; no real disk was made to hang.
 
 **Cost** While the disk hangs, the reads of 5 s in each 65 still go to it first, and fail. After one slow read, a host reads from a neighbour for a minute.
+
+**Attacked** By reading: all replicas marked at once, and a region that is cut off while its own replica of the directory is marked, which still ranks before silent ones. Nothing was found.

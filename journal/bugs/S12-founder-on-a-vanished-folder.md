@@ -9,3 +9,5 @@
 **Test** `EmptiedMajorityGapsTest.foundersWhoseFoldersVanishUnderThemCountAsEmptied`, the case that showed it, fails without the fix and passes with it.
 
 **Cost** None.
+
+**Attacked** By reading: a run that fails before it has opened, and a node that restarts. Nothing was found.

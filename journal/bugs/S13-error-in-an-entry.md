@@ -9,3 +9,5 @@
 **Test** `ErrorInAnEntryTest`, the case that showed it, fails without the fix. `FailingReplicaTest.anErrorWhileApplyingEndsTheRunAndItsMachineIsGivenNothingMore` passed before too, and holds JRaft to that behaviour.
 
 **Cost** None.
+
+**Attacked** By reading: nothing clears the note, and both a fold and a snapshot check it. Nothing was found.

@@ -9,3 +9,5 @@
 **Test** `FailedSyncTest` fails in 10 timings of 10 without the fix. Rerun on real processes, with a library that emulates the failure, the first case lost nothing. No real disk was made to fail.
 
 **Cost** At each opening, one more read of the last segment, and at most one write of it: 8 MiB and its last batch.
+
+**Attacked** By reading: a batch never spans two segments, and a crash while the same bytes are written again changes none. Nothing was found.

@@ -9,3 +9,5 @@
 **Test** `FailingReplicaTest.aSyncMarkThatCannotBeWrittenIsReportedAndHoldsUpNoOtherMark`. `./tern bugs S15` shows what is left.
 
 **Cost** None.
+
+**Attacked** By reading only. Nothing was found.

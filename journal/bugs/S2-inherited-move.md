@@ -9,3 +9,5 @@
 **Test** `InheritedMoveTest`, the case that showed it, fails without the fix and passes with it.
 
 **Cost** None.
+
+**Attacked** By reading: a leader that inherits either step of a move, and the members that its barriers use once it serves. Nothing was found.

@@ -9,3 +9,5 @@
 **Test** `LongBacklogAfterPowerCutTest` has the case that showed it, and a small one in which the commit mark is deleted. Both fail without the fix and pass with it. The first one's control, with 200 MiB, is gone.
 
 **Cost** One look at the log's index for each append. Not measured.
+
+**Attacked** By reading: a mark that outlives an accepted loss, or a note in a batch that was cut off, is announced only if the log holds that very entry. Nothing was found. The control that was deleted passed with and without the bug.

@@ -11,3 +11,5 @@ The numbers are only in memory, and a member that restarts learns them again fro
 **Test** `TwoNodesOneAddressTest`, the case that showed it, fails without the fix and passes with it. It now also restarts B beside the old A. Its network is a stub. The seeds never run two nodes at one address.
 
 **Cost** 17 bytes and one lookup a message between replicas, not measured. The stamp follows the message, so an older node overlooks it, and is not protected.
+
+**Attacked** By reading: clocks that go back, late messages of an earlier life, and older nodes, which send no stamp and so are never sent the new kind of message. Nothing was found beyond the gaps above.

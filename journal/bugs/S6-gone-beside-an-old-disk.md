@@ -9,3 +9,5 @@
 **Test** `SilentLossesTest.aLaggardStopsADiskThatIsOlderThanItselfThoughTheThirdMemberIsDeclaredGone` and `GuardTest.aDiskThatIsShownToBeOldCountsAsAnEmptyOne`. `declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing` is marked. The first case takes such a recent copy, and still forks: `./tern bugs S6`.
 
 **Cost** That of S7.
+
+**Attacked** By reading, and with [S20](S20-sighting-beyond-every-log.md), in which `gone` went past an entry that was known to be committed.

@@ -11,3 +11,5 @@
 **Test** In `SilentLossesTest`, `aDamagedDiskThatWasAhead…` and `aLaggardStopsTwoDisks…` fail without the fix and pass with it, and `aLaggardStopsADiskThatIsOlderThanItselfBeside…` is new. `anEmptyDiskStopsAnOldDiskAndALaggard` stays marked. The first case, on real processes, takes its copy just before the laggard stops, and still loses. `OldDisksTest.noStormMakesASoundDiskLookOld` guards the other side; in 1,500 longer runs of its kind no sound disk was called old.
 
 **Cost** Two bad disks of which one is old now wait for `tern accept-loss` even if the third has everything, as two empty ones always did. In a cluster of several regions that is refused, so unless a newer disk is put back the region must be restored (S9). Two tests that expected two old disks to heal unaided now expect the wait, and then that nothing is lost. A busy replica asks two more questions and syncs one more small file each second; an idle one does neither. `Standing` has one more field at its end, which older nodes overlook.
+
+**Attacked** On real processes, the audit's `disks` passed, and `./tern promises disks` lost nothing and healed with no operator. A sighting that no log reached was overlooked, which is [S20](S20-sighting-beyond-every-log.md). By reading, no clock enters a sighting, and older nodes and disks misread nothing. Also by reading, and not shown: a follower that has applied a new leader's entries before its disk has dropped a deposed one's, and crashes between dropping those and writing the new, may be taken for old. It then counts as an empty disk until it has caught up.

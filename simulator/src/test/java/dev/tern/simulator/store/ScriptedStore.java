@@ -2,6 +2,7 @@ package dev.tern.simulator.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.store.raft.wire.GroupView;
@@ -27,6 +28,14 @@ final class ScriptedStore {
 
   static List<StoreMachine> leaderFirst(StoreCluster cluster) {
     return cluster.machines.stream().sorted(Comparator.comparing(it -> !leads(it))).toList();
+  }
+
+  /** The simulator leaves store.seeds empty at a start, while all three founders are in service. */
+  static void startWithAllListed(StoreCluster cluster, StoreMachine machine) {
+    List<Address> all = cluster.machines.stream().map(it -> it.self.address()).toList();
+    machine.start();
+    assertThat(cluster.world.runUntil(() -> !machine.status().endsWith("is down"), 1_000)).isTrue();
+    machine.ask(node -> node.identity().nameSeeds(all));
   }
 
   static void play(BiConsumer<StoreCluster, StoreEpisodes> script) {

@@ -4,9 +4,9 @@ import static dev.tern.simulator.store.ScriptedStore.GROUP;
 import static dev.tern.simulator.store.ScriptedStore.failuresOf;
 import static dev.tern.simulator.store.ScriptedStore.leaderFirst;
 import static dev.tern.simulator.store.ScriptedStore.play;
+import static dev.tern.simulator.store.ScriptedStore.startWithAllListed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.core.port.Address;
 import dev.tern.simulator.disk.SimDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -222,13 +222,5 @@ final class SilentLossesTest {
     cluster.world.runForMs(25_000);
     assertThat(newcomer.health().get(GROUP).serves()).isTrue();
     return newcomer;
-  }
-
-  /** The simulator leaves store.seeds empty at a start, while all three founders are in service. */
-  private static void startWithAllListed(StoreCluster cluster, StoreMachine machine) {
-    List<Address> all = cluster.machines.stream().map(it -> it.self.address()).toList();
-    machine.start();
-    assertThat(cluster.world.runUntil(() -> !machine.status().endsWith("is down"), 1_000)).isTrue();
-    machine.ask(node -> node.identity().nameSeeds(all));
   }
 }

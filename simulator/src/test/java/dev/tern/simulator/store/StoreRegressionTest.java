@@ -739,7 +739,8 @@ final class StoreRegressionTest {
           heir.start();
           founder.ask(StoreNode::drain);
           runToStep(cluster, founder, 1);
-          cluster.world.runForMs(3);
+          long firstStep = founder.logEnd(group);
+          assertThat(cluster.world.runUntil(() -> heir.logEnd(group) >= firstStep, 3)).isTrue();
           cluster.links.add(oneWay(founder, heir));
           runToStep(cluster, founder, 1);
           episodes.nemesis.isolate(founder);

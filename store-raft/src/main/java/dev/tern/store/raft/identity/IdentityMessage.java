@@ -16,7 +16,12 @@ sealed interface IdentityMessage extends Message {
   static IdentityMessage read(Input in) {
     boolean answers = in.readBoolean();
     Who question = new Who(in.readLong(), in.readLong(), Address.read(in));
-    return answers ? new IAm(question, NodeIdentity.read(in)) : question;
+    if (!answers) {
+      return question;
+    }
+    NodeIdentity node = NodeIdentity.read(in);
+    // Older nodes do not spell their address.
+    return new IAm(question, node, in.remaining() == 0 ? question.whom() : Address.read(in));
   }
 
   /**
@@ -34,11 +39,15 @@ sealed interface IdentityMessage extends Message {
     }
   }
 
-  record IAm(Who question, NodeIdentity node) implements IdentityMessage {
+  /**
+   * @param address as the node itself spells it, and so its replicas
+   */
+  record IAm(Who question, NodeIdentity node, Address address) implements IdentityMessage {
     @Override
     public void write(Output out) {
       question.writeFields(out.writeBoolean(true));
       node.write(out);
+      address.write(out);
     }
   }
 }

@@ -5,15 +5,17 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.guard.Position;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Asks other nodes who they are, and keeps each answer for as long as it is recent. */
 final class IdentityPoll {
-  private record Heard(NodeIdentity node, long askedAtMs) {}
+  private record Heard(NodeIdentity node, Address address, long askedAtMs) {}
 
   private static final long RECENT_MS = 3000;
   private static final int MAX_CONTACTS = 256;
@@ -60,7 +62,8 @@ final class IdentityPoll {
     Heard last = heard.get(question.whom());
     if (question.run() == run && (last == null || question.askedAtMs() >= last.askedAtMs())) {
       if (!question.whom().equals(self)) {
-        heard.put(question.whom(), new Heard(answer.node(), question.askedAtMs()));
+        heard.put(
+            question.whom(), new Heard(answer.node(), answer.address(), question.askedAtMs()));
       }
       meet(answer.node().replicas().members());
     }
@@ -81,6 +84,38 @@ final class IdentityPoll {
     Map<Address, NodeIdentity> near = answers();
     near.keySet().removeIf(node -> !isNeighbour(node));
     return near;
+  }
+
+  /** The suspects that have not just denied having a group, and its members in newer layouts. */
+  List<Address> possibleHolders(int group, Stream<Address> suspects, Position since) {
+    Map<Address, NodeIdentity> neighbours = neighbours();
+    Stream<Address> undenied =
+        suspects.filter(
+            other ->
+                !(neighbours.get(other) instanceof NodeIdentity node)
+                    || node.replicas().groups().contains(group));
+    Stream<Address> reported =
+        neighbours.values().stream()
+            .map(node -> node.replicas().membersSince(group, since))
+            .filter(members -> members.size() > 1)
+            .flatMap(List::stream);
+    return others(Stream.concat(undenied.map(this::spelling), reported));
+  }
+
+  List<Address> holders(int group) {
+    return others(
+        neighbours().entrySet().stream()
+            .filter(it -> it.getValue().replicas().groups().contains(group))
+            .map(it -> spelling(it.getKey())));
+  }
+
+  /** A node's own spelling of an address at which it has answered. */
+  private Address spelling(Address contact) {
+    return heard.get(contact) instanceof Heard last ? last.address() : contact;
+  }
+
+  private List<Address> others(Stream<Address> nodes) {
+    return nodes.filter(node -> !node.equals(self)).distinct().toList();
   }
 
   private boolean isNeighbour(Address node) {

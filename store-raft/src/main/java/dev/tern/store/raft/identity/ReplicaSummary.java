@@ -12,7 +12,8 @@ import java.util.List;
  *
  * @param serving whether a replica of one of the region's groups has caught up in this run. It has
  *     then passed the guard, so its store is the one that the other members have now.
- * @param asking whether a replica still waits for the guard
+ * @param asking whether a replica needs the guard: it has neither caught up, nor a leader to do so
+ *     from
  * @param groups the groups of which it has a replica
  * @param members of group 0, as far as it knows
  * @param layout where it believes each group to be, or empty if its new disk has not been told

@@ -322,6 +322,20 @@ class GuardTest {
         .isInstanceOf(Verdict.Wait.class);
   }
 
+  @Test
+  void anEntryThatWasSeenCommittedMustBeInSomeLog() {
+    Standing witness = having(says(RETURNING, 4, 50, THREE), new Sighting(A, new Position(4, 70)));
+    Standing old = says(RETURNING, 4, 60, THREE);
+
+    assertThat(guard.weigh(EMPTY, Map.of(B, witness, C, old), true))
+        .isInstanceOfSatisfying(
+            Verdict.Mend.class, it -> assertThat(it.reason()).contains("entry 70", "old copy"));
+    assertThat(new Guard(C, THREE).weigh(without(A, old), Map.of(B, witness), true))
+        .isInstanceOf(Verdict.Mend.class);
+    assertThat(guard.weigh(EMPTY, Map.of(B, witness, C, says(RETURNING, 4, 70, THREE)), true))
+        .isInstanceOf(Verdict.Admit.class);
+  }
+
   private static Standing having(Standing it, Sighting sighting) {
     return new Standing(
         it.role(),

@@ -1,0 +1,46 @@
+package dev.tern.simulator.store;
+
+import static dev.tern.simulator.store.ScriptedStore.GROUP;
+import static dev.tern.simulator.store.ScriptedStore.leaderFirst;
+import static dev.tern.simulator.store.ScriptedStore.play;
+import static dev.tern.simulator.store.ScriptedStore.startWithAllListed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.simulator.disk.SimDisk;
+import dev.tern.testkit.world.Links;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A group that has restarted hears from all of {@code store.seeds}. One that runs holds none up.
+ */
+final class ListedNodesTest {
+  @Test
+  void membersThatLoseTheirLeaderWhileCatchingUpDoNotWaitForASpareThatRuns() {
+    play(
+        (cluster, episodes) -> {
+          List<StoreMachine> three = leaderFirst(cluster);
+          StoreMachine sound = three.getFirst();
+          three.getLast().halt(false);
+          cluster.world.runForMs(4_000);
+          three.get(1).halt(false);
+          three.get(1).disk = new SimDisk();
+          cluster.world.runForMs(5_000);
+          long end = sound.logEnd(GROUP);
+          cluster.addMachine();
+          cluster.machines.forEach(machine -> startWithAllListed(cluster, machine));
+          assertThat(cluster.world.runUntil(() -> sound.logEnd(GROUP) > end, 30_000)).isTrue();
+
+          // It has just been elected. The others learn of that, but get none of its entries.
+          Links.Cut deaf = (_, to) -> to.name().equals(sound.self.name());
+          cluster.links.add(deaf);
+          cluster.world.runForMs(300);
+          sound.halt(false);
+          cluster.links.remove(deaf);
+          cluster.world.runForMs(5_000);
+          startWithAllListed(cluster, sound);
+
+          episodes.operator.heal();
+        });
+  }
+}
