@@ -1,5 +1,6 @@
 package dev.tern.core.watch;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Check;
 import dev.tern.core.call.Answers;
@@ -15,7 +16,10 @@ import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,12 +63,19 @@ final class Topic {
   private Mark mark = Mark.START;
   private int waiting;
   private long chargedBytes;
+
+  /** By how much the result of an evaluation, which waits for its turn, exceeds the value. */
+  private int arrivingBytes;
+
   private boolean outdated = true;
 
   /** From the start of an evaluation to the end of the rest after it. */
   private boolean busy;
 
   private boolean ended;
+
+  /** They are cancelled at the end, or they would keep the question, uncounted, until they ran. */
+  private final List<Loop.Timer> timers = new ArrayList<>(2);
 
   /** This topic's name as a watcher of the region that has the actor; that region, or 0 if here. */
   private final long relayId;
@@ -79,7 +90,7 @@ final class Topic {
     this.question = question;
     this.ofHome = ofHome;
     this.relayId = loop.random().nextLong();
-    shard.schedule(Await.RENEW_MS, this::refresh);
+    later(Await.RENEW_MS, this::refresh);
   }
 
   boolean knows(long watch) {
@@ -112,13 +123,15 @@ final class Topic {
       return;
     }
     if (Value.of(change.answer()) instanceof Value relayed) {
-      if (relayed.version() >= mark.version()) {
+      if (!fits(change.answer())) {
+        end(Topics.NO_ROOM);
+      } else if (relayed.version() >= mark.version()) {
         publish(relayed);
       }
       awaitRelay();
     } else {
       // Whatever went wrong there, a query of our own finds the actor or meets the same failure.
-      shard.schedule(RETRY_MS, this::outdate);
+      later(RETRY_MS, this::outdate);
     }
   }
 
@@ -129,13 +142,19 @@ final class Topic {
     }
   }
 
+  /** A failure that came of a copy's view has that view's mark, for each watcher to judge by. */
   void end(Answer failure) {
+    Mark at =
+        Answers.basisOf(failure) instanceof Answer.Basis it
+            ? topics.mark(it.version(), 0)
+            : Mark.START;
     ended = true;
+    timers.forEach(Loop.Timer::cancel);
     topics.remove(question);
     watchers.forEach(
         (watch, watcher) -> {
           if (watcher.waiting != null) {
-            watcher.waiting.accept(Change.ending(watch, failure));
+            watcher.waiting.accept(new Change(watch, failure, at));
           }
         });
     watchers.clear();
@@ -153,10 +172,15 @@ final class Topic {
 
   private void evaluate() {
     outdated = false;
+    long versionBefore = mark.version();
+    ask(question, (answer, spentNanos) -> evaluated(answer, versionBefore, spentNanos));
+  }
+
+  private void ask(Question asked, ObjLongConsumer<Answer> then) {
     shard.site().stats().add(Stats.Event.WATCH_EVALUATED);
-    Evaluation evaluation = new Evaluation();
+    Evaluation evaluation = new Evaluation(then);
     long beganNanos = loop.nanos();
-    topics.desk.door().accept(evaluation, question.call());
+    topics.desk.door().accept(evaluation, asked.call());
     evaluation.spentNanos = loop.nanos() - beganNanos;
   }
 
@@ -172,20 +196,49 @@ final class Topic {
       if (!ofHome || fresh.version() >= mark.version()) {
         publish(fresh);
       }
-      long costMs =
-          REST_FACTOR * spentNanos * topics.count(question.actor()) / 1_000_000
-              + Answers.payloadBytes(answer) / RESULT_BYTES_A_MS;
-      restMs = Math.clamp(costMs, LEAST_REST_MS, LONGEST_REST_MS);
+      restMs = restAfterMs(answer, spentNanos);
       if (ofHome) {
         topics.ownership.locate(question.actor(), this::located);
       }
     } else if (answer instanceof Answer.Refused || answer instanceof Answer.InDoubt) {
       outdated = true;
       watchers.forEach(this::offer);
+    } else if (Answers.basisOf(answer) instanceof Answer.Basis it && it.tentative()) {
+      doubtRejection(spentNanos);
+      return;
     } else {
       end(answer);
     }
-    shard.schedule(
+    rest(restMs);
+  }
+
+  /**
+   * The updates that made the query throw may yet be rejected, so there is no value for now. The
+   * watch ends only if the confirmed view throws too: a busy copy always has tentative updates.
+   */
+  private void doubtRejection(long spentNanos) {
+    value = null;
+    charge();
+    ask(
+        new Question(question.actor(), question.method(), View.CONFIRMED, question.arguments()),
+        (confirmed, moreNanos) -> {
+          if (confirmed instanceof Answer.Rejected) {
+            end(confirmed);
+          } else {
+            rest(restAfterMs(confirmed, spentNanos + moreNanos));
+          }
+        });
+  }
+
+  private long restAfterMs(Answer answer, long spentNanos) {
+    long costMs =
+        REST_FACTOR * spentNanos * topics.count(question.actor()) / 1_000_000
+            + Answers.payloadBytes(answer) / RESULT_BYTES_A_MS;
+    return Math.clamp(costMs, LEAST_REST_MS, LONGEST_REST_MS);
+  }
+
+  private void rest(long restMs) {
+    later(
         restMs,
         () -> {
           busy = false;
@@ -235,9 +288,6 @@ final class Topic {
    * message lost between regions, and moves on a query that reads the clock.
    */
   private void refresh() {
-    if (ended) {
-      return;
-    }
     long nowMs = loop.millis();
     watchers.values().removeIf(watcher -> nowMs - watcher.heardAtMs > Await.FORGOTTEN_AFTER_MS);
     waiting = (int) watchers.values().stream().filter(it -> it.waiting != null).count();
@@ -246,8 +296,19 @@ final class Topic {
     } else {
       charge();
       outdate();
-      shard.schedule(Await.RENEW_MS, this::refresh);
+      later(Await.RENEW_MS, this::refresh);
     }
+  }
+
+  /** A watch is let in before its value is known, so a value that has grown is judged again. */
+  private boolean fits(Answer answer) {
+    return !(answer instanceof Answer.Confirmed || answer instanceof Answer.Tentative)
+        || Answers.payloadBytes(answer) <= valueBytes()
+        || !topics.overdrawn();
+  }
+
+  private int valueBytes() {
+    return value == null ? 0 : Answers.payloadBytes(value.answer());
   }
 
   private void charge() {
@@ -257,9 +318,24 @@ final class Topic {
             : TOPIC_BYTES
                 + question.weightBytes()
                 + (long) WATCHER_BYTES * watchers.size()
-                + (value == null ? 0 : Answers.payloadBytes(value.answer()));
+                + valueBytes()
+                + arrivingBytes;
     topics.desk.budget().take(bytes - chargedBytes);
     chargedBytes = bytes;
+  }
+
+  private void later(long delayMs, Runnable turn) {
+    if (!ended) {
+      Loop.Timer[] timer = new Loop.Timer[1];
+      timer[0] =
+          loop.scheduleMs(
+              delayMs,
+              () -> {
+                timers.remove(timer[0]);
+                shard.run(turn);
+              });
+      timers.add(timer[0]);
+    }
   }
 
   private void inNextTurn(Runnable turn) {
@@ -273,13 +349,26 @@ final class Topic {
 
   /** Stands in for the caller of one query. */
   private final class Evaluation implements Peer {
-    final long versionBefore = mark.version();
+    private final ObjLongConsumer<Answer> then;
     long spentNanos;
+
+    Evaluation(ObjLongConsumer<Answer> then) {
+      this.then = then;
+    }
 
     @Override
     public boolean send(Message message) {
-      if (message instanceof CallMessage.Reply reply) {
-        inNextTurn(() -> evaluated(reply.answer(), versionBefore, spentNanos));
+      if (message instanceof CallMessage.Reply reply && fits(reply.answer())) {
+        arrivingBytes = Math.max(0, Answers.payloadBytes(reply.answer()) - valueBytes());
+        charge();
+        inNextTurn(
+            () -> {
+              arrivingBytes = 0;
+              charge();
+              then.accept(reply.answer(), spentNanos);
+            });
+      } else if (message instanceof CallMessage.Reply) {
+        inNextTurn(() -> end(Topics.NO_ROOM));
       }
       return true;
     }

@@ -111,6 +111,17 @@ final class AccessTest {
   }
 
   @Test
+  void aPlayersUpdateThatIsSentAsAQueryIsInvalid() {
+    SimClient ana = player(scenario.west, "ana");
+    List<Answer> answers = new ArrayList<>();
+    ana.caller().query(SingleProbeRef.Requests.append("ana", 1, 0), 0, answers::add);
+    scenario.world.runForMs(2000);
+
+    assertThat(answers).singleElement().matches(it -> is(Flaw.MALFORMED, it));
+    assertThat(version(SingleProbeRef.Requests.look("ana"))).isZero();
+  }
+
+  @Test
   void oneWhoMayOnlyReadCannotWriteToACopyByAskingAfterAQuery() {
     UpdateReceipt receipt = forged(MultiProbeRef.Requests.look("notices"));
     List<Answer> answers = new ArrayList<>();
@@ -139,6 +150,39 @@ final class AccessTest {
 
       assertThat(answers).hasSize(10).filteredOn(Answer.Refused.class::isInstance).hasSize(7);
     }
+  }
+
+  @Test
+  void aPlayerUpdatesCopiesOverOnlySoManySocketsButByAnyNumberOfRequests() {
+    GuardedCaller eve = gateway("eve", 0);
+    Request update = MultiProbeRef.Requests.append("guild-1", 1, 0).withIfVersion(999);
+    List<Answer> bySockets = new ArrayList<>();
+    List<Answer> byRequests = new ArrayList<>();
+
+    for (int i = 0; i < 300; i++) {
+      eve.call(update, scenario.inWest.caller().newStream(), 0, bySockets::add);
+      eve.call(update, byRequests::add);
+    }
+    scenario.world.runForMs(2000);
+
+    assertThat(bySockets).filteredOn(Answer.Refused.class::isInstance).hasSize(300 - 256);
+    assertThat(byRequests).filteredOn(Answer.Rejected.class::isInstance).hasSize(300);
+  }
+
+  @Test
+  void aPlayersUpdatesMayRunOnlySoFarAheadOfItsFloor() {
+    SimClient ana = player(scenario.west, "ana");
+    List<Answer> answers = new ArrayList<>();
+
+    for (long[] numberAndFloor : new long[][] {{511, 0}, {512, 0}, {512, 1}}) {
+      CallId id = CallId.numbered(7, numberAndFloor[0]);
+      ana.caller().call(append("ana", 1), id, numberAndFloor[1], answers::add);
+      scenario.world.runForMs(2000);
+    }
+
+    assertThat(answers)
+        .hasExactlyElementsOfTypes(
+            Answer.Confirmed.class, Answer.Refused.class, Answer.Confirmed.class);
   }
 
   @Test
