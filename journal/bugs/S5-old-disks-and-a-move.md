@@ -12,4 +12,4 @@
 
 **Cost** After most of a group restarts, a dead node that is still in `store.seeds` must be taken off that list or declared gone, even if it is no member. The simulator's operator now takes retired nodes off the list. A replaced node that returns, and a failing disk that is relieved, keep their replicas and raise `TernDataKept`, so only an operator frees that space. So did some node in 155 of 1,500 runs that moved replicas during storms.
 
-**Attacked** The wait for `store.seeds` had brought two hangs, which were shown by tests and mended: [S21](S21-seed-under-another-name.md) and [S22](S22-wait-for-a-spare-that-runs.md). The status named a dead seed, but not the list that it is on; now it does. What is kept and what is deleted was checked by reading.
+**Attacked** The wait for `store.seeds` had brought two hangs, which were shown by tests and mended: [S21](S21-seed-under-another-name.md) and [S22](S22-wait-for-a-spare-that-runs.md). The status named a dead seed, but not the list that it is on; now it does, and `ListedNodesTest` takes both ways out. What is kept and what is deleted was checked by reading.

@@ -10,6 +10,8 @@ import dev.tern.simulator.disk.SimDisk;
 import dev.tern.testkit.world.Links;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A group that has restarted hears from all of {@code store.seeds}. One that runs holds none up.
@@ -41,6 +43,25 @@ final class ListedNodesTest {
           startWithAllListed(cluster, sound);
 
           episodes.operator.heal();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDeadSpareIsNamedAndMayBeDeclaredGoneOrTakenOffTheList(boolean declared) {
+    play(
+        (cluster, episodes) -> {
+          List<StoreMachine> three = leaderFirst(cluster);
+          three.forEach(machine -> machine.halt(true));
+          StoreMachine dead = cluster.addMachine();
+          three.forEach(machine -> startWithAllListed(cluster, machine));
+          cluster.world.runForMs(20_000);
+          assertThat(three.getFirst().health().get(GROUP).detail())
+              .contains(dead.self.name(), "store.seeds");
+
+          cluster.tellsSeeds = !declared;
+          cluster.retire(dead);
+          episodes.operator.heal(declared ? () -> episodes.operator.declareGone(dead) : () -> {});
         });
   }
 }
