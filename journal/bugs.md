@@ -232,9 +232,6 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 
 ## Known, and not fixed
 
-On `195b009a` the audit's `bad-code` [failed its check that each bad letter is accounted for](../audit/README.md#results). Three players were banned one offence sooner than the scenario intends, so their fallbacks and the sound letters behind them became dead letters.
-Nothing was lost. We have not established whether Tern or the scenario miscounts.
-
 ### These can give a wrong answer
 
 These were found by reading.
@@ -247,10 +244,6 @@ These were found by reading.
   applied entry, a snapshot replaces the disk's contents without a word.
 - **A node that was declared gone and comes back can still lead a second group,** if the group had moved and went on from a log from before the move. It needs the vote of the member that the move brought in.
   That member must have been unlisted and out of reach when the group went on, or declared gone too, or not yet have received the change of members. The runbook says to stop such nodes first.
-- The sequencer [remembers a key that an heir and a namesake share](receipts.md#a-key-that-two-regions-hold) for 20 minutes. If one of them applies it, and the other has accepted it too and stays
-  cut off or down for longer, it is applied twice. A region whose shard clock stood still for that long could likewise call it lost.
-- An heir's host that hears nothing of a leave until the name has joined again does not mark its keys as shared, so a key that is sent to both regions could be applied twice.
-  Making the leave wait for the heir's hosts would narrow this, but a shard could still fail over to a host that has not heard.
 
 ### These cost time, or need an operator's word to lose anything
 
@@ -261,8 +254,7 @@ These were found by reading.
 - A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks. Its status says
   so, and it goes on once both have the type (`UpgradeTest`).
 - **One player can still close a method through letters that [name no player](../docs/operating/quarantine.md#what-earns-a-ban),** above all those of a multi-instance actor, whose journal names no caller.
-  He can have such a hub banned, or fill its room for dead letters. He can also fill the room of a hub that he reaches through another actor's letters, and two players who each send a burst of 1 MiB can fill any hub's.
-  The first firing of a reminder that a player set is stopped by a ban on him, even if others depend on it.
+  He can fill such a hub's room for dead letters. He can also fill the room of a hub that he reaches through another actor's letters, and two players who each send a burst of 1 MiB can fill any hub's.
 - A letter whose receiver stays out of reach is retried for
   ever, and keeps its sender awake. It cannot be rejected, for an earlier attempt may have got through.
 - Letters that keep multiplying around a ring of actors stall once each holds 8 MiB.

@@ -113,7 +113,11 @@ public final class Ownership {
       }
       case ShardMessage.Watching _,
           ShardMessage.Forward _,
+          ShardMessage.Relay _,
+          ShardMessage.Relayed _,
           ShardMessage.ToCopy _,
+          ShardMessage.AwaitJournals _,
+          ShardMessage.JournalsResolved _,
           ShardMessage.FetchEstate _,
           ShardMessage.EstatePage _ ->
           throw new IllegalArgumentException("not for a home: " + message);

@@ -47,6 +47,9 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
    */
   private static final long LONGEST_RUN_NANOS = 10_000_000;
 
+  /** That is a guess from earlier calls. This bounds a run of calls that prove much slower. */
+  private static final long LONGEST_PASS_NANOS = 100_000_000;
+
   private static final Answer TOO_MUCH_AT_ONCE =
       new Answer.Refused(
           Answer.Cause.OVERLOADED, "the calls before this one returned too much; try again");
@@ -129,8 +132,8 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
    * Says that a task has kept a memory. A sequencer's header may be saved only with its state, so
    * such an actor is always taken to have some.
    */
-  void noteMemory() {
-    long untilS = shard.clockS() + Outcomes.KEPT_S;
+  void noteMemory(Memory memory) {
+    long untilS = shard.clockS() + memory.termS();
     if (sequencer == null && memoriesUntilS < untilS) {
       memoriesUntilS = untilS;
       home.write(savedState(), Image.NO_BYTES);
@@ -361,7 +364,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       return;
     }
     long beganNanos = attempts.size() > 1 ? shard.site().loop().nanos() : 0;
-    Passes passes = new Passes(shard, id);
+    Passes passes = new Passes(shard, id, LONGEST_PASS_NANOS);
     Run run = new Run(attempts, passes);
     if (attempts.size() > 1) {
       nanosACall = (shard.site().loop().nanos() - beganNanos) / attempts.size();
@@ -457,7 +460,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         any = true;
         if (call.id().named()) {
           shard.memories().keep(outcomeKey(call.id()), call.method(), answers[index]);
-          memoriesUntilS = nowS + Outcomes.KEPT_S;
+          memoriesUntilS = Math.max(memoriesUntilS, nowS + Outcomes.KEPT_S);
         } else {
           clientele.add(call, answers[index], nowS);
         }
