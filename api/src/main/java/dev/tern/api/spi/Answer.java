@@ -46,7 +46,7 @@ public sealed interface Answer {
    *
    * @param lost the update's host died before journaling it, or a later update of its client
    *     overtook it; no actor objected to it
-   * @param basis for a query that a copy answered, the view on which it threw
+   * @param basis for a query of a multi-instance actor, the view on which it threw
    */
   record Rejected(String reason, boolean lost, @Nullable Basis basis) implements Answer {
     public Rejected(String reason, boolean lost) {
@@ -55,8 +55,8 @@ public sealed interface Answer {
   }
 
   /**
-   * A copy's view, described as in a {@link Confirmed} or {@link Tentative} answer. What a query
-   * throws tells as much of an actor as what it returns, and can be as outdated.
+   * A view, described as in a {@link Confirmed} or {@link Tentative} answer. What a query throws
+   * tells as much of an actor as what it returns, and can be as outdated.
    */
   record Basis(long version, boolean tentative, long staleMs) {}
 

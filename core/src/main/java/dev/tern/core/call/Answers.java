@@ -11,7 +11,7 @@ public final class Answers {
   private Answers() {}
 
   /** As {@link #write}, with a rejection's basis, which only its caller needs and no disk holds. */
-  static void writeForCaller(Answer answer, Output out) {
+  public static void writeForCaller(Answer answer, Output out) {
     if (answer instanceof Answer.Rejected it && it.basis() instanceof Answer.Basis basis) {
       out.writeByte(6).writeString(it.reason()).writeVarLong(basis.version());
       out.writeBoolean(basis.tentative()).writeVarLong(basis.staleMs());

@@ -62,7 +62,8 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
         it.call().writeFields(out.writeByte(0));
         it.believed().write(out);
       }
-      case Returned it -> Answers.write(it.answer(), out.writeByte(1).writeVarLong(it.ticket()));
+      case Returned it ->
+          Answers.writeForCaller(it.answer(), out.writeByte(1).writeVarLong(it.ticket()));
       case Redirect it -> it.location().write(out.writeByte(2).writeVarLong(it.ticket()));
       case Relay it -> it.call().writeFields(out.writeByte(40).writeLong(it.ticket()));
       case Relayed it -> {

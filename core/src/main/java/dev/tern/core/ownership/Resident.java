@@ -300,7 +300,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         attempt.answer(banned);
         return;
       }
-      Answer answer = live().query(call.method(), call.arguments(), shard.site().loop().wallMs());
+      Answer answer = query(call, shard.site().loop().wallMs());
       if (live().stop() instanceof Stop stop) {
         revert();
         shard.stoppedRuns().pause(id, false, true);
@@ -335,6 +335,17 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     } else {
       shard.beforeCommit(home.pinned(this::runQueued));
     }
+  }
+
+  /** A caller that is told what a query threw must not then be shown an older copy. */
+  private Answer query(CallMessage.Call call, long wallMs) {
+    LiveState state = live();
+    Answer answer = state.query(call.method(), call.arguments(), wallMs);
+    return answer instanceof Answer.Rejected it
+            && type.instances() == Instances.MULTI
+            && state.stop() == null
+        ? new Answer.Rejected(it.reason(), false, new Answer.Basis(state.version(), false, 0))
+        : answer;
   }
 
   /** If the saved state was being decoded and that was stopped, drops it and pauses. */
@@ -414,9 +425,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         answers[i] =
             !attempts.get(i).isQuery()
                 ? update(i, Update.of(call, wallMs), passes, withheld)
-                : withheld != null
-                    ? withheld
-                    : live().query(call.method(), call.arguments(), wallMs);
+                : withheld != null ? withheld : query(call, wallMs);
         resultBytes += Answers.payloadBytes(answers[i]);
       }
     }

@@ -36,6 +36,10 @@ final class RejectingQueryTest {
             if (placed < 2) throw new Rejected("no such order");
             return placed;
           }
+          @Query public long upToTwo() {
+            if (placed > 2) throw new Rejected("there are more");
+            return placed;
+          }
           @Query public long never() { throw new Rejected("never"); }
           """);
   private static final Request SECOND = request("second").withView(View.CONFIRMED);
@@ -61,6 +65,20 @@ final class RejectingQueryTest {
 
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Refused.class);
     assertThat(scenario.settled(behind, SECOND)).isInstanceOf(Answer.Rejected.class);
+  }
+
+  @Test
+  void aLatestQueryThatThrewIsNotFollowedByAnOlderView() {
+    scenario.heal();
+    scenario.world.runForMs(5000);
+    scenario.west.store().slowDown(200);
+    scenario.call(ahead, request("place"));
+    Request upToTwo = request("upToTwo");
+
+    assertThat(scenario.call(behind, upToTwo.withView(View.LATEST)))
+        .hasExactlyElementsOfTypes(Answer.Rejected.class);
+    assertThat(scenario.call(behind, upToTwo.withView(View.CONFIRMED)))
+        .hasExactlyElementsOfTypes(Answer.Rejected.class);
   }
 
   @Test
