@@ -27,8 +27,8 @@ final class AnswerJson {
       return Response.failure(
           504,
           "in_doubt",
-          "this node cannot read the result; check that all nodes run the same application, and"
-              + " retry with the same Idempotency-Key");
+          "this node cannot read the result, and its log says why; check that all nodes run the"
+              + " same application, and retry with the same Idempotency-Key");
     }
   }
 

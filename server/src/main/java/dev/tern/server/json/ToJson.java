@@ -89,8 +89,10 @@ record ToJson(Input in, JsonGenerator json) {
         switch (shape.bare()) {
           case Shape.EnumOf it ->
               Codecs.STRING.read(in, 0) instanceof String stored ? it.constantOf(stored) : null;
-          case Shape.Boxed(Primitive primitive) ->
-              Sizes.read(in) == Sizes.NULL ? null : whole(primitive);
+          case Shape.Boxed(Primitive primitive) -> {
+            Sizes.read(in);
+            yield whole(primitive);
+          }
           case Shape.Scalar.INSTANT -> Codecs.INSTANT.read(in, 0);
           case Shape.Scalar.DURATION -> Codecs.DURATION.read(in, 0);
           case Shape.Scalar.UUID -> Codecs.UNIQUE_ID.read(in, 0);
@@ -132,6 +134,10 @@ record ToJson(Input in, JsonGenerator json) {
     } else {
       json.writeStartObject();
       for (int i = 0; i < size; i++) {
+        if (Sizes.skipNull(in)) {
+          // As a name it would meet the key "null".
+          throw new Malformed("a map has null for a key; declare its keys @Nullable");
+        }
         json.writeFieldName(text(map.key()));
         copy(map.value(), depth);
       }

@@ -5,6 +5,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.Query;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -97,6 +98,13 @@ class Echo {
   @Query
   List<Double> quotients(double dividend, double divisor) {
     return List.of(dividend / divisor, -dividend / divisor, 0 / divisor);
+  }
+
+  @Query
+  Map<String, Integer> tally(List<@Nullable String> votes) {
+    Map<String, Integer> tally = new LinkedHashMap<>();
+    votes.forEach(vote -> tally.merge(vote, 1, Integer::sum));
+    return tally;
   }
 
   /** Not an echo: it shows that the bytes of an array arrive in the right order. */

@@ -102,6 +102,14 @@ class JsonCallsTest {
   }
 
   @Test
+  void aKeyThatIsNullIsNotShownAsTheWord() throws IOException {
+    assertThat(call("tally", "[[\"null\"]]")).isEqualTo("{\"null\":1}");
+    assertThatThrownBy(() -> call("tally", "[[\"null\", null]]"))
+        .isInstanceOf(Malformed.class)
+        .hasMessageContaining("@Nullable");
+  }
+
+  @Test
   void endlessNestingIsMalformed() {
     assertThatThrownBy(() -> call("gaps", "[".repeat(100_000))).isInstanceOf(Malformed.class);
   }
