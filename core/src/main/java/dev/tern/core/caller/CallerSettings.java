@@ -3,7 +3,7 @@ package dev.tern.core.caller;
 /**
  * How patient a {@link Caller} is.
  *
- * @param deadlineMs for a call's first answer, across all its attempts. One of over 14 minutes is
+ * @param deadlineMs for a call's first answer, across all its attempts. One of over 3 minutes is
  *     cut to that.
  * @param maxOutstanding calls that await their first answer; more are refused
  * @param maxTentative tentative updates that await their verdict; more are refused
@@ -19,8 +19,11 @@ public record CallerSettings(
     boolean resubmitsLost,
     AttemptObserver observer) {
 
-  /** Less than an outcome is promised to be kept, or a late retry would be taken for a new call. */
-  private static final long LONGEST_DEADLINE_MS = 14 * 60_000;
+  /**
+   * A call may repeat a key that is 15 minutes old, and outcomes are kept for 20. A later attempt
+   * would be taken for a new call.
+   */
+  private static final long LONGEST_DEADLINE_MS = 3 * 60_000;
 
   /**
    * What follows a refused or timed-out attempt. Following a shard to its new owner is no retry.

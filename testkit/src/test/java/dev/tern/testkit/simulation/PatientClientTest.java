@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 /** However patient a client is told to be, its own retries apply an update once. */
 final class PatientClientTest {
   private static final long MINUTE_MS = 60_000;
+  private static final CallerSettings PATIENT =
+      CallerSettings.defaults().withRetries(2000, 20, 2 * MINUTE_MS, false);
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private final World world = scenario.world;
@@ -33,9 +35,29 @@ final class PatientClientTest {
         .containsExactly(0L, 1L, 2L);
   }
 
+  @Test
+  void norIsAKeyThatIsRepeatedJustInTime() {
+    Request update = append(1).withIdempotencyKey("order-17");
+    SimClient client = scenario.west.connect(PATIENT);
+    world.runForMs(1000);
+    scenario.settled(client, append(0));
+    scenario.settled(scenario.inWest, update);
+    world.runForMs(15 * MINUTE_MS - 5000);
+
+    Links.Cut mute = (from, _) -> from == client.process();
+    scenario.cluster.links().add(mute);
+    List<Answer> answers = new ArrayList<>();
+    client.caller().call(update, answers::add);
+    world.runForMs(11 * MINUTE_MS);
+    scenario.settled(scenario.inWest, append(2));
+    scenario.cluster.links().remove(mute);
+    world.runUntil(() -> !answers.isEmpty(), 10 * MINUTE_MS);
+
+    assertThat(log()).containsExactly(0L, 1L, 2L);
+  }
+
   private List<Long> logAfterAnOutage(Request update, int minutes) {
-    CallerSettings patient = CallerSettings.defaults().withRetries(2000, 20, 2 * MINUTE_MS, false);
-    SimClient client = scenario.west.connect(patient);
+    SimClient client = scenario.west.connect(PATIENT);
     world.runForMs(1000);
     scenario.settled(client, append(0));
 
@@ -53,6 +75,10 @@ final class PatientClientTest {
     world.runUntil(() -> !answers.isEmpty(), 10 * MINUTE_MS);
 
     assertThat(answers).hasSize(1);
+    return log();
+  }
+
+  private List<Long> log() {
     Answer look = scenario.settled(scenario.inWest, SingleProbeRef.Requests.look("s"));
     return requireNonNull(Recorder.sight(look)).log();
   }
