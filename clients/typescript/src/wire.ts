@@ -33,7 +33,8 @@ const SPARE_BYTES = 128;
 /** Random, so that no string of the application's can be taken for one that was wrapped here. */
 const WRAP = randomName();
 const WRAPPED = new RegExp(`"${WRAP}(-?\\d+)"`, "g");
-const TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*":?|-?\d[\d.eE+-]*/g;
+/** Of text in which no string holds a quote. To step over escapes would overflow the stack. */
+const TOKEN = /"[^"]*":?|-?\d[\d.eE+-]*/g;
 /** Only a number that is not finite has its first letter or sign escaped. */
 const NOT_FINITE = /^"\\u00(?:4EaN|49nfinity|2DInfinity)"$/;
 const MAY_NEED_CARE = /\d{16}|"\d+":|"\\u00[24]/;
@@ -71,7 +72,8 @@ function exactly(this: Record<string, unknown>, name: string, value: unknown): u
 /** As `JSON.parse`, but it rounds no integer, reorders no map, and knows NaN and the infinities. */
 export function decode(text: string): Reply {
   if (!MAY_NEED_CARE.test(text)) return JSON.parse(text);
-  return JSON.parse(text.replace(TOKEN, wrap), (_, value) => unwrap(value));
+  const unquoted = text.replace(/\\["\\]/g, (it) => (it === '\\"' ? "\\u0022" : it));
+  return JSON.parse(unquoted.replace(TOKEN, wrap), (_, value) => unwrap(value));
 }
 
 function wrap(token: string): string {

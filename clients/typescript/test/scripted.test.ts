@@ -70,6 +70,45 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     assert.equal(await unsent, 1);
   });
 
+  test("a key that was given may be a repeat, so it is sent soon or never", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(SingleLog, "k");
+    const repeat = log.withIdempotencyKey("first sent 14 minutes ago").append("repeat");
+    repeat.catch(() => {});
+    log.append("new").catch(() => {});
+    const now = Date.now;
+    t.mock.method(Date, "now", () => now() + 6 * 60_000);
+
+    assert.deepEqual(
+      (await script.asked()).requests.map((it) => JSON.parse(it).args),
+      [["new"]],
+    );
+    await assert.rejects(repeat, Refused);
+  });
+
+  test("a repeat that was made before the first call ended shares its doubt", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(SingleLog, "k").withIdempotencyKey("clicked twice");
+    const first = log.append("a");
+    (await script.asked()).emit("close");
+    const second = log.append("a");
+    script.client.close();
+
+    await Promise.all([assert.rejects(first, InDoubt), assert.rejects(second, InDoubt)]);
+  });
+
+  test("a watch is given no value that its node could not read", async (t) => {
+    const script = new Script(t);
+    const seen: unknown[] = [];
+    const log = script.client.actor(SingleLog, "k");
+    const ended = log.watching().entries((it) => seen.push(it)).ended.catch((it) => it);
+
+    (await script.asked()).answer('"mark":"m","status":"in_doubt","reason":"cannot read it"');
+
+    assert.deepEqual(seen, []);
+    assert.ok((await ended) instanceof InDoubt);
+  });
+
   test("a new socket is told the version that the last one showed", async (t) => {
     const script = new Script(t);
     const log = script.client.actor(MultiLog, "k").withView("confirmed");
@@ -115,6 +154,16 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     log.append([2 ** 60, 0.1] as never).catch(() => {});
 
     assert.match((await script.asked()).requests[0]!, /\[1152921504606846976,0\.1\]/);
+  });
+
+  test("a result with millions of escapes arrives", async (t) => {
+    const script = new Script(t);
+    const result = { 7: '"'.repeat(6_000_000) + "\\", 8: "1234567890123456789" };
+    const entries = script.client.actor(SingleLog, "k").entries();
+
+    (await script.asked()).answer(`"status":"confirmed","result":${JSON.stringify(result)}`);
+
+    assert.ok(JSON.stringify(await entries) === JSON.stringify(result));
   });
 
   test("a result keeps its order, and the numbers that JSON lacks", async (t) => {
