@@ -112,9 +112,9 @@ public class Player {
   /** Takes what a voucher is worth, unless it was ever taken before. Returns the gold. */
   @Update
   public long collectVoucher(String voucher, long worth) {
-    if (!vouchers.contains(voucher)) {
+    // An earlier build kept vouchers among the prizes.
+    if (vouchers.add(voucher) && !paidMatches.contains(voucher)) {
       earn(worth);
-      vouchers.add(voucher);
     }
     return gold;
   }

@@ -63,6 +63,14 @@ class RulesTest {
   }
 
   @Test
+  void aVoucherThatAnEarlierBuildPaidAsAPrizeIsNotPaidAgain() {
+    PlayerRef ana = PlayerRef.of(tern, "ana");
+    long gold = ana.collectPrize("WELCOME", 250).join();
+
+    assertThat(ana.redeem("WELCOME").join()).isEqualTo(gold);
+  }
+
+  @Test
   void theTreasuryDoesNotOverflow() {
     Treasury crown = new Treasury();
     crown.deposit(Long.MAX_VALUE);
