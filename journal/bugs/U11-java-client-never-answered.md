@@ -13,3 +13,5 @@ scheduled whatever is thrown.
 showed it passes.
 
 **Cost.** None.
+
+**Attacked.** By reading. Nothing was found.

@@ -10,3 +10,6 @@
 and passes.
 
 **Cost.** A message may have 128 bytes less, which are kept for what is added as it is sent.
+
+**Attacked.** Its case in `cluster.test.ts` was run on the old client, and failed. By reading, nothing of a call is encoded
+later but its id and its least version.

@@ -13,3 +13,6 @@ in doubt again if it is refused.
 
 **Cost.** The clients remember their last 4,096 and 65,536 keys in doubt. A client that is given another's key cannot know
 that it was sent before, so its refusal speaks only of its own call.
+
+**Attacked.** A repeat that overlapped its first call was still refused: [W25](W25-overlapping-repeat-refused.md). The
+scripted case of a verdict is stricter than the first one, for it asks for `InDoubt`, and not just for no refusal.

@@ -12,3 +12,5 @@ subject.
 `AccessTest.aPlayersUpdateThatIsSentAsAQueryIsInvalid` failed without the fix.
 
 **Cost.** An old client cannot call that method until it is rebuilt.
+
+**Attacked.** By reading, also for an update that has become a query. Nothing was found.

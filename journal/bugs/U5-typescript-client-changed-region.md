@@ -13,3 +13,6 @@ client keeps to the region that it reached first" in `scripted.test.ts` failed w
 
 **Cost.** The client no longer fails over to another region, even if its own is down or has left. Its calls are then refused,
 with the advice to make another client.
+
+**Attacked.** The two cases in `cluster.test.ts` were run on the old client, and failed. By reading, a repeat in a region
+that has joined again is safe, since the sequencer decides every key.

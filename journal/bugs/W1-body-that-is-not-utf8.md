@@ -12,3 +12,5 @@ The script that showed it passes.
 
 **Cost.** Such bodies are `invalid`, as are those in UTF-16, which Jackson used to guess. A body is held once more, as a
 string, while it is parsed.
+
+**Attacked.** By reading, with other charsets and a byte order mark in mind. Nothing was found.

@@ -13,3 +13,6 @@ its clocks, so a device's sleep counts.
 without the fix. The script of 23 minutes that showed it for TypeScript passes.
 
 **Cost.** A Java call gives up after 14 minutes, even one that was never sent.
+
+**Attacked.** A repeat that was made in time could still leave too late: [W20](W20-timely-repeat-sent-too-late.md), which cut
+Java's limit to 3 minutes. `PatientClientTest` is stricter than it was, for it no longer accepts a refusal of its settings.

@@ -13,3 +13,5 @@ passes.
 
 **Cost.** A second node that freezes within a minute of the first is noticed after 7.5 s, not 5. A message that takes over 82
 s still needs a larger `silenceMs`.
+
+**Attacked.** By reading, and its test passed 20 times of 20 on a busy machine. Nothing was found.

@@ -12,3 +12,5 @@ more, and neither ended.
 the fix. The script that showed it passes.
 
 **Cost.** None.
+
+**Attacked.** By reading. Nothing was found.

@@ -13,3 +13,6 @@ failed without the fix. The script that showed it passes.
 
 **Cost.** Those keys are refused, and so is a browser's `fetch` with `ë` in the header, which it sends in Latin-1. An HTTP
 key that is not ASCII has a new id, so its retry across this upgrade is a new call.
+
+**Attacked.** Headers were sent that begin or end with a control character or a wide space, or hold a tab. Each was refused
+or kept its id.

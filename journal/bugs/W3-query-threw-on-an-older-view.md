@@ -16,3 +16,6 @@ showed it passes.
 
 **Cost.** The wire format is 4, and does not talk to 3. No disk holds a basis. Such a query waits, or is refused, as one that
 returns does. A watch is silent while only its tentative view throws, and each change then costs two evaluations.
+
+**Attacked.** A `latest` query that threw told no version: [W21](W21-older-view-after-a-latest-query-threw.md). Watches were
+attacked by reading only.

@@ -13,3 +13,5 @@ without the fix. The script that showed it passes.
 
 **Cost.** The TypeScript client does not hear of a restore. After one, its tentative queries of an actor that went back each
 wait 0.6 s, until an update or a confirmed view shows it the lower version.
+
+**Attacked.** By reading, through reconnections, repeated keys and restores. Nothing was found.

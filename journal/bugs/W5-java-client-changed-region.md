@@ -12,3 +12,5 @@ first that answered.
 **Test.** `RemoteRoutesTest.aSeedOfAnotherRegion…` failed without the fix. The script that showed it passes.
 
 **Cost.** None for seeds of one region.
+
+**Attacked.** By reading, with a region that joins again and a node that hosts nothing in mind. Nothing was found.

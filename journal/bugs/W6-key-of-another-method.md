@@ -13,3 +13,6 @@ and differ in method take no pushed verdict, and ask by their receipts, which na
 showed it passes.
 
 **Cost.** A keyed update whose own answers are all lost is in doubt, where a pushed verdict could have ended it.
+
+**Attacked.** One key was sent for two methods through two regions that were cut apart. The second method was rejected, and
+never given the first one's result.

@@ -14,3 +14,6 @@ call ids, must be whole too, and `Door` serves no key whose bytes are not UTF-8,
 
 **Cost.** Such names are refused: a Java reference throws `IllegalArgumentException` at the call. A host scans each call's
 key once more; that was not measured. A reminder that was set under such a name before is now named with its `?`.
+
+**Attacked.** By reading each place where a key becomes bytes. No way round was found. Keys of maps in JSON gave
+[W23](W23-null-key-shown-as-a-word.md).

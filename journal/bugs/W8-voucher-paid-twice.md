@@ -8,6 +8,9 @@
 A deposit that would overflow the treasury fails, and so is kept as a dead letter.
 
 **Test.** `RulesTest.aVoucherPaysOnce…` and `theTreasuryDoesNotOverflow` failed without the fix.
-`EffectsIT.theShareOfAClosedAccountGoesToTheCrown` passes, and was not run without it. The script that showed it passes.
+`EffectsIT.theShareOfAClosedAccountGoesToTheCrown` failed without it too. The script that showed it passes.
 
-**Cost.** An account that redeemed a voucher on an earlier build can do so once more.
+**Cost.** An account that redeemed a voucher on an earlier build, and has had 100 prizes since, can do so once more.
+
+**Attacked.** A voucher that an earlier build had just paid was paid again by this one. `collectVoucher` now looks among the
+prizes too, and `RulesTest.aVoucherThatAnEarlierBuild…` failed without that.

@@ -16,3 +16,8 @@ script that showed it passes.
 
 **Cost.** `structuredClone` refuses such a proxy. An answer with numbers for names is decoded by the slower way; that was not
 measured.
+
+**Attacked.** 200,000 random values with awkward names came back unchanged from `decode` and `encode`. The proxy stood being
+frozen, compared, listed and changed, though Node prints it in a plain object's order. `-0` is sent as 0, which the documents
+now say. Also found were [W22](W22-watch-given-a-value-that-was-not-read.md) and
+[W24](W24-many-escapes-overflowed-the-stack.md).

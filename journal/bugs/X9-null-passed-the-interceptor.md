@@ -10,3 +10,6 @@ argument from Java, as `docs/actors.md` says.
 **Test.** `RulesTest.aPlayerCannotActUnderNoName` failed without the fix. The script that showed it passes.
 
 **Cost.** None.
+
+**Attacked.** By reading. An interceptor is given a null argument as null, so the sample's stops it. Tern itself still lets a
+Java player pass null where JSON could not, so other games' interceptors must expect it.

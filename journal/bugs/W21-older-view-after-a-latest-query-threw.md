@@ -1,0 +1,13 @@
+# W21. After a `latest` query threw, its caller was shown an older view
+
+**Showed.** A `latest` query threw on version 3. The same client asked its `confirmed` view next, and got a result from
+version 2.
+
+**Cause.** W3 gave a basis to a copy's rejections only. The sequencer's had none, so the caller learned no version from it.
+
+**Fix.** `Resident` gives a multi-instance actor's rejection of a query its version, and `Envelope` carries that between
+regions.
+
+**Test.** `RejectingQueryTest.aLatestQueryThatThrewIsNotFollowedByAnOlderView` failed without the fix.
+
+**Cost.** The next view waits, or is refused, as it does after a result. It is part of wire format 4.
