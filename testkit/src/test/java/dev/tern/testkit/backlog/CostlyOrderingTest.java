@@ -99,6 +99,25 @@ final class CostlyOrderingTest {
     assertThat(accepted - acceptedBefore).isEqualTo(10 * 200);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRegionThatKeptUpRefusesNothingWhenItsSequencerFallsSilent(boolean onlyItsStore) {
+    offerCheaply(3);
+    cluster.links().add(onlyItsStore ? (_, to) -> to == home.store().process() : PARTITION);
+
+    offerCheaply(6);
+
+    assertThat(accepted).isEqualTo(9 * 200);
+  }
+
+  private void offerCheaply(int seconds) {
+    for (int i = 0; i < seconds * 200; i++) {
+      submit(ponder(0));
+      world.runForMs(5);
+    }
+    world.runForMs(50);
+  }
+
   /** Each second, a burst that has four seconds of work in it. */
   private void offer(int seconds) {
     for (int second = 0; second < seconds; second++) {
