@@ -23,6 +23,9 @@ import java.util.Set;
  * still unresolved. A key is forgotten only if its term had ended by then. To move the horizon, the
  * shard asks its counterpart in every region, its own too, to say when all that is in its journals
  * now has been resolved. So a region that is away holds the horizon until it is back, or is lost.
+ *
+ * <p>An update that was lost with its host is in no journal, yet its receipt may bring a withdrawal
+ * of its key. So a shard does not answer while it would still make one.
  */
 public final class KeyHorizon {
   private static final int ASKS_EVERY_S = 60;
@@ -40,6 +43,7 @@ public final class KeyHorizon {
   private long horizonS = -1;
 
   private long askedAtS = Long.MIN_VALUE;
+  private long askedUnderTopology;
   private long ticket;
   private final Set<Integer> answered = new HashSet<>();
   private final Map<Integer, Question> questions = new HashMap<>(0);
@@ -66,18 +70,24 @@ public final class KeyHorizon {
   }
 
   public void take(int region, JournalsResolved answer) {
-    if (answer.ticket() != ticket) {
+    Topology topology = shard.site().cluster().topology();
+    // A region that has left since may have given its receipts to one that has already answered.
+    if (answer.ticket() != ticket || topology.version() != askedUnderTopology) {
       return;
     }
     answered.add(region);
-    if (shard.site().cluster().topology().regions().stream()
+    if (topology.regions().stream()
         .allMatch(it -> it.standing().gone() || answered.contains(it.id()))) {
       horizonS = askedAtS;
     }
   }
 
   public void serve(int region, AwaitJournals request) {
-    Question question = new Question(request.ticket(), new HashMap<>());
+    Estate.unlessAnyMayBeWithdrawn(shard, () -> await(region, request.ticket()));
+  }
+
+  private void await(int region, long askersTicket) {
+    Question question = new Question(askersTicket, new HashMap<>());
     copies.active().forEach(copy -> question.awaited().put(copy.id(), UNLOADED));
     questions.put(region, question);
     answerWhenResolved(region, question);
@@ -85,6 +95,7 @@ public final class KeyHorizon {
 
   private void ask() {
     askedAtS = shard.clockS();
+    askedUnderTopology = shard.site().cluster().topology().version();
     ticket = shard.nextTicket();
     answered.clear();
     for (Topology.Region region : shard.site().cluster().topology().regions()) {
@@ -115,7 +126,7 @@ public final class KeyHorizon {
 
   private void startAgain(int region, Question question) {
     if (question.equals(questions.get(region))) {
-      serve(region, new AwaitJournals(question.ticket()));
+      await(region, question.ticket());
     }
   }
 

@@ -167,6 +167,11 @@ public final class ShardMeta {
     return timeS;
   }
 
+  /** The latest time that a receipt of an earlier epoch may bear. */
+  public long earlierReceiptCapS() {
+    return savedInEpoch ? stored.earlierCapS() : stored.receiptCapS();
+  }
+
   void restore(Stored found) {
     stored = found;
     clock.startAt(found.clockS(), found.receiptCapS());
@@ -214,7 +219,7 @@ public final class ShardMeta {
       boolean estateFetched,
       RestoreWindow window) {
     long nowS = clock.nowS();
-    long earlierCapS = savedInEpoch ? stored.earlierCapS() : stored.receiptCapS();
+    long earlierCapS = earlierReceiptCapS();
     long capS = Math.clamp(earlierCapS + 1, nowS + LEAST_CAP_AHEAD_S, nowS + ShardClock.SLACK_S);
     Stored next =
         new Stored(

@@ -141,6 +141,30 @@ final class RepeatedKeyTest {
     assertThat(scenario.inquire(another, first)).isInstanceOf(Answer.Invalid.class);
   }
 
+  /** The east's clock stands still while it is down, so there the receipt is still recent. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatAnotherRegionAppliedIsNotCalledLostAfterALongOutage(boolean thenLeaves) {
+    useInBothRegions();
+    List<Answer> first = acceptAndCrash();
+    SimNode node = scenario.east.nodes().getFirst();
+    node.crash();
+    confirmRepeat(scenario.inWest);
+    scenario.world.runForMs(55 * MINUTE_MS);
+    node.start();
+    assertThat(scenario.cluster.awaitReady(10_000)).isTrue();
+    if (thenLeaves) {
+      node.requestLeave("west");
+    }
+    scenario.world.runForMs(16 * MINUTE_MS);
+
+    SimClient asker = thenLeaves ? scenario.inWest : newClientInEast();
+    scenario.inquire(asker, first);
+    scenario.world.runForMs(2000);
+
+    assertThat(version(List.of(scenario.inquire(asker, first)))).isEqualTo(2);
+  }
+
   private void useInBothRegions() {
     scenario.call(scenario.inWest, MultiProbeRef.Requests.append("m", 1, 0));
     scenario.world.runForMs(2000);
