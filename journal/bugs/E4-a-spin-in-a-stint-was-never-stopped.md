@@ -12,3 +12,5 @@ So blocking work that spins no longer holds up a sequencer either, which was hal
 **Test** `UnwatchedRunTest#anUpdateThatSpinsInASequencersStintIsStopped` failed before, and passes. The first cases of both E4 and M1 pass with real processes: the spins are stopped and rejected, and the actor goes on.
 
 **Cost** A thread for each loop, while it is in use. The hot actors of one loop now share one thread, where they could use a core each.
+
+**Attacked** Tests showed that the shared thread let one slow actor starve the others, [L22](L22-a-slow-stint-starved-the-others.md). A loop now has up to four.

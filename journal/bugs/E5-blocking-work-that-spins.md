@@ -14,3 +14,5 @@ What is left: work that spins inside the JDK, such as in a regular expression, m
 **Test** `BlockingRunTest`. Its three cases fail if the work is called bare, and pass. `workThatSpinsWhereNoCheckIsWoven*` shows what is left, and is expected to fail. The first case passes with real processes: the trivial work took 0.9 s. With `Thread.yield` in place of a short sleep it had still failed.
 
 **Cost** Work that would have ended after more than three minutes is cut short; its task had ended by then. While any blocking work computes, each woven check on the node may cost a lookup of a thread-local.
+
+**Attacked** By reading only. Nothing was found beyond what is said to be left.

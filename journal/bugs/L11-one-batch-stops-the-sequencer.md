@@ -12,3 +12,5 @@ that is too large, the unsaved batches go back to their inboxes, as after a stop
 **Test** `CostlyOrderingTest#aBatchThatTakesSecondsCostsItsHostNoShard`, with keys and without. Before the fix none of its 400 updates got a verdict. With real processes, the first case had all 480 rejected within 17 s of healing, no shard moved, and none of 941 other calls failed.
 
 **Cost** A reading of the clock for each update. What was unsaved when a handover cut a stint short is ordered again by the next owner. A batch is still saved whole, so `latest` reads of that actor wait for a long one, and may be refused.
+
+**Attacked** By reading only: a stop, an unknown method, a state that is too large and a handover in the middle of a stint. Nothing was found.

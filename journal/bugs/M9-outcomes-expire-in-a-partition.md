@@ -18,3 +18,5 @@ sees the key forgotten in the end. All failed before, and pass. `ExceptionsAtCop
 
 **Cost** A sequencer's keys stay 30 to 40 minutes, and not 20 to 30. While any region is away, or any copy of the shard cannot drain, they all stay, and the disk grows with no bound but the operator's declaring the region lost.
 Two new messages between shards raise the wire format to 4.
+
+**Attacked** A test showed that an applied key could still be called lost after an outage, [L20](L20-an-applied-key-was-called-lost.md). The wait for dormant copies is sound, and now has `KeyHorizonTest#aKeyIsKeptWhileItsRepeatWaitsInADormantCopy`, which fails without it. Keys that pile up are [L23](L23-keys-pile-up-while-a-region-is-away.md).

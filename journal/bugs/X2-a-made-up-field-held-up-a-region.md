@@ -12,3 +12,5 @@ It refuses a field that it lacks, as it already did for other updates. The decod
 **Test** `BacklogAtCopiesTest#anArgumentWithAnUnknownFieldDoesNotHoldUpTheUpdatesBehindIt` failed before, and passes. In the first case, with real processes, the update is now refused, and the next player's is confirmed at once.
 
 **Cost** Those updates have their arguments decoded twice at their copy. Actors must be compiled again to get the check.
+
+**Attacked** By reading only: conditional updates, deleted and new actors, withdrawals and unknown methods. Nothing was found.

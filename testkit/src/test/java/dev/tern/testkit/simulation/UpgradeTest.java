@@ -10,6 +10,8 @@ import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.Thresholds;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
@@ -109,6 +111,25 @@ final class UpgradeTest {
 
     assertThat(gem).last().isInstanceOf(Answer.Confirmed.class);
     assertThat(contents(scenario.inEast)).isEqualTo("2 gold, 1 gems");
+  }
+
+  /** The sequencer is at work all the while, but only for the west. */
+  @Test
+  void aRegionWhoseUpdatesWaitForAnUpgradeGoesOnAcceptingMore() {
+    scenario.cluster.useThresholds(
+        new Thresholds(4 << 20, 1, 1, 1, Thresholds.DEFAULTS.stagedPieceBytes()));
+    findGemAheadOfTheSequencer();
+    List<Answer> answers = new ArrayList<>();
+
+    for (int i = 0; i < 1000; i++) {
+      scenario.inWest.caller().call(EARN, _ -> {});
+      scenario.inEast.caller().call(EARN, answers::add);
+      scenario.world.runForMs(10);
+    }
+    scenario.world.runForMs(3000);
+
+    assertThat(scenario.cluster.count(Stats.Event.ORDERED_ASIDE)).isPositive();
+    assertThat(answers).filteredOn(Answer.Tentative.class::isInstance).hasSize(1000);
   }
 
   @Test
