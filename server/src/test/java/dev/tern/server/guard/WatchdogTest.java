@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.api.spi.RunStopped.Kind;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.URL;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,6 +49,22 @@ class WatchdogTest {
   void codeWithoutChecksIsStoppedByForce(Runaway code, Kind kind) {
     for (int i = 0; i < 3; i++) {
       assertStopped(code, kind);
+    }
+  }
+
+  /** By the thread's own time, which busy cores do not stretch. A call is in doubt after 1.5 s. */
+  @Test
+  void aSpinIsOverInTimeForItsCallToBeAnswered() throws IOException, ReflectiveOperationException {
+    ActorCode byDefault = new ActorCode("a test", null, 400);
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    try (var loader = newLoader()) {
+      Runnable spin = woven(loader, Runaway.LOOP_THAT_CATCHES);
+      long beganNanos = threads.getCurrentThreadCpuTime();
+
+      assertThatExceptionOfType(RunStopped.class).isThrownBy(() -> run(byDefault, spin));
+
+      assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - beganNanos))
+          .isLessThan(Duration.ofMillis(1500));
     }
   }
 
@@ -118,7 +137,11 @@ class WatchdogTest {
   }
 
   private static void run(Runnable code) {
-    ActorThread thread = ActorThread.enter(CODE, 0, null);
+    run(CODE, code);
+  }
+
+  private static void run(ActorCode kind, Runnable code) {
+    ActorThread thread = ActorThread.enter(kind, 0, null);
     try {
       code.run();
     } finally {

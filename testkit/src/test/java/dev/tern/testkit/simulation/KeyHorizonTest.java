@@ -71,6 +71,21 @@ final class KeyHorizonTest {
     assertThat(isKept(1) && isKept(60)).as("neither forgotten nor refused").isFalse();
   }
 
+  @Test
+  @ExpectedToFail("L23")
+  void norWhileARegionRestartsEveryQuarterOfAnHour() {
+    scenario.settled(scenario.inWest, keyed(1));
+    scenario.settled(scenario.inEast, keyed(2));
+
+    for (int restart = 0; restart < 8; restart++) {
+      scenario.world.runForMs(15 * MINUTE_MS);
+      scenario.east.nodes().forEach(SimNode::crash);
+      scenario.east.nodes().forEach(SimNode::start);
+    }
+
+    assertThat(isKept(1)).isFalse();
+  }
+
   private boolean isKept(long tag) {
     CallId id = CallId.named("k" + tag);
     byte[] key = Keys.outcome(ACTOR, 0, id.withClient(~id.client()));
