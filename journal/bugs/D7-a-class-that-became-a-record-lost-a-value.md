@@ -13,3 +13,5 @@ A schema that an earlier release recorded has no marks, so do not make that chan
 
 **Attacked** The new fingerprint made every earlier build a stranger. A cluster that had gone back a build refused that same source once it was compiled again, and could not go back to any.
 Now a schema is also known by its fingerprint without the marks. `SchemaHistoryTest#aBuildFromBeforeClassesWereMarked*` failed before that. A real cluster that 675720e5 had written, and taken a build forward and back, then served both sources compiled again.
+
+**Attacked again** That mend was read, and nothing was found.

@@ -13,3 +13,6 @@ or while it is fetching an estate. Answers count only under the topology in whic
 `KeyHorizonTest#aKeyIsForgottenInTheEndThoughAnotherRegionHasRestarted` sees that keys still go. The check of the topology has no test.
 
 **Cost** For 20 to 30 minutes after a shard changes hands in any region, its counterparts forget no sequencer's key. If that happens more often, they keep them all; see [L23](L23-keys-pile-up-while-a-region-is-away.md).
+
+**Attacked** In the simulator, a key was still forgotten beside an idle region (after 51 minutes), after a leave (31), after a restart of its own region (67), and while another restarted every 25 minutes (91).
+With a restart every 15 it was still kept after four hours, which is the cost above, and now a marked case of L23. By reading, no way to a wrong answer was found.

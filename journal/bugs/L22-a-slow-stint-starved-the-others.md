@@ -12,3 +12,5 @@ So the hot one had at most 50 batches ordered in a second.
 **Test** `SideThreadTest`. Both cases failed before, and pass. It was not run with real processes.
 
 **Cost** Up to four busy threads beside each loop. With four or more slow actors on one loop, the other stints still wait for their turns.
+
+**Attacked** By reading: an actor's steps never overlap, a lent state has its own scratch, and the watchdog takes up each thread at its first run. Each has its own burst limits, so a loop's stints may pay the full limit four times. No bug was found.

@@ -9,3 +9,5 @@
 **Test** `GuardTest.anEntryThatWasSeenCommittedMustBeInSomeLog` fails without the fix. No whole cluster was made to show it.
 
 **Cost** None: the wait comes only where a confirmed entry is in no log.
+
+**Attacked** By reading: sightings beside a leader, a leaver, a member that is gone, and an accepted loss. Nothing was found.

@@ -9,3 +9,5 @@
 **Test** `SeedsIT`, the case that showed it, fails without the fix and passes with it.
 
 **Cost** The answer has one more field at its end, which older nodes overlook. A seed that names an older node under another name is still waited for, until that node is upgraded or the list is corrected.
+
+**Attacked** By reading: a name for the node itself, a name whose answer has lapsed, and older nodes. Nothing was found.

@@ -11,3 +11,5 @@
 The new messages moved the timings of `StoreRegressionTest.aLoneMemberThatRestartsDuringItsHeirsElection…`, which failed in its staging: it cut a link 3 ms after a move's first step, and in one seed the second step had been sent by then. It now cuts as soon as the first has arrived, within the same 3 ms. It still fails if a leaver keeps its last step.
 
 **Cost** A node with such a replica asks its neighbours once a second.
+
+**Attacked** The fix by reading, and nothing was found. The changed test is as strict: with `store-leaver-applies-its-removal` planted, it fails in the same seed and at the same assertion as it did on 675720e5.

@@ -14,3 +14,6 @@ The leak's upper bound is the number of calls that really were in doubt. Each cl
 
 **Attacked** The replacement also repeated a call that was refused at its first attempt, and then released every ban. That would have passed a node which wrongly refuses an innocent call for a while.
 Now the first answer stands unless it leaves the outcome open. Both classes then passed their one run, on eight shared cores.
+
+**Attacked again** With no bound on the answer, nothing noticed a late stop. `WatchdogTest#aSpinIsOverInTimeForItsCallToBeAnswered` has the old 1.5 s, by the time of the thread, and fails if the watchdog waits five times its limit.
+The time to stop a run that blocks, or one that needs force, still has no such bound.

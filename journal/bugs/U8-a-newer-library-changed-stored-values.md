@@ -12,3 +12,5 @@
 
 **Attacked** The check loaded the class of every field, so a client that lacked the class of a `transient` service could no longer load the type. It now reads the class file in that case.
 `NewerLibraryTest#aTypeLoadsWithoutTheClassesOfFieldsThatAreNotStored` failed before that.
+
+**Attacked again** That mend was read, and nothing was found.

@@ -14,3 +14,5 @@ only in its first 3 minutes.
 
 **Cost.** A Java call gives up after 3 minutes. A TypeScript call with a given key fails if it was offline for that long,
 whatever its `timeoutMs`.
+
+**Attacked.** By reading: the deadline of each Java setting, and a given key in TypeScript. Nothing was found.

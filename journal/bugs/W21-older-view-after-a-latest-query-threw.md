@@ -11,3 +11,5 @@ regions.
 **Test.** `RejectingQueryTest.aLatestQueryThatThrewIsNotFollowedByAnOlderView` failed without the fix.
 
 **Cost.** The next view waits, or is refused, as it does after a result. It is part of wire format 4.
+
+**Attacked.** By reading: each writer of an answer between a sequencer and a caller, and a restored sequencer. Nothing was found.

@@ -10,3 +10,5 @@ listener was told `undefined` at version 0.
 **Test.** "a watch is given no value that its node could not read" in `scripted.test.ts` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading only. Nothing was found.

@@ -10,3 +10,5 @@
 
 **Cost.** A JSON caller is told `in_doubt` for such a result, and the node's log says why. So an actor that stores a Java
 caller's null as a key cannot show that map in JSON.
+
+**Attacked.** By reading only. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** "a result with millions of escapes arrives" in `scripted.test.ts` failed without the fix.
 
 **Cost.** One more pass over such an answer; not measured.
+
+**Attacked.** By reading only. Nothing was found.

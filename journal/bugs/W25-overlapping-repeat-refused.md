@@ -10,3 +10,5 @@ ended. They ended as `InDoubt` and `Refused`.
 **Test.** "a repeat that was made before the first call ended…" in `scripted.test.ts` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading only. Nothing was found.

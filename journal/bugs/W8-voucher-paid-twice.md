@@ -14,3 +14,5 @@ A deposit that would overflow the treasury fails, and so is kept as a dead lette
 
 **Attacked.** A voucher that an earlier build had just paid was paid again by this one. `collectVoucher` now looks among the
 prizes too, and `RulesTest.aVoucherThatAnEarlierBuild…` failed without that.
+
+**Attacked again.** By reading: such a voucher is remembered only until it leaves the last 100 prizes, which is the cost above.
