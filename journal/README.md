@@ -79,7 +79,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 
 ## Finding out what is wrong
 
-- [Bugs](bugs.md)
+- [Bugs](bugs.md), and [the later ones, fixed and open, with a page each](bugs/README.md)
 - [Making a bug in an actor visible](visible-bugs.md)
 - [The simulator](simulator.md)
 - [The store in the simulator](store-simulator.md)

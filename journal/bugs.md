@@ -1,5 +1,6 @@
 # Bugs
 
+The later bugs, and all that are open, have [a list of their own](bugs/README.md). These are the earlier ones.
 Unless it says otherwise, each has a test that failed before its fix. A seed reproduces a bug only on the code that had it.
 
 | found by | what went wrong | fix | test |
@@ -232,39 +233,13 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 
 ## Known, and not fixed
 
-### These can give a wrong answer
+The open bugs are in [their list](bugs/README.md), and [the README](../README.md#known-issues) says what to do about each. These have no id there.
+They cost time, or need an operator's word to lose anything.
 
-These were found by reading.
-
-- **One old disk, one damaged disk and a lagging third** can still lose what was confirmed after the damaged disk's last sound batch was written, which includes that batch.
-  If no batch of its log is left, that is about its last second, or more if its [commit mark](replica-guard.md#an-old-disk-beside-a-damaged-one) is damaged too.
-  The copy must also be newer than [the others' last sighting of that disk](bugs/S7-old-disk-beside-a-bad-one.md).
-  If the newer disk is put back after such a loss, it is [kept aside](replica-guard.md#a-newer-disk-after-a-loss-that-nobody-noticed) once its terms contradict the leader's.
-  They do not if the group has used the same term again, which takes the loss of every ballot that knew it, so that replica may diverge. And if the leader's log begins after the disk's last
-  applied entry, a snapshot replaces the disk's contents without a word.
-- **A node that was declared gone and comes back can still lead a second group,** if the group had moved and went on from a log from before the move. It needs the vote of the member that the move brought in.
-  That member must have been unlisted and out of reach when the group went on, or declared gone too, or not yet have received the change of members. The runbook says to stop such nodes first.
-
-### These cost time, or need an operator's word to lose anything
-
-- Actor code that waits for ever to enter `synchronized`, or stays in native code other than a socket's, [cannot be stopped](runaway-code.md). It costs a node, and native code may cost two.
-- **A node that has just restarted can answer late.** On 2-core machines with five minutes of data, 2,660 answers of 1.7 million
-  took over 2 s, the worst 3.7 s, all in the first seconds after a region resumed. On 1a1b2d35, 124 of 682,131 did, the worst 2.5 s. None was wrong. We have no profile of it.
-  [Some causes](two-seconds.md) have since been removed, but that run has not been repeated.
-- A region cannot finish leaving while it stores an actor of a type that its build or its heir's lacks. Its status says
-  so, and it goes on once both have the type (`UpgradeTest`).
-- **One player can still close a method through letters that [name no player](../docs/operating/quarantine.md#what-earns-a-ban),** above all those of a multi-instance actor, whose journal names no caller.
-  He can fill such a hub's room for dead letters. He can also fill the room of a hub that he reaches through another actor's letters, and two players who each send a burst of 1 MiB can fill any hub's.
-- A letter whose receiver stays out of reach is retried for
-  ever, and keeps its sender awake. It cannot be rejected, for an earlier attempt may have got through.
-- Letters that keep multiplying around a ring of actors stall once each holds 8 MiB.
+- Actor code that stays in native code other than a socket's [cannot be stopped](runaway-code.md). It costs a node, and may cost two.
+- A letter whose receiver stays out of reach is retried for ever, and keeps its sender awake. It cannot be rejected, for an earlier attempt may have got through.
 - **The advice to accept a loss can still come too early:** when one step of a salvage takes more than four election timeouts,
   and when an emptied founder's neighbours both have logs that break off within the entries of its days alone. Nothing is lost or deleted
   unless an operator follows it. A node's hint that two members came back empty also names the command when no copy is left.
-- **An accepted loss can give up more than it must** (store seed 8071913, on 7a708b64). If the emptied members hear from a node that the group has just left,
-  while the survivor is silent and not in their `store.seeds`, they go on from that node's shorter log. The survivor's replica is then set aside and kept, but the group does not use it.
 - **A second fault soon after a node's return may cost more than it did.** A busy shard now stays with its heir, so losing that heir can leave 400 shards to a node that is
   seconds old. On one saturated machine such a fault failed 12,094 calls, against at most 41 before ([the runs](failover-waits.md)). With CPU to spare, [a later run](warm-takeover.md) of such faults failed 30. The head start that the next coordinator has since been given has no test.
-- **An honest player's run can be stopped under a cut limit.** For 2 s after a stop, [runs like it get less time](runaway-code.md), down to 10 ms or twice the slowest that ended lately.
-  A run that would have kept the full limit is then rejected as if it had run away. Nothing of it is applied.
-- A slow leak into a static field of an actor's code [ends a node](heap.md#what-is-left) each time that it has filled a heap, and no log names the actor.

@@ -1,0 +1,251 @@
+# The bugs, worst first
+
+These are the bugs that were known in `675720e5`, and those that were found while they were being mended. [Earlier ones](../bugs.md) are in one table.
+Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
+and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
+
+Of 163 bugs, 90 are fixed and 14 are partly fixed. For 3 a fix was tried and undone, and 56 have not been tried.
+The list is not complete: each area that was read closely gave more.
+
+A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
+The figures and causes on the page of an untried bug are from `675720e5`, unless it was found later. Its fix is only a lead.
+
+## 1. Lost data and wrong answers from one mistake or one fault
+
+| id | what happens | state | case, if it is open |
+| --- | --- | --- | --- |
+| [U1](U1-rejected-update-kept-its-change.md) | An update that rejected by `orElseThrow` kept its change. Its fix brought [D20](D20-one-string-slowed-a-whole-view.md) and [D22](D22-rejections-of-a-large-actor-are-late.md). | fixed | |
+| [D4](D4-letters-of-one-run-and-state-of-another.md) | After an undo, an update's letters were of its first run and its state of its second. | fixed | |
+| [S1](S1-seed-of-another-region.md) | One address of another region in `store.seeds` made a region delete all its replicas. | fixed | |
+| [S2](S2-inherited-move.md) | One emptied disk lost a confirmed entry, if a new leader had inherited a move. | fixed | |
+| [D2](D2-actors-drew-the-same-numbers.md) | Updates of different actors drew the very same random numbers. | fixed | |
+| [D1](D1-old-node-writes-into-a-new-schema.md) | A node wrote into the PostgreSQL schema that had replaced its own. | fixed | |
+| [O2](O2-a-leave-strands-tasks.md) | A leave or a move left tasks half done for good. | fixed | |
+| [U2](U2-restore-from-a-backup-without-the-region.md) | A restore from a backup that lacked the lost region gave all its actors up. | fixed | |
+| [O1](O1-letters-of-a-fresh-name-were-dropped.md) | After a restore into a new cluster, the letters of a name that the backup lacked were dropped. | fixed | |
+| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar confirmed updates that were then dropped. | **partly fixed** | What is left is [D21](D21-old-build-with-the-same-schema.md). |
+| [U6](U6-a-new-build-merged-a-set.md) | A change that the schema check admitted merged the elements of a set. | fixed | |
+| [U9](U9-half-an-emoji-was-stored-as-a-question-mark.md) | A string that ended in half an emoji was stored with a `?` in its place. | fixed | |
+| [W7](W7-half-an-emoji-in-a-key.md) | Half an emoji in a key named another actor or another call. | fixed | |
+| [W1](W1-body-that-is-not-utf8.md) | A body that was not UTF-8 was confirmed with other text. | fixed | |
+| [D5](D5-inherited-hooks-never-ran.md) | An actor that extended another inherited its fields, but its hooks never ran. | fixed | |
+| [U8](U8-a-newer-library-changed-stored-values.md) | A newer library changed what a stored constant meant, and its new fields were not saved. | fixed | |
+| [U3](U3-old-handover-stood-in-for-an-actor.md) | A backup that was called whole held an old handover in place of an actor. | fixed | |
+| [S14](S14-failed-fsync.md) | Entries whose fsync had failed counted as durable a second later. | fixed | |
+| [D3](D3-connections-followed-a-lowered-synchronous-commit.md) | Open connections followed PostgreSQL when its `synchronous_commit` was lowered. | fixed | |
+| [S12](S12-founder-on-a-vanished-folder.md) | A founder whose folder vanished under it took the empty folder for its first disk. | fixed | |
+| [S13](S13-error-in-an-entry.md) | An `Error` in the middle of an entry let half a batch be stored for good. | fixed | |
+| [S10](S10-accepted-loss-before-salvage.md) | `accept-loss` gave up entries that the survivor could have salvaged. | fixed | |
+| [M2](M2-view-leaves-out-updates.md) | While a spilled journal drained, the view left out updates from the middle of its queue. | fixed | |
+| [M8](M8-one-key-through-two-regions.md) | One idempotency key was applied twice if it was sent through two regions. | fixed | |
+| [W2](W2-one-key-split-between-doors.md) | One idempotency key was two, over HTTP and over a socket. | fixed | |
+| [W3](W3-query-threw-on-an-older-view.md) | A query that threw was answered from a view older than its caller had seen. | fixed | |
+| [W6](W6-key-of-another-method.md) | A key that was used again for another method was sometimes confirmed, and nothing ran. | fixed | |
+| [E6](E6-a-long-cut-pays-twice.md) | A task that was retried all through a long cut paid twice, or could not be finished. | **partly fixed** | What is left is [E30](E30-an-unheard-update-strands-its-task.md) and [E31](E31-an-outage-makes-an-update-look-young.md). |
+| [E7](E7-a-ban-rejects-a-half-done-task.md) | A ban, or a host that lacked a new type, had a half-done task rejected for good. | fixed | |
+| [E8](E8-a-cancelled-reminder-fires.md) | A cancelled reminder fired. | fixed | |
+| [E9](E9-a-deletion-is-forgotten.md) | A deletion that fell due during a ban was forgotten. | fixed | |
+| [X10](X10-a-player-uses-up-a-tasks-key.md) | A player could use up a task's idempotency key, and skip its charge. | fixed | |
+| [U5](U5-typescript-client-changed-region.md) | The TypeScript client changed region by itself, and an update was applied twice. | fixed | |
+| [W5](W5-java-client-changed-region.md) | A Java client moved to the region of a stray seed. | fixed | |
+| [W11](W11-patient-client-applied-twice.md) | A patient client retried an update after its outcome was forgotten. | fixed | |
+| [U12](U12-arguments-sent-as-they-were-later.md) | The TypeScript client sent its arguments as they were later. | fixed | |
+| [U13](U13-refused-of-an-applied-update.md) | A client said `Refused` of an update that was applied. | fixed | |
+| [U14](U14-query-became-an-update.md) | Once a query had become an update, old Java clients were confirmed an old answer. | fixed | |
+| [W8](W8-voucher-paid-twice.md) | The sample paid a voucher twice, and lost a closed account's share. | fixed | |
+
+## 2. One player, or an ordinary partition, takes a region down
+
+| id | what happens | state | case, if it is open |
+| --- | --- | --- | --- |
+| [X1](X1-long-key-stops-commits.md) | One Track with a key of 70 KB stopped a host's commits until it was restarted. | fixed | |
+| [G2](G2-moves-overflow-the-stack.md) | A player's 2,000 moves killed the loop of every node, and the processes lived on. | fixed | |
+| [X13](X13-tracks-pin-copies.md) | Tracks kept copies awake outside every budget, until the node ended. | fixed | |
+| [X8](X8-tracks-flood-verdicts.md) | 7 KB of Tracks ended a node. | fixed | |
+| [X3](X3-past-the-rate-limit.md) | A player got past `subject_calls` in three ways. | fixed | |
+| [X7](X7-ended-watches-fill-the-heap.md) | A watch that had ended kept its arguments, uncounted. | fixed | |
+| [L1](L1-long-journal-never-loads.md) | After a failover, a copy with a second of work in its journal never loaded, and took its region down. | fixed | |
+| [L11](L11-one-batch-stops-the-sequencer.md) | One costly batch made each host of the sequencer lose its shards, for ever. | fixed | |
+| [L2](L2-rebase-holds-the-loop.md) | The rebase of a rejected backlog held the loop for seconds. | fixed | |
+| [E1](E1-a-backlog-of-letters-stalls-the-region.md) | A backlog of sound letters stalled every node of a region. | fixed | |
+| [E4](E4-a-spin-in-a-stint-was-never-stopped.md) | An update that spun in a stint was never stopped, and its actor confirmed nothing more. | fixed | |
+| [M3](M3-trim-too-large.md) | After a long partition, one save deleted too many batches, and the shard failed in every epoch. | fixed | |
+| [L3](L3-view-fills-the-heap.md) | A cut-off copy filled the heap, and then that of each node which inherited it. | fixed | |
+| [M4](M4-many-copies-fill-the-heap.md) | A cut-off region kept every updated copy in memory, until its nodes died. | fixed | |
+| [L4](L4-backlogs-grew-on-healthy-links.md) | Nothing slowed the regions to what the sequencer could order. | fixed | |
+| [S3](S3-long-backlog-after-a-power-cut.md) | After a power cut, a group never served again if both followers were over 252 MiB behind. | fixed | |
+
+## 3. Lost data and wrong answers that take several faults, or a larger fix
+
+| id | what happens | state | case, if it is open |
+| --- | --- | --- | --- |
+| [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | **partly fixed** | `SilentLossesTest` |
+| [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone can put a single-instance actor in two regions. | **partly fixed** | `SilentLossesTest`, `./tern bugs S6` |
+| [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **partly fixed** | `SilentLossesTest` |
+| [K7](K7-disks-that-go-back-together.md) | A store whose disks all go back together serves old state as confirmed. | **open, not tried** | `./tern bugs K7` |
+| [K8](K8-postgres-goes-back.md) | A PostgreSQL database that goes back in time is not noticed. | **open, not tried** | `./tern bugs K8` |
+| [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. Its page names a race that may be left, by reading. | fixed | |
+| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that is put back after an unnoticed loss is overwritten, or serves another history. | **open, not tried** | `NewerDiskPutBackTest` |
+| [S9](S9-the-third-disk-is-useless.md) | With several regions, two lost disks make the sound third one useless. | **open, not tried** | `./tern bugs S9` |
+| [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | **partly fixed** | `BackupGapsTest` |
+| [D21](D21-old-build-with-the-same-schema.md) | An old build serves on if the release that moved its value changed no schema. | **open, not tried** | `LongAbsentBuildTest` |
+| [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [O4](O4-a-move-makes-an-update-look-young.md) | A move made a task's unanswered update look young, so it was applied twice. See also [E31](E31-an-outage-makes-an-update-look-young.md). | fixed | |
+| [G10](G10-outcomes-of-a-moving-actor-never-expire.md) | Outcomes never expired while their actor kept moving. | fixed | |
+| [O3](O3-a-leavers-actor-started-afresh-in-its-old-era.md) | An actor that a lost heir had created for a leaver started afresh in its old era. | fixed | |
+| [O6](O6-two-heirs-created-one-actor.md) | After two losses in a row, an old hint made both heirs create the same actor. | fixed | |
+| [O7](O7-word-of-a-lost-leaver.md) | The word of a leaver that had since been lost made a second actor. | fixed | |
+| [O5](O5-a-leavers-old-outcome-replaces-a-newer-one.md) | A leaving region's old outcome replaced a newer one at its heir. | **open, tried** | `LateBequestTest` |
+| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region serve the same copy. | **open, not tried** | `TwoCopiesInOneRegionTest` |
+| [M14](M14-old-view-called-current.md) | A copy showed an older prefix than before, or a long outdated one, and called it current. | fixed | |
+| [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | **partly fixed** | `UnprovedPurityTest` |
+| [D6](D6-loading-changed-a-record.md) | A record whose constructor changed its components was changed again by every load. | fixed | |
+| [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch goes on showing the lost value. | **open, not tried** | `./tern bugs W10` |
+| [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
+| [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | **partly fixed** | `NewComponentTest` |
+| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes is applied again. | **open, not tried** | `RepeatedKeyTest` |
+| [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeats an update that its receiver has forgotten. | **open, tried** | `TaskReplayTest` |
+| [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard cannot be finished after 16 minutes. | **open, not tried** | `TaskReplayTest` |
+| [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but is only cut off, goes on confirming. | **open, not tried** | `SafeguardsTest` |
+| [G9](G9-an-unmodifiable-map-lost-its-order.md) | An unmodifiable view of an ordered map arrived in another order. | fixed | |
+| [W9](W9-values-changed-on-the-way.md) | Some values changed between the TypeScript client and an actor. | fixed | |
+| [W4](W4-socket-ignored-min-version.md) | A WebSocket took `minVersion`, and ignored it. | fixed | |
+| [D7](D7-a-class-that-became-a-record-lost-a-value.md) | Turning a class into a record zeroed a field that was added to it earlier. | fixed | |
+| [D8](D8-a-new-field-took-a-dropped-ones-value.md) | A new field whose id equalled that of a dropped field took over its value. | fixed | |
+
+## 4. Other security holes, crashes and hangs
+
+| id | what happens | state | case, if it is open |
+| --- | --- | --- | --- |
+| [X5](X5-a-player-foretells-a-tasks-dice.md) | A player could foretell a task's random numbers, and others' minted keys. | fixed | |
+| [K41](K41-a-player-searches-for-good-draws.md) | A player can search for call ids that make `Context.random()` draw well. | **open, not tried** | No case. |
+| [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | fixed | |
+| [X2](X2-a-made-up-field-held-up-a-region.md) | One argument with a made-up field held up a region's updates of an actor for ten minutes. | fixed | |
+| [X11](X11-receipt-blocks-a-leave.md) | One made-up receipt kept a region from finishing its leave. | fixed | |
+| [X4](X4-large-updates-end-nodes.md) | Large updates stalled a region and ended its nodes. | **partly fixed** | `./tern bugs X4` |
+| [X6](X6-large-watches-fill-the-heap.md) | A burst of watches with large results ended a node. | fixed | |
+| [M5](M5-players-use-up-accounts.md) | Two players could lock every new Java client out of a shared actor. | fixed | |
+| [X14](X14-tracks-save-whole-headers.md) | Each Track saved a copy's whole header at once. | fixed | |
+| [G6](G6-unraised-floor.md) | A client that never raised its floor grew its actor's header without end. | fixed | |
+| [E3](E3-slow-calls-stall-the-region.md) | One client stalls a region with calls that keep the run limit. | **partly fixed** | `./tern bugs E3` |
+| [L10](L10-slow-updates-are-never-shed.md) | Updates of 250 ms are never shed, and nobody is served. | **open, not tried** | `./tern bugs L10` |
+| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | **partly fixed** | What is left is [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md). |
+| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap sets its player's sound letters aside. | **open, tried** | `QuarantineTest` |
+| [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player get a method banned for all. | **open, not tried** | `./tern bugs E11` |
+| [E13](E13-one-player-bans-a-method-for-all.md) | One player has a method banned for good through others' calls. | **open, not tried** | `AftermathTest` |
+| [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere close a hub to everybody. | **open, not tried** | `CloggedSenderTest` |
+| [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earn no ban. | **open, not tried** | `AftermathTest`, `./tern bugs E22` |
+| [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. | **partly fixed** | `BlockingRunTest`, `./tern bugs E5` |
+| [E10](E10-a-logged-memory-error-ends-nodes.md) | An `OutOfMemoryError` that the game logs ends node after node. | **open, not tried** | `./tern bugs E10` |
+| [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waits for a monitor ends every node, and again after a restart. | **open, not tried** | `./tern bugs T1` |
+| [E23](E23-synchronized-ends-a-node.md) | A wait to enter `synchronized` ends a node. | **open, not tried** | `./tern bugs E23` |
+| [E17](E17-a-slow-load-stalls-a-region.md) | A slow load holds a loop until it loses its shards. | **open, not tried** | `./tern bugs E17` |
+| [E16](E16-a-task-on-another-thread.md) | A task that goes on from another thread crashes shards. | **open, not tried** | `./tern bugs E16` |
+| [E15](E15-a-stop-skips-finally.md) | A stop skips a `finally` block that calls the game's own code. | **open, not tried** | `./tern bugs E15` |
+| [E21](E21-runs-that-the-watchdog-misses.md) | The watchdog does not see two kinds of run. | **open, not tried** | `UnwatchedRunTest` |
+| [L6](L6-a-stopped-store-fills-the-heaps.md) | A stopped store fills the heaps of every region. | **open, not tried** | `./tern bugs L6` |
+| [L7](L7-idle-large-actors-fill-the-heap.md) | Idle actors of just over 4 MiB take twice the memory that is counted. | **open, not tried** | `./tern bugs L7` |
+| [L8](L8-waking-large-actors-fills-the-heap.md) | Waking many large actors at once ends a node. | **open, not tried** | `./tern bugs L8` |
+| [G7](G7-timed-out-calls-stay-in-memory.md) | Forwarded calls that have timed out stay in memory while the store is away. | **open, not tried** | `EndlessGrowthTest` |
+| [G4](G4-a-node-without-its-store-keeps-shards.md) | A node that starts without its store keeps its shards. | **open, not tried** | `StuckShardsTest` |
+| [S11](S11-reads-of-a-hung-replica.md) | Reads kept going to a replica whose disk hung, while two sound ones were idle. | fixed | |
+| [U11](U11-java-client-never-answered.md) | The Java client never answered after a null key, or an observer that threw. | fixed | |
+| [W12](W12-large-value-kept-client-offline.md) | One large watched value kept the TypeScript client offline for good. | fixed | |
+| [W13](W13-one-listeners-error.md) | A Java listener that threw an `Error` silenced the client's other watches. | fixed | |
+| [O8](O8-unsaved-verdicts-crashed-a-shard.md) | A restore left a sequencer's unsaved verdicts in the outbox, and a later leave crashed the shard for ever. | fixed | |
+| [D9](D9-large-loads-stop-postgres-reads.md) | On PostgreSQL, a burst of large loads stops a loop's loads for minutes. | **open, not tried** | `./tern bugs D9` |
+| [U15](U15-region-founded-again-on-its-old-schema.md) | A region that joined again took over its old PostgreSQL schema. | fixed | |
+| [X15](X15-connections-fail-replicas.md) | With few file descriptors, a stranger's connections make replicas fail. | **open, not tried** | `./tern bugs X15` |
+| [X12](X12-observer-reads-an-admins-path.md) | An observer could list the senders of dead letters. | fixed | |
+| [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ends a node, and no log names it. | **open, not tried** | `./tern bugs E24` |
+| [K47](K47-an-unknown-type-blocks-a-leave.md) | A region cannot finish leaving while it stores a type that a build lacks. | **open, not tried** | `UpgradeTest` |
+
+## 5. Other broken promises
+
+| id | what happens | state | case, if it is open |
+| --- | --- | --- | --- |
+| [M11](M11-no-store-no-cold-copies.md) | A region whose own store is away refuses every copy that is not in memory. | **open, not tried** | `StoreAwayTest` |
+| [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refuses every multi-instance update. | **open, not tried** | `ExceptionsAtCopiesTest` |
+| [M13](M13-a-rejoined-region-refuses-updates.md) | A region that has joined again refuses updates while its heir is out of reach. | **open, not tried** | `ExceptionsAtCopiesTest` |
+| [L9](L9-late-answers-at-a-restart-and-in-a-flood.md) | Answers take over 2 s at a restarted node, and in a flood. | **open, not tried** | `./tern bugs L9` |
+| [U10](U10-a-slow-name-lookup-stops-a-loop.md) | A slow name lookup stops a loop for 5 s. | **open, not tried** | `./tern bugs U10` |
+| [D22](D22-rejections-of-a-large-actor-are-late.md) | A flood of rejections at a large shared actor is answered late. | **open, not tried** | `./tern bugs D22` |
+| [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asks for a move runs out of time if its actor is running other tasks. | fixed | |
+| [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | fixed | |
+| [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
+| [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death loses answered updates, though its store is well. | **open, not tried** | `ExceptionsAtCopiesTest` |
+| [M16](M16-a-view-shows-a-rejected-update.md) | A view shows an update whose caller was told that it is rejected. | **open, not tried** | `BacklogAtCopiesTest` |
+| [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once is accepted, and left out of the view. | **open, not tried** | `ExceptionsAtCopiesTest` |
+| [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. | **open, not tried** | `RepeatedKeyTest` |
+| [M18](M18-a-backlog-of-letters-is-rejected.md) | After a partition, sound updates are rejected because their letters come all at once. | **open, not tried** | `./tern bugs M18` |
+| [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt says `tentative` after `confirmed`. | **open, not tried** | `ExceptionsAtCopiesTest` |
+| [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host says `tentative` of a receipt whose verdict its region has given. | **open, not tried** | `./tern promises pauses`, in some runs |
+| [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never hears its verdict. | **open, not tried** | `ExceptionsAtCopiesTest` |
+| [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that has left falls silent. | **open, not tried** | `ExceptionsAtCopiesTest` |
+| [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. | **open, not tried** | `CloggedSenderTest` |
+| [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |
+| [E25](E25-a-fast-clock-fires-reminders.md) | A clock that is ahead for a minute fires reminders days early. | **open, not tried** | `LongWaitTest` |
+| [K49](K49-ready-with-hung-disks.md) | `/readyz` passes a node whose store's disks all hang. | **open, not tried** | `./tern bugs K49` |
+| [M21](M21-staged-pieces-stay-on-disk.md) | The pieces of a staged state stay on disk after a crash. | **open, not tried** | `ExceptionsAtCopiesTest` |
+| [U16](U16-the-test-kit-misses-randomness.md) | The test kit misses randomness in hooks and letters. | **open, not tried** | `UnseenChanceTest` |
+| [U17](U17-libraries-load-differently.md) | Libraries load in one way locally, and in another in production. | **open, not tried** | `./tern bugs U17` |
+| [S15](S15-marks-and-a-signal.md) | A failed write of the sync mark went unreported, and a flight recording floods the log. | **partly fixed** | `./tern bugs S15` |
+| [U18](U18-untrue-statements.md) | Statements in the documents were not true. | fixed | |
+
+## 6. Faults of the checks
+
+| id | what happens | state | case, if it is open |
+| --- | --- | --- | --- |
+| [T2](T2-tests-of-runaway-code-failed-on-busy-cores.md) | `HeapIT` and `RunawayCodeIT` failed when the cores were busy. | fixed | |
+| [T3](T3-seeds-missed-a-branch-by-chance.md) | Fixed seeds could miss a rare branch after any change to a protocol. | fixed | |
+| [T3](T3-the-largest-entry-failed-on-busy-cores.md) | The store's tests of the largest entry failed on busy cores. | fixed | |
+| [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The audit's scenario has yet to be seen to pass. | fixed | |
+| [T5](T5-the-audit-passes-broken-promises.md) | The audit passes runs that break promises 2 and 3, and forgets crashes at a restart. | **open, not tried** | No case. |
+| [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judge promise 5 while a region's own store is away. | **open, not tried** | No case. |
+| [T4](T4-planted-bugs-that-nothing-catches.md) | Three planted bugs are caught by nothing, and `./tern mutate` cannot pass. | **open, not tried** | `./tern mutate` |
+
+## Other names of the same bugs
+
+P-1 to P-11 are the findings of [the check of the promises](../../audit/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
+
+| id | is |
+| --- | --- |
+| E2 | [L1](L1-long-journal-never-loads.md) |
+| M1 | [E4](E4-a-spin-in-a-stint-was-never-stopped.md) |
+| M6 | [X2](X2-a-made-up-field-held-up-a-region.md) |
+| P-1 | [U1](U1-rejected-update-kept-its-change.md) |
+| P-2, P-3, K14, K15 | [M8](M8-one-key-through-two-regions.md) |
+| P-4, P-5, K19 | [M14](M14-old-view-called-current.md) |
+| P-7, K28 to K30 | [M11](M11-no-store-no-cold-copies.md) |
+| P-8, K23 to K26 | [L9](L9-late-answers-at-a-restart-and-in-a-flood.md) |
+| P-9, K31 | [M12](M12-a-leaving-region-refuses-updates.md) |
+| P-10 | [M15](M15-a-dead-host-loses-answered-updates.md) |
+| K1, K3 | [S7](S7-old-disk-beside-a-bad-one.md) |
+| K2 | [S8](S8-a-newer-disk-is-put-back.md) |
+| K4, K12 | [S5](S5-old-disks-and-a-move.md) |
+| K5 | [S10](S10-accepted-loss-before-salvage.md) |
+| K6 | [S9](S9-the-third-disk-is-useless.md) |
+| K13 | [M9](M9-outcomes-expire-in-a-partition.md) |
+| K17 | [M10](M10-two-hosts-serve-one-copy.md) |
+| K20, K32 | [M17](M17-a-stopped-update-is-left-out.md) |
+| K21 | [M19](M19-a-receipt-goes-back-to-tentative.md) |
+| K22 | [M20](M20-a-long-absence-loses-the-verdict.md) |
+| K27 | [E26](E26-the-audits-bad-code-miscounts.md) |
+| K34, K35 | [L4](L4-backlogs-grew-on-healthy-links.md) |
+| K36 | [E18](E18-dead-letters-close-a-hub.md) |
+| K37 | [E22](E22-stops-that-earn-no-ban.md) |
+| K38 | [E3](E3-slow-calls-stall-the-region.md) and [E11](E11-a-cut-limit-bans-honest-players.md) |
+| K43 | [E23](E23-synchronized-ends-a-node.md) |
+| K44 | [E24](E24-a-static-leak-names-nobody.md) |
+| K45 | [E14](E14-a-stop-breaks-a-class.md) |
+| K46 | [E19](E19-waiting-letters-close-their-sender.md) |
+| K50 | [M21](M21-staged-pieces-stay-on-disk.md) |
+| K51 | [S15](S15-marks-and-a-signal.md) |
+
+[P-6](P-6-a-replaced-host-says-tentative.md) looks like M19, but has a cause of its own. [G10](G10-outcomes-of-a-moving-actor-never-expire.md) has the cause of [O4](O4-a-move-makes-an-update-look-young.md).
+
+## Seen once, and not explained
+
+- A region whose coordinator's loop had died got no new coordinator. Such a node now halts ([G2](G2-moves-overflow-the-stack.md)).
+- `tern up --postgres` was not ready in 3 of 10 starts on a busy machine.
+- In one run of `HeapIT`, a node's port stayed closed for 90 s ([T2](T2-tests-of-runaway-code-failed-on-busy-cores.md)).
