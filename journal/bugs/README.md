@@ -135,7 +135,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E13](E13-one-player-bans-a-method-for-all.md) | One player has a method banned for good through others' calls. | **open, not tried** | `AftermathTest` |
 | [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere close a hub to everybody. | **open, not tried** | `CloggedSenderTest` |
 | [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earn no ban. | **open, not tried** | `AftermathTest`, `./tern bugs E22` |
-| [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. | **partly fixed** | `BlockingRunTest`, `./tern bugs E5` |
+| [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. | **partly fixed** | `BlockingRunTest` |
 | [E10](E10-a-logged-memory-error-ends-nodes.md) | An `OutOfMemoryError` that the game logs ends node after node. | **open, not tried** | `./tern bugs E10` |
 | [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waits for a monitor ends every node, and again after a restart. | **open, not tried** | `./tern bugs T1` |
 | [E23](E23-synchronized-ends-a-node.md) | A wait to enter `synchronized` ends a node. | **open, not tried** | `./tern bugs E23` |
