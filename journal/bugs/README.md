@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 163 bugs, 90 are fixed and 14 are partly fixed. For 3 a fix was tried and undone, and 56 have not been tried.
+Of 182 bugs, 107 are fixed and 14 are partly fixed. For 3 a fix was tried and undone, and 58 have not been tried.
 The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -70,8 +70,10 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E1](E1-a-backlog-of-letters-stalls-the-region.md) | A backlog of sound letters stalled every node of a region. | fixed | |
 | [E4](E4-a-spin-in-a-stint-was-never-stopped.md) | An update that spun in a stint was never stopped, and its actor confirmed nothing more. | fixed | |
 | [M3](M3-trim-too-large.md) | After a long partition, one save deleted too many batches, and the shard failed in every epoch. | fixed | |
-| [L3](L3-view-fills-the-heap.md) | A cut-off copy filled the heap, and then that of each node which inherited it. | fixed | |
+| [L3](L3-view-fills-the-heap.md) | A cut-off copy filled the heap, and then that of each node which inherited it. Its fix brought [M34](M34-unsavable-update-keeps-others-out.md). | fixed | |
 | [M4](M4-many-copies-fill-the-heap.md) | A cut-off region kept every updated copy in memory, until its nodes died. | fixed | |
+| [M30](M30-accepted-without-a-subscription.md) | In a crowded host, a cold copy accepted an update after it had given up its subscription, and never took the verdict. | fixed | |
+| [M31](M31-dormant-copy-ignores-the-heir.md) | A dormant copy ignored a sequencer that had moved to a region within reach. | fixed | |
 | [L4](L4-backlogs-grew-on-healthy-links.md) | Nothing slowed the regions to what the sequencer could order. | fixed | |
 | [S3](S3-long-backlog-after-a-power-cut.md) | After a power cut, a group never served again if both followers were over 252 MiB behind. | fixed | |
 
@@ -82,6 +84,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | **partly fixed** | `SilentLossesTest` |
 | [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone can put a single-instance actor in two regions. | **partly fixed** | `SilentLossesTest`, `./tern bugs S6` |
 | [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **partly fixed** | `SilentLossesTest` |
+| [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
 | [K7](K7-disks-that-go-back-together.md) | A store whose disks all go back together serves old state as confirmed. | **open, not tried** | `./tern bugs K7` |
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that goes back in time is not noticed. | **open, not tried** | `./tern bugs K8` |
 | [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. Its page names a race that may be left, by reading. | fixed | |
@@ -90,6 +93,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | **partly fixed** | `BackupGapsTest` |
 | [D21](D21-old-build-with-the-same-schema.md) | An old build serves on if the release that moved its value changed no schema. | **open, not tried** | `LongAbsentBuildTest` |
 | [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [L20](L20-an-applied-key-was-called-lost.md) | A key that another region had applied was called lost after an outage. | fixed | |
 | [O4](O4-a-move-makes-an-update-look-young.md) | A move made a task's unanswered update look young, so it was applied twice. See also [E31](E31-an-outage-makes-an-update-look-young.md). | fixed | |
 | [G10](G10-outcomes-of-a-moving-actor-never-expire.md) | Outcomes never expired while their actor kept moving. | fixed | |
 | [O3](O3-a-leavers-actor-started-afresh-in-its-old-era.md) | An actor that a lost heir had created for a leaver started afresh in its old era. | fixed | |
@@ -98,18 +102,24 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O5](O5-a-leavers-old-outcome-replaces-a-newer-one.md) | A leaving region's old outcome replaced a newer one at its heir. | **open, tried** | `LateBequestTest` |
 | [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region serve the same copy. | **open, not tried** | `TwoCopiesInOneRegionTest` |
 | [M14](M14-old-view-called-current.md) | A copy showed an older prefix than before, or a long outdated one, and called it current. | fixed | |
+| [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
+| [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | **partly fixed** | `UnprovedPurityTest` |
 | [D6](D6-loading-changed-a-record.md) | A record whose constructor changed its components was changed again by every load. | fixed | |
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch goes on showing the lost value. | **open, not tried** | `./tern bugs W10` |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
 | [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | **partly fixed** | `NewComponentTest` |
 | [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes is applied again. | **open, not tried** | `RepeatedKeyTest` |
+| [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
 | [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeats an update that its receiver has forgotten. | **open, tried** | `TaskReplayTest` |
 | [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard cannot be finished after 16 minutes. | **open, not tried** | `TaskReplayTest` |
 | [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but is only cut off, goes on confirming. | **open, not tried** | `SafeguardsTest` |
 | [G9](G9-an-unmodifiable-map-lost-its-order.md) | An unmodifiable view of an ordered map arrived in another order. | fixed | |
 | [W9](W9-values-changed-on-the-way.md) | Some values changed between the TypeScript client and an actor. | fixed | |
 | [W4](W4-socket-ignored-min-version.md) | A WebSocket took `minVersion`, and ignored it. | fixed | |
+| [W25](W25-overlapping-repeat-refused.md) | A repeat that overlapped its first call was `Refused`, though that call was in doubt. | fixed | |
+| [W22](W22-watch-given-a-value-that-was-not-read.md) | A TypeScript watch was given `undefined` for a value that its node could not read. | fixed | |
+| [W23](W23-null-key-shown-as-a-word.md) | A null key of a map was shown as the key `"null"`. | fixed | |
 | [D7](D7-a-class-that-became-a-record-lost-a-value.md) | Turning a class into a record zeroed a field that was added to it earlier. | fixed | |
 | [D8](D8-a-new-field-took-a-dropped-ones-value.md) | A new field whose id equalled that of a dropped field took over its value. | fixed | |
 
@@ -147,11 +157,15 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L7](L7-idle-large-actors-fill-the-heap.md) | Idle actors of just over 4 MiB take twice the memory that is counted. | **open, not tried** | `./tern bugs L7` |
 | [L8](L8-waking-large-actors-fills-the-heap.md) | Waking many large actors at once ends a node. | **open, not tried** | `./tern bugs L8` |
 | [G7](G7-timed-out-calls-stay-in-memory.md) | Forwarded calls that have timed out stay in memory while the store is away. | **open, not tried** | `EndlessGrowthTest` |
+| [L23](L23-keys-pile-up-while-a-region-is-away.md) | Sequencers' keys pile up without bound while a region is away. | **open, not tried** | `KeyHorizonTest` |
 | [G4](G4-a-node-without-its-store-keeps-shards.md) | A node that starts without its store keeps its shards. | **open, not tried** | `StuckShardsTest` |
 | [S11](S11-reads-of-a-hung-replica.md) | Reads kept going to a replica whose disk hung, while two sound ones were idle. | fixed | |
+| [S21](S21-seed-under-another-name.md) | A group that restarted waited for ever for its own members, if `store.seeds` spelled them otherwise. | fixed | |
+| [S22](S22-wait-for-a-spare-that-runs.md) | One empty disk beside restarts could leave a group waiting for ever for a spare node that was running. | fixed | |
 | [U11](U11-java-client-never-answered.md) | The Java client never answered after a null key, or an observer that threw. | fixed | |
 | [W12](W12-large-value-kept-client-offline.md) | One large watched value kept the TypeScript client offline for good. | fixed | |
 | [W13](W13-one-listeners-error.md) | A Java listener that threw an `Error` silenced the client's other watches. | fixed | |
+| [W24](W24-many-escapes-overflowed-the-stack.md) | A result with millions of escapes overflowed the TypeScript client's stack. | fixed | |
 | [O8](O8-unsaved-verdicts-crashed-a-shard.md) | A restore left a sequencer's unsaved verdicts in the outbox, and a later leave crashed the shard for ever. | fixed | |
 | [D9](D9-large-loads-stop-postgres-reads.md) | On PostgreSQL, a burst of large loads stops a loop's loads for minutes. | **open, not tried** | `./tern bugs D9` |
 | [U15](U15-region-founded-again-on-its-old-schema.md) | A region that joined again took over its old PostgreSQL schema. | fixed | |
@@ -167,11 +181,16 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M11](M11-no-store-no-cold-copies.md) | A region whose own store is away refuses every copy that is not in memory. | **open, not tried** | `StoreAwayTest` |
 | [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refuses every multi-instance update. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [M13](M13-a-rejoined-region-refuses-updates.md) | A region that has joined again refuses updates while its heir is out of reach. | **open, not tried** | `ExceptionsAtCopiesTest` |
+| [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. | **open, not tried** | `UnfitViewTest` |
+| [M35](M35-held-calls-wait-for-the-chores.md) | In a cut-off region with thousands of cold copies, calls ran out of time. | fixed | |
+| [M33](M33-mended-view-still-refuses.md) | A view that could be saved again went on refusing updates. | fixed | |
+| [L21](L21-the-throttle-refused-regions-that-kept-up.md) | The throttle refused regions that had kept up. | fixed | |
 | [L9](L9-late-answers-at-a-restart-and-in-a-flood.md) | Answers take over 2 s at a restarted node, and in a flood. | **open, not tried** | `./tern bugs L9` |
 | [U10](U10-a-slow-name-lookup-stops-a-loop.md) | A slow name lookup stops a loop for 5 s. | **open, not tried** | `./tern bugs U10` |
 | [D22](D22-rejections-of-a-large-actor-are-late.md) | A flood of rejections at a large shared actor is answered late. | **open, not tried** | `./tern bugs D22` |
 | [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asks for a move runs out of time if its actor is running other tasks. | fixed | |
 | [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | fixed | |
+| [L22](L22-a-slow-stint-starved-the-others.md) | One slow actor starved the other stints of its loop. | fixed | |
 | [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
 | [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death loses answered updates, though its store is well. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view shows an update whose caller was told that it is rejected. | **open, not tried** | `BacklogAtCopiesTest` |
