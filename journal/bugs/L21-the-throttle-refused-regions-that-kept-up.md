@@ -17,4 +17,4 @@ All failed before, and pass, as do those of L4. It was not run with real process
 **Cost** An overloaded region is slowed up to a second later, or 2.5 s later after an interruption. One whose link fails every few seconds is not slowed at all.
 
 **Attacked** In the simulator, two minutes of overload left the backlog bounded or shrinking: with updates of 6 to 1,200 ms, with bursts every 2 to 10 s, and with a slow store. Links that fail often were not tried.
-With updates of 2 s, five times the default run limit, one was confirmed in all that time, and the backlog grew unchecked. The cause was not looked for, and it was not tried with a raised limit on real processes.
+With updates of 2 s, five times the default run limit, one was confirmed in all that time, and the backlog grew unchecked. That is [L24](L24-an-update-of-seconds-is-never-decided.md).

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Updates that cost their copy nothing, and their sequencer, in another region, a great deal. */
 final class CostlyOrderingTest {
@@ -75,6 +76,16 @@ final class CostlyOrderingTest {
 
     assertThat(decided).isEqualTo(400);
     assertThat(cluster.count(Stats.Event.SHARD_OPENED)).isEqualTo(opened);
+  }
+
+  /** Only a run limit far above the default lets an update take so long. */
+  @Test
+  @ExpectedToFail("L24")
+  void anUpdateThatTakesSecondsIsDecided() {
+    submit(ponder(2000));
+    world.runForMs(30_000);
+
+    assertThat(decided).isEqualTo(1);
   }
 
   /** Each batch takes the sequencer longer than a copy waits for a verdict. */
