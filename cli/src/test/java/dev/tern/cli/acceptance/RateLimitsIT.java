@@ -3,6 +3,7 @@ package dev.tern.cli.acceptance;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tern.api.Identity;
 import dev.tern.api.spi.Answer;
@@ -14,6 +15,7 @@ import dev.tern.local.Credentials;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalNode;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -33,6 +35,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Floods against a secured node, each from an address of its own. The limits are set so low that
@@ -153,6 +157,49 @@ class RateLimitsIT {
 
     // That is 25 seconds' worth.
     assertThat(exchange("127.0.0.11", mint(token) + chunked + last)).contains(LIMITED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Transfer-Encoding: chunked", "Content-Length: 999999999", "no header"})
+  void aRequestWithoutEndIsAnsweredAndReadNoFurther(String header) throws IOException {
+    byte[] chunk = ("10000\r\n" + " ".repeat(0x10000) + "\r\n").getBytes(ISO_8859_1);
+    try (Socket socket =
+        tls.createSocket("127.0.0.1", node.httpPort(), InetAddress.getByName("127.0.0.12"), 0)) {
+      socket.setSoTimeout(60_000);
+      String head = mint(token("gusher" + header.length()));
+      OutputStream out = socket.getOutputStream();
+      out.write(head.replaceFirst("\r\n", "\r\n" + header + "\r\n").getBytes(ISO_8859_1));
+      for (int i = 0; i < 40; i++) {
+        out.write(chunk);
+      }
+      assertThat(new String(socket.getInputStream().readNBytes(10), ISO_8859_1))
+          .isEqualTo("HTTP/1.1 4");
+
+      // 64 MiB, which is more than the buffers between the two can hold.
+      assertThatIOException()
+          .isThrownBy(
+              () -> {
+                for (int i = 0; i < 1024; i++) {
+                  out.write(chunk);
+                }
+              });
+    }
+  }
+
+  @Test
+  void aLargeBodyThatNobodyPaysForEndsItsConnection() {
+    String token = token("snoop");
+    String forbidden =
+        "POST /metrics HTTP/1.1\r\nTransfer-Encoding: chunked\r\n"
+            + bearer(token)
+            + "40000\r\n"
+            + " ".repeat(0x40000)
+            + "\r\n0\r\n\r\n";
+    String last = mint(token).replaceFirst("\r\n", "\r\nConnection: close\r\n");
+
+    assertThat(exchange("127.0.0.13", mint(token), forbidden, last))
+        .containsOnlyOnce("HTTP/1.1 200")
+        .contains("HTTP/1.1 403");
   }
 
   @Test
