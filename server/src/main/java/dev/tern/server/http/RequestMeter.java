@@ -24,7 +24,9 @@ final class RequestMeter extends ChannelInboundHandlerAdapter {
   private boolean dropping;
   private boolean overrun;
 
-  /** {@code tooHeavy} hears of the first request that weighs more than it may, if any is limited. */
+  /**
+   * {@code tooHeavy} hears of the first request that weighs more than it may, if any is limited.
+   */
   RequestMeter(boolean limited, Runnable tooHeavy) {
     this.limited = limited;
     this.tooHeavy = tooHeavy;

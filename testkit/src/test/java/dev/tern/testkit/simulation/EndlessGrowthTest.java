@@ -2,24 +2,33 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.Identity;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
+import dev.tern.core.access.KeyPattern;
+import dev.tern.core.access.Pass;
+import dev.tern.core.access.Rule;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.state.Image;
+import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.stall.DepthGaugeRef;
 import dev.tern.testkit.stall.DepthGaugeType;
+import dev.tern.testkit.wayward.TillRef;
+import dev.tern.testkit.wayward.TillType;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -49,6 +58,34 @@ final class EndlessGrowthTest {
     assertThat(headerBytes[2])
         .as("after each 800,000 calls the header had %s bytes", Arrays.toString(headerBytes))
         .isLessThanOrEqualTo(headerBytes[1]);
+  }
+
+  /** A task passes its caller's floor on to the actors that it updates. */
+  @Test
+  void aPlayerCannotGrowAHeaderThroughTheTasksOfASharedActorEither() {
+    Rule rule = new Rule(Rule.ANY, "Till", KeyPattern.parse("shop"), Set.of(Rule.ANY));
+    scenario.cluster.secure(List.of(rule), Pass.OPEN);
+    scenario.deploy(new Catalog(List.of(SingleProbeType.INSTANCE, TillType.INSTANCE)));
+    Pass pass = Pass.until(Long.MAX_VALUE, Identity.of("eve"));
+    SimClient eve = scenario.west.connect(CallerSettings.defaults(), pass);
+    scenario.world.runForMs(1000);
+    List<Answer> answers = new ArrayList<>();
+    int[] headerBytes = new int[2];
+
+    for (int round = 0; round < headerBytes.length; round++) {
+      for (int number = 1000 * round; number < 1000 * (round + 1); number++) {
+        Request task = TillRef.Requests.pay("shop", "s", number);
+        eve.caller().call(task, CallId.numbered(7, number), 0, answers::add);
+        scenario.world.runForMs(20);
+      }
+      scenario.world.runForMs(2000);
+      byte[] key = Keys.image(Keys.Role.HOME, ACTOR);
+      headerBytes[round] =
+          Image.load(scenario.west.store().peek(ACTOR.shard(), key).orElseThrow()).header().length;
+    }
+
+    assertThat(answers).hasSize(2000).hasOnlyElementsOfType(Answer.Confirmed.class);
+    assertThat(headerBytes[1]).isLessThan(headerBytes[0] * 5 / 4);
   }
 
   @Test

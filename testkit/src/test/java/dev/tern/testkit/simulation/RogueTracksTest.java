@@ -61,6 +61,28 @@ final class RogueTracksTest {
   }
 
   @Test
+  void theSweepLeavesCopiesDormantThatAreCutOffAndSweepsThemAfterHealing() {
+    scenario.partition();
+    scenario.world.runForMs(2000);
+    List<String> keys = IntStream.range(0, 300).mapToObj(i -> "~1~" + i).toList();
+    for (String key : keys) {
+      rogue.send(track(copy(key), 7, 0, 100, List.of()));
+      scenario.inEast.caller().callOnce(MultiProbeRef.Requests.append(key, 1, 0), false, _ -> {});
+      scenario.world.runForMs(10);
+    }
+    scenario.world.runForMs(30_000);
+    long fellDormant = count(Stats.Event.COPY_FELL_DORMANT);
+    assertThat(fellDormant).isGreaterThan(200);
+
+    scenario.world.runForMs(5 * 60_000);
+    assertThat(count(Stats.Event.COPY_FELL_DORMANT)).isEqualTo(fellDormant);
+
+    scenario.heal();
+    scenario.world.runForMs(20 * 60_000);
+    assertThat(keys).noneMatch(key -> hasPage(copy(key)));
+  }
+
+  @Test
   void oneTrackBringsABoundedNumberOfMessages() {
     for (long from = 0; from < 8192; from += 1024) {
       rogue.send(track(LOBBY, 7, from, from + 1023, evens(from, 512)));

@@ -1,0 +1,17 @@
+package dev.tern.testkit.wayward;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Instances;
+import dev.tern.api.Task;
+import dev.tern.api.TaskContext;
+import dev.tern.testkit.probe.SingleProbeRef;
+import java.util.concurrent.CompletableFuture;
+
+/** A shared actor whose task leaves an outcome, and nothing else, at a single-instance one. */
+@Actor(Instances.MULTI)
+public class Till {
+  @Task
+  public static CompletableFuture<Boolean> pay(TaskContext context, String probe, long tag) {
+    return SingleProbeRef.of(context, probe).appendAndThrow(tag).handle((_, _) -> true);
+  }
+}
