@@ -13,3 +13,5 @@ The first case, rerun: 2,500 moves, no overflow, and 40 of 40 others confirmed.
 
 **Cost.** None. Moves are not limited: a new client of an actor still costs one lookup in a filter for each move of the last 20 minutes.
 The region that once got no new coordinator after that loop had died is not explained, but such a node no longer lingers.
+
+**Attacked.** By reading: the search ends at the same term as before. The lines to PostgreSQL catch what a query can throw, and end quietly when closed, so a stop gives no code 5. Nothing found.

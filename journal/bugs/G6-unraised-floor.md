@@ -10,3 +10,5 @@
 The first case, rerun: 32,965 of his 400,000 calls are confirmed, and the median of the others stays at 6 ms.
 
 **Cost.** A client that has more updates of one actor open than that has the rest refused as overloaded. A player with 128 clients can still hold 65,536 outcomes, about 700 KB, in one header; we did not measure what that costs.
+
+**Attacked.** A player got past the 511 through the tasks of a multi-instance actor: [X22](X22-tasks-carry-an-unraised-floor.md).

@@ -10,3 +10,5 @@
 The first case passes when rerun.
 
 **Cost.** None.
+
+**Attacked.** By reading: every route now matches whole segments, or text in which their slashes are escaped. Nothing found.

@@ -13,3 +13,5 @@ Mended for players, and **still open for a `service`** and for the clients of an
 For what is left, `tests/bugs/X4-flood-of-large-updates-ends-a-node.mjs` sends the same as a service. With 5 GB it ended two nodes in one of two runs, and with 2.5 GB none in one.
 
 **Cost.** None beyond X3's.
+
+**Attacked.** The script now sends to four guilds on each node, until one node ends. One did in each of three runs, after 1.4, 1.9 and 4.3 GB. No fix was tried.

@@ -12,3 +12,5 @@ The first case still ended the node after a first fix, which judged a value only
 of which the two budgets explain 80. We did not look into the rest.
 
 **Cost.** While a budget is overdrawn, an honest watch whose value grows may be ended too, and its client must watch again.
+
+**Attacked.** By reading: no way to keep a value uncounted was found. Note what the cost means: where a query can give large results, one player can overdraw a loop's budget and keep it so. Others' open watches then end when their values grow by a byte, and new ones are refused. That was not tried, and not changed.

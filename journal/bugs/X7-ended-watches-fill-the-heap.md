@@ -10,3 +10,5 @@
 The first case, rerun: the live heap went from 57 to 60 MiB.
 
 **Cost.** None.
+
+**Attacked.** By reading, also as merged with later changes to `Topic`. Nothing found.

@@ -2,6 +2,8 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.access.Pass;
@@ -95,6 +97,30 @@ final class StuckShardsTest {
     assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
     assertThat(confirmedOfAll()).isEqualTo(ACTORS);
     assertThat(cluster.count(Stats.Event.COMMIT_RESENT)).isZero();
+  }
+
+  @Test
+  void theCommitsThatWereAlreadyBehindItDoNotHoldUpTheLane() {
+    awaitHealth();
+    String poison = "x".repeat(200);
+    int shard = ActorId.of(SingleProbeType.INSTANCE.id(), poison).shard();
+    String neighbour =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "n" + i)
+            .filter(key -> ActorId.of(SingleProbeType.INSTANCE.id(), key).shard() == shard)
+            .findFirst()
+            .orElseThrow();
+
+    mostKeyBytes = 100;
+    client.caller().call(SingleProbeRef.Requests.append(poison, 1, 0), _ -> {});
+    for (int i = 0; i < 20; i++) {
+      client.caller().call(SingleProbeRef.Requests.append(neighbour, ++tag, 0), _ -> {});
+      world.runForMs(2);
+    }
+    world.runForMs(5000);
+
+    assertThat(cluster.count(Stats.Event.COMMIT_RESENT)).isPositive();
+    assertThat(confirmedOfAll()).isEqualTo(ACTORS);
   }
 
   private void awaitHealth() {
