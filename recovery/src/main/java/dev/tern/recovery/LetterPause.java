@@ -14,8 +14,8 @@ final class LetterPause {
   /** These errands are small, and letters wait for them. */
   private static final int AT_ONCE = 256;
 
-  /** Each hold is renewed about every 6 s, which is a fifth of its lease. */
-  private static final int RENEWED_A_TICK = 16;
+  /** So each hold is renewed about every 6 s, which is a fifth of its lease. */
+  private static final int MS_A_RENEWAL = 6;
 
   private static final int TICK_MS = 100;
 
@@ -53,17 +53,21 @@ final class LetterPause {
     return sweep("release the letters of", shard -> ask(shard, Step.END).handle((_, _) -> null));
   }
 
+  /** Writing the files delays the ticks, so how many to renew goes by the time that has passed. */
   private void renewLater(int first) {
+    long sinceMs = envoy.loop().millis();
     envoy
         .loop()
         .scheduleMs(
             TICK_MS,
             () -> {
               if (!ended) {
-                for (int i = 0; i < RENEWED_A_TICK; i++) {
+                long passedMs = envoy.loop().millis() - sinceMs;
+                int due = Math.clamp(passedMs / MS_A_RENEWAL, 1, Limits.SHARDS);
+                for (int i = 0; i < due; i++) {
                   var _ = ask((first + i) % Limits.SHARDS, Step.RENEW);
                 }
-                renewLater((first + RENEWED_A_TICK) % Limits.SHARDS);
+                renewLater((first + due) % Limits.SHARDS);
               }
             });
   }
