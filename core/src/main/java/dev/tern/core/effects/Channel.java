@@ -64,6 +64,15 @@ final class Channel {
     stampMs = Math.max(stampMs, wallMs);
   }
 
+  boolean keepsAnyThrough(long number) {
+    return !letters.isEmpty() && letters.element().number <= number;
+  }
+
+  /** Whether its last six deliveries, or more, have all failed. */
+  boolean keepsFailing() {
+    return waitMs == LONGEST_WAIT_MS;
+  }
+
   boolean due(long nowMs) {
     return !underWay && nowMs >= dueMs;
   }

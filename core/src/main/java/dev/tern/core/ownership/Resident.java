@@ -14,6 +14,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Location;
 import dev.tern.core.effects.Affairs;
 import dev.tern.core.effects.Delivery;
+import dev.tern.core.effects.Departures;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Conviction;
@@ -244,6 +245,11 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     }
     savedInCommit = shard.openCommit();
     home.write(state, change);
+  }
+
+  @Override
+  public Departures departures() {
+    return affairs == null ? Departures.NONE : affairs.departures();
   }
 
   @Override

@@ -1,0 +1,23 @@
+package dev.tern.core.effects;
+
+/** How the letters fare that an actor had yet to deliver at some instant. */
+public interface Departures {
+  Departures NONE =
+      new Departures() {
+        @Override
+        public boolean pending() {
+          return false;
+        }
+
+        @Override
+        public boolean stuck() {
+          return false;
+        }
+      };
+
+  /** Whether any of them still takes up room. */
+  boolean pending();
+
+  /** Whether it is no use to wait for them: a receiver keeps failing, or the actor has moved. */
+  boolean stuck();
+}
