@@ -9,3 +9,5 @@
 **Test** `PostgresOpenConnectionsIT.aCommitIsDurableAfterTheServersOwnSettingIsLowered`, the case that first showed it. It failed without the fix.
 
 **Cost** None.
+
+**Attacked** By reading only. Nothing was found.

@@ -10,3 +10,5 @@
 backup](U7-letter-between-two-reads-of-a-backup.md) it no longer needs it, so `soDoThoseOfANameWhoseRegionHasNoBackup` shows it, and fails without it.
 
 **Cost** After any restore, each letter's number takes about 7 bytes more.
+
+**Attacked** By reading only. Nothing was found.

@@ -10,3 +10,5 @@ where a repeat is not doubted.
 **Test** `SecondLifeTest.aTaskIsNotRunAgainOnAnActorThatALostHeirHadCreatedForALeaver`, the first case. It failed without the fix.
 
 **Cost** For 15 minutes after a restore, keyed tasks of such an actor are in doubt even if it is truly new.
+
+**Attacked** By reading only. Nothing was found.

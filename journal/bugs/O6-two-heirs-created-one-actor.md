@@ -9,3 +9,5 @@
 **Test** `SecondLifeTest.aHintFromBeforeTwoLossesDoesNotMakeBothHeirsCreateTheActor`, the first case. It failed without the fix.
 
 **Cost** The first call of such an actor may take one more round trip.
+
+**Attacked** By reading only. Nothing was found.

@@ -9,3 +9,5 @@
 **Test** `SecondLifeTest.theWordOfALostLeaverDoesNotMakeItsHeirCreateASecondActor`, the first case. It failed without the fix.
 
 **Cost** One look at the topology for each such message.
+
+**Attacked** By reading only. A lost region's pull or batch that waits for a search is not judged again afterwards, but neither can create or move an actor on that region's word.

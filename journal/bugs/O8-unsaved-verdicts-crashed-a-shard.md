@@ -9,3 +9,5 @@
 **Test** `LateBequestTest.aRegionThatWasGivenABusySequencerByARestoreCanLeaveThroughARestart`, the first case. It failed without the fix.
 
 **Cost** None. A shard that an earlier build has already left with such a page beside a pointer is not healed.
+
+**Attacked** By reading only. Nothing was found.

@@ -12,3 +12,6 @@ it, and with it the region joins anew.
 
 **Cost** An operator must rename or drop the old schema. A region that has lost all its store nodes' disks can no longer be founded again
 on top of its schema, which was never promised: it must be declared lost and restored.
+
+**Attacked** Its test was seen to fail with a used schema of the same cluster let through again. By reading, the local drop comes only after a node has said that the
+region has left and that its disks may go, so it deletes no last copy. A region that is lost or destroyed keeps its schema.

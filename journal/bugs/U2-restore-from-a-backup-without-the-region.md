@@ -14,3 +14,6 @@ A sibling: a backup during which a restore ended looked whole, and lacked the ac
 **Test** `CoverageTest`, whose cases fail without the check that each is about. The script now gives Ana her 1,000 gold.
 
 **Cost** `--without-backup` needs a region's name. A new cluster whose `former_regions` is higher than any backup knows must give up `former-N` by that name.
+
+**Attacked** By reading: the refusal comes before anything is proposed, and chains of leaves and losses, former clusters and repeated restores can each still finish.
+The older tests that now give regions up assert what they did before.

@@ -9,3 +9,5 @@
 **Test** `BackupGapsTest.anUnacknowledgedOldHandoverDoesNotStandInForAnActorThatMoved`, the first case. It fails without the fix.
 
 **Cost** Such a shard is read once more.
+
+**Attacked** By reading only, with moves under the hold on letters. Nothing was found.
