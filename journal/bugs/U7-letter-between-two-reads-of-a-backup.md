@@ -23,8 +23,8 @@ to fail). The second may come any time after the first, or never. To keep such a
 none could pass again after any backup. It is the loss of what a region confirmed after its last backup, and no procedure needs two backups any more.
 
 **Attacked** Two faults of the hold were shown and mended: [a slow backup never ended](O20-a-slow-backup-never-ended.md), and
-[a shared actor's updates were rejected](M18-backlog-of-letters-was-rejected.md) once its held letters filled its outbox. Reading found no letter that slips through a failover, a move or
-an acknowledgement under way. A hold outlasts its 30 s only while its shard changes owners more often than that. Every actor with a held letter stays in memory, which was not measured.
+[a shared actor's updates were rejected](M18-backlog-of-letters-was-rejected.md) once its held letters filled its outbox. In 24 random runs with gifts, moves, crashes and
+leaves during a backup, its restore had exactly the gold that there was; without the hold it had not. A hold outlasts its 30 s only while its shard changes owners more often than that. Every actor with a held letter stays in memory, which was not measured.
 
 A restore could refuse two separate backups, but that would save nothing. Neither has a trace of the letter, so it would have to refuse every pair, and a lost region's
 last backup beside a fresh one of the survivors is the best that an operator can have.

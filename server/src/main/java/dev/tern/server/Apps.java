@@ -77,7 +77,11 @@ public final class Apps {
               .toList();
       return new Catalog(types, interceptors, Services.discoveredBy(loader));
     } catch (ServiceConfigurationError | LinkageError | IllegalArgumentException e) {
-      throw new BadConfig("cannot load the actors (" + e + "); check host.apps", e);
+      throw new BadConfig(
+          "cannot load the actors ("
+              + e
+              + "); check host.apps, and that they were compiled against this release of Tern",
+          e);
     }
   }
 
