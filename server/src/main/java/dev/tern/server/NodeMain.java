@@ -67,6 +67,7 @@ public final class NodeMain {
       OutOfMemoryExit.install();
       TernNode node = TernNode.start(config, Apps.loadAllWoven(config.host().apps()));
       Watchdog.whenUnstoppable(node::condemn);
+      OutOfMemoryExit.beforeEnding(node::blameLeak);
       Watchdog.whenStuck(() -> halt(STUCK));
       Thread hook = new Thread(() -> stop(node), "tern-stop");
       Runtime.getRuntime().addShutdownHook(hook);

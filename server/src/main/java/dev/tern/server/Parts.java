@@ -168,6 +168,16 @@ record Parts(
         () -> hosts.getFirst().host().quarantine().condemn(storeLoop, storeLoop, actor, method));
   }
 
+  /** Likewise for the caller of a run that may have left the heap full. False if none has run. */
+  boolean blameLeak() {
+    if (hosts.stream().noneMatch(it -> it.host().quarantine().mayHaveLeaked())) {
+      return false;
+    }
+    storeLoop.execute(
+        () -> hosts.forEach(it -> it.host().quarantine().blameLeak(storeLoop, storeLoop)));
+    return true;
+  }
+
   CompletableFuture<Void> drainHosts() {
     return CompletableFuture.allOf(
         hosts.stream().map(HostLoop::drain).toArray(CompletableFuture<?>[]::new));

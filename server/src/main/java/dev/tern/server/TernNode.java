@@ -187,6 +187,10 @@ public final class TernNode implements AutoCloseable {
     parts.condemn(actor, method);
   }
 
+  boolean blameLeak() {
+    return parts.blameLeak();
+  }
+
   public NodeConfig config() {
     return config;
   }

@@ -34,6 +34,7 @@ import dev.tern.core.shard.Shelf;
 import dev.tern.core.shard.Silence;
 import dev.tern.core.shard.Site;
 import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.StopQueue;
 import dev.tern.core.sight.Dossier;
 import dev.tern.core.sight.Meters;
 import dev.tern.core.state.ActorFailures;
@@ -91,6 +92,7 @@ public final class Host implements Tenant {
             new RegionCheck(loop, directory),
             new ServingTime(loop),
             new SharedTime(loop),
+            new StopQueue(loop),
             stats,
             new ActorFailures(loop::wallMs),
             new Quarantine(loop, network, cluster, catalog, stats),

@@ -24,7 +24,7 @@ final class TaskDoubts {
   static final Answer.InDoubt STRANDED =
       new Answer.InDoubt(
           "the task is part done, and cannot safely repeat an update that it sent through a"
-              + " lost region or over 16 minutes ago; look at the actors that it calls");
+              + " region now gone or over 16 minutes ago; look at the actors that it calls");
 
   static final Answer FORGOTTEN =
       new Answer.InDoubt(

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The recent offences, and the bans that they have earned: the narrowest first. */
 final class OffenceLog {
   /** So many offences ban a caller: everywhere if it is one, and on one actor if it is many. */
-  private static final int OFFENCES = 3;
+  static final int OFFENCES = 3;
 
   /** So many different callers close a method of one actor to their group. */
   private static final int CALLERS_OF_ACTOR = 5;

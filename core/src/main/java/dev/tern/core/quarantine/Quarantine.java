@@ -41,6 +41,9 @@ public final class Quarantine {
   /** Ten times what a stop takes when many come in a row. */
   private static final long REST_MS = 100;
 
+  /** A heap that a stopped run has left full ends its node well within this. */
+  private static final long LEAK_SUSPECTED_MS = 30_000;
+
   private final Loop loop;
   private final Network network;
   private final Routes routes;
@@ -50,6 +53,7 @@ public final class Quarantine {
   private final List<Offence> unreported = new ArrayList<>();
   private volatile long build;
   private volatile List<Address> hosts = List.of();
+  private volatile @Nullable Offence lastToFillHeap;
   private long heardVersion;
   private long restUntilMs = Long.MIN_VALUE;
   private boolean reporting;
@@ -173,7 +177,29 @@ public final class Quarantine {
    * The same again, if it took too much memory. A stop frees none that was put in a static field.
    */
   public void filledHeap(String caller, ActorId actor, int method) {
+    lastToFillHeap = new Offence(0, build, caller, actor, method, loop.wallMs());
     stopped(Callers.lettersOf(caller), actor, method);
+  }
+
+  /**
+   * For a node that is ending with a full heap. If a run was stopped for memory just before, its
+   * caller earns both bans at once, or his next run would cost the next node. Call it as {@link
+   * #condemn}.
+   */
+  public void blameLeak(Loop other, Network ofOther) {
+    Offence last = lastToFillHeap;
+    if (last == null || other.wallMs() - last.wallMs() > LEAK_SUSPECTED_MS) {
+      return;
+    }
+    for (int i = 0; i < OffenceLog.OFFENCES; i++) {
+      tellAll(other, ofOther, last.caller(), last.actor(), last.method());
+      tellAll(other, ofOther, Callers.lettersOf(last.caller()), last.actor(), last.method());
+    }
+  }
+
+  /** Whether any run has been stopped for memory. Any thread may ask. */
+  public boolean mayHaveLeaked() {
+    return lastToFillHeap != null;
   }
 
   /**
@@ -182,9 +208,12 @@ public final class Quarantine {
    * one's network. Every host of the region is told, since the keeper may be the one that is stuck.
    */
   public void condemn(Loop other, Network ofOther, ActorId actor, int method) {
+    tellAll(other, ofOther, Callers.ANYONE, actor, method);
+  }
+
+  private void tellAll(Loop other, Network ofOther, String caller, ActorId actor, int method) {
     Offence offence =
-        new Offence(
-            other.random().nextLong(), build, Callers.ANYONE, actor, method, other.wallMs());
+        new Offence(other.random().nextLong(), build, caller, actor, method, other.wallMs());
     hosts.forEach(it -> ofOther.peer(it).send(new QuarantineMessage.Fatal(offence)));
   }
 

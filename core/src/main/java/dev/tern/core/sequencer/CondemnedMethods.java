@@ -6,7 +6,7 @@ import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.shard.Shard;
 
 /**
- * Keeps a region's queue waiting while it holds an update of a method that has cost a node. To run
+ * Keeps a region's queue waiting at a batch with an update of a method that has cost a node. To run
  * it might cost another, and nothing tells it from the sound updates of that method.
  */
 final class CondemnedMethods {
@@ -25,9 +25,8 @@ final class CondemnedMethods {
     this.lookAgain = lookAgain;
   }
 
-  boolean holdUp(Follower from) {
-    if (!shard.site().quarantine().condemnsAnyOf(id)
-        || from.inbox.stream().noneMatch(this::hasAny)) {
+  boolean holdUp(Batch next) {
+    if (!shard.site().quarantine().condemnsAnyOf(id) || !hasAny(next)) {
       return false;
     }
     if (!waiting) {

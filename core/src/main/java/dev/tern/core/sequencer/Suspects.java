@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * stop takes back all that is unsaved, and this is why the next try gets further.
  */
 final class Suspects {
-  /** Leaves the loop's other actors time to finish their calls between two stops. */
-  private static final long LEAST_PAUSE_MS = 50;
-
   private final Shard shard;
   private final ActorId id;
 
@@ -54,7 +51,7 @@ final class Suspects {
       savingStopped |= saving;
     }
     shard.stoppedRuns().pause(id, false, culprit != null);
-    return Math.max(LEAST_PAUSE_MS, shard.stoppedRuns().pauseMs(id, false));
+    return Math.max(shard.site().sequencerStops().join(), shard.stoppedRuns().pauseMs(id, false));
   }
 
   /** Whether to save after each update. One stop may be chance, so it takes two. */

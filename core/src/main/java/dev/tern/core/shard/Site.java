@@ -38,6 +38,7 @@ public record Site(
     RegionCheck regionCheck,
     ServingTime servingTime,
     SharedTime effectsTime,
+    StopQueue sequencerStops,
     Stats stats,
     ActorFailures failures,
     Quarantine quarantine,

@@ -83,6 +83,13 @@ public final class SimNode {
     cluster.world.after(2 * World.MS, this::crash);
   }
 
+  /** Dies of a heap that stays full, likewise. */
+  public void runOutOfMemory() {
+    Run first = loops.getFirst();
+    quarantine().blameLeak(first.loop(), first.network());
+    cluster.world.after(2 * World.MS, this::crash);
+  }
+
   /** Starts a new run, unless one is going or the region is gone. */
   public void start() {
     if (process.alive() || region.destroyed()) {

@@ -241,6 +241,33 @@ final class QuarantineTest {
   }
 
   @Test
+  void aLeakThatHasCostOneNodeIsNotRunOnTheNext() {
+    Fouls.KIND.set(RunStopped.Kind.MEMORY);
+    call(rogue, TableRef.Requests.moveLater("t", 100, true));
+    home.nodes().stream()
+        .filter(it -> it.quarantine().mayHaveLeaked())
+        .forEach(SimNode::runOutOfMemory);
+    world.runForMs(5000);
+
+    call(rogue, TableRef.Requests.moveLater("t", 100, true));
+    call(rogue, move("t", true));
+
+    assertThat(stops()).isEqualTo(1);
+    assertThat(call(honest, move("t", false))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("E36")
+  void aBannedPlayerCannotGoOnCausingStopsThroughNewLetters() {
+    IntStream.range(0, 40).forEach(_ -> call(rogue, TableRef.Requests.relay("bad", "t", true)));
+    int before = stops();
+
+    IntStream.range(0, 10).forEach(_ -> call(rogue, TableRef.Requests.relay("bad", "t", true)));
+
+    assertThat(stops()).isEqualTo(before);
+  }
+
+  @Test
   @ExpectedToFail("E32")
   void aSoundLetterOfAPlayerWhoHasFilledTheHeapArrivesAfterTheRelease() {
     Fouls.KIND.set(RunStopped.Kind.MEMORY);

@@ -117,6 +117,17 @@ public class Treasury {
         .thenCompose(_ -> TreasuryRef.of(context, context.key()).change(-1));
   }
 
+  /** Pays two at once, and when the first has its gold, pays it a sum from outside as well. */
+  @Task
+  public static CompletableFuture<Long> payTwo(TaskContext context, String first, String second) {
+    CompletableFuture<Long> paid = TreasuryRef.of(context, second).change(1);
+    TreasuryRef favoured = TreasuryRef.of(context, first);
+    return favoured
+        .change(1)
+        .thenCompose(_ -> favoured.change((Long) context.service(Supplier.class).get()))
+        .thenCompose(_ -> paid);
+  }
+
   private static CompletableFuture<Long> move(
       TaskContext context, String from, String to, long gold) {
     return TreasuryRef.of(context, from)

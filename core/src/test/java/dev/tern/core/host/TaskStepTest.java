@@ -1,0 +1,33 @@
+package dev.tern.core.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class TaskStepTest {
+  @Test
+  void aStepThatABuildOfDiskFormat3WroteIsRead() {
+    Input in = new Input(HexFormat.of().parseHex("0101000702090000fffffffffffffffd02"));
+
+    TaskStep.Told told = new TaskStep.Told(1, new Answer.Confirmed(7, new byte[] {9}));
+    assertThat(TaskStep.read(in, 300))
+        .usingRecursiveComparison()
+        .isEqualTo(new TaskStep(List.of(told), -3, new Exposure(2, 0, 300)));
+  }
+
+  @Test
+  void anAmendmentKeepsItsAgesOnAnotherClock() {
+    Exposure early = new Exposure(1, 4, 100);
+    Output out = new Output();
+    TaskStep.amendment(new Exposure(2, 5, 700), Map.of(0, early, 3, early.takenBack())).write(out);
+
+    assertThat(TaskStep.read(new Input(out.toBytes()), 50).amended())
+        .isEqualTo(Map.of(0, new Exposure(1, 4, -550), 3, early.takenBack()));
+  }
+}

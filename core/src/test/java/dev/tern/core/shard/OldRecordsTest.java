@@ -1,0 +1,53 @@
+package dev.tern.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.core.state.Outcomes;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** These bytes were written by a build of disk format 3, whose backups had format 2. */
+final class OldRecordsTest {
+  @Test
+  void anOutcomeIsReadAndHasItsUsualTerm() {
+    Memory memory = Memory.read(bytes("ac020000004d000702090002"));
+
+    assertThat(memory)
+        .usingRecursiveComparison()
+        .isEqualTo(new Memory(300, 77, new Answer.Confirmed(7, new byte[] {9}), 2));
+    assertThat(memory.expired(300 + Outcomes.KEPT_S)).isFalse();
+    assertThat(memory.expired(301 + Outcomes.KEPT_S)).isTrue();
+  }
+
+  @Test
+  void aRejectionIsRead() {
+    assertThat(Memory.read(bytes("ac020000004d02026e6f0002")))
+        .isEqualTo(new Memory(300, 77, new Answer.Rejected("no", false), 2));
+  }
+
+  @Test
+  void whatAShardStoredAboutItselfIsRead() {
+    Input in = new Input(bytes("ac0201030401d902c801011efa01028407"));
+
+    assertThat(ShardMeta.Stored.read(in))
+        .isEqualTo(
+            new ShardMeta.Stored(
+                300,
+                true,
+                3,
+                4,
+                true,
+                345,
+                200,
+                List.of(new ShardMeta.Lull(30, 250)),
+                new RestoreWindow(2, 900),
+                List.of()));
+  }
+
+  private static byte[] bytes(String hex) {
+    return HexFormat.of().parseHex(hex);
+  }
+}
