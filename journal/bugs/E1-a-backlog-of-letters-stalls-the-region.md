@@ -10,3 +10,5 @@ the rest wait for a later turn. A single run cannot be cut short, so after a lon
 **Test** `LetterBacklogTest` has those three backlogs, and each fails without the fix. In the first case, run again on three nodes, all 2,000 were applied, and all 3,483 other calls were confirmed within 55 ms.
 
 **Cost** A slow receiver is sent its remaining letters again after each slice. Letters of over 40 ms each get as little as half of a loop, and delay its other letters. The throughput of cheap letters was not measured.
+
+**Attacked** By reading: the first of each pass always runs, and letters keep their order when the rest are refused. Nothing was found.

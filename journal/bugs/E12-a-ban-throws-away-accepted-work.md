@@ -14,3 +14,6 @@ Six of its cases counted three stops and then none. They now demand that each po
 
 **Cost** Each poisoned letter or accepted update costs a stop, so a poisoned backlog drains at about ten a second, and holds up what is behind it. A player can go on causing such stops through letters, at that rate.
 After a run that cost its node, the letters behind one of that method, and a region's queue for that actor, wait for an operator.
+
+**Attacked** The audit found [E34](E34-a-leak-costs-a-second-node.md), and simulated cases [E35](E35-many-poisoned-backlogs-fill-a-loop.md) and [E36](E36-a-banned-player-keeps-causing-stops.md).
+The six changed cases no longer bound a player's stops, which is E36. A condemned method had a whole queue searched for each batch, and now holds it up only from its own batch on.

@@ -9,3 +9,5 @@
 **Test** `CloggedSenderTest#aLetterToANeighbourLeavesWhileThousandsWaitForACutOffRegion`, the first case, failed before and passes.
 
 **Cost** None.
+
+**Attacked** By reading: no channel moves while they are being walked, or after it was removed. Nothing was found.

@@ -10,3 +10,5 @@ To rest an actor after a long turn was not done, since a pause of the process wo
 **Test** `./tern bugs E3` is still expected to fail. With this change 76 of 1,098 other calls failed, and none took over 2 s. The bound has no test of its own, though [E1](E1-a-backlog-of-letters-stalls-the-region.md)'s runs the same code.
 
 **Cost** A pause of over 100 ms in the middle of such a run has its remaining calls refused. Callers retry them.
+
+**Attacked** By reading: a pass that is repeated still reaches its culprit, and a refused call leaves no outcome. Nothing was found.

@@ -18,3 +18,7 @@ To keep the outcomes of all tasks' updates for a day would also have done, at 72
 a branch that was answered, crashes between retries, and twelve days of retries. All fail without the fix. Its `anUpdateIsRepeatedOnlyWhileItsOutcomeMustBeKnown` had an update that was only refused, which is now made; it has one that was applied unheard instead.
 
 **Cost** Disk format 4 and backup format 3; older records are read. A step is a few bytes longer. A retry that gets nowhere makes up to three more small writes. A task that nobody finishes keeps its steps, and its key, for a week.
+
+**Attacked** By reading, and with a stop in the middle of a run, which found [E37](E37-a-stop-strands-a-task.md). One task's log is bounded, but nothing bounds how many a player leaves unfinished for a week, except his rate of calls.
+A task that has ended is still forgotten after 20 minutes, and a tentative update is renewed only by a retry; the documents claimed more, and now say so.
+`OldRecordsTest` and `TaskStepTest` read bytes that a build of disk format 3 wrote. No whole old folder or backup was opened.

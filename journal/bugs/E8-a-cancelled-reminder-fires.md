@@ -9,3 +9,5 @@
 **Test** `UpgradeAftermathTest#aReminderThatWaitsForItsMethodCanStillBeCancelled`, the first case, failed before and passes. `#remindersThatWaitForTheirMethodKeepTheirOrderAndHoldUpNoOther` guards their order.
 
 **Cost** Each try saves the actor's header. A timer that waits is lost with its host, as any timer is.
+
+**Attacked** By reading: cancelling, replacing, and the alarm of a reminder that waits. Nothing was found.

@@ -9,3 +9,5 @@
 **Test** `AftermathTest#aDeletionThatFallsDueDuringABanIsNotForgotten`, the first case, and `#aDeletionThatWasStoppedIsMadeOnceItCanBe`. Both fail without the fix.
 
 **Cost** An `@OnDelete` that always fails is run once an hour, for each such actor, until a build mends it.
+
+**Attacked** By reading: a deletion that is refused, stopped or set aside is put back. Nothing was found.

@@ -9,3 +9,5 @@
 **Test** `EndlessGrowthTest`, the first case, failed before and passes.
 
 **Cost** O4's.
+
+**Attacked** By reading, with O4. Nothing was found.

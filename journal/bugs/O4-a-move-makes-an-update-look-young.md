@@ -9,3 +9,5 @@
 **Test** `MovedTaskTest#aTaskWhoseActorHasMovedDoesNotRepeatAnUpdateThatItsReceiverHasForgotten`, the first case, failed before and passes.
 
 **Cost** Disk format 4: a memory that has moved has two more fields.
+
+**Attacked** By reading: a page that is sent again, and the horizon of a sequencer's keys. Nothing was found.

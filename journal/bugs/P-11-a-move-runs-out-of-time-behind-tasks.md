@@ -12,3 +12,5 @@ But `Search` asks again only every 600 ms, so the handover starts after 1.2 s at
 **Test** `TaskReplayTest#aTaskThatAsksForAMoveIsServedWhileItsActorRunsOtherTasks` got `in_doubt` before, with the same reason, and now passes. The check itself was not run again. With the actor idle, the same call is confirmed.
 
 **Cost** A task that takes 0.6 to 1.2 s is now cut short by a move, and must be retried.
+
+**Attacked** By reading. A task that the move cuts short can be retried, unless it meets [E33](E33-a-nested-task-runs-again-at-the-heir.md).

@@ -9,3 +9,5 @@
 **Test** `ScopeTest#aPlayerCannotPickAnIdThatBecomesThatOfATasksKey` fails without the fix. In the first case, run again on a real node, he was charged.
 
 **Cost** In a secured cluster, a player's retry across this upgrade is a new call, and his earlier receipts are not found. Let players' calls end before it.
+
+**Attacked** By reading. The fix holds. A retry across the upgrade is applied again, as its cost says.

@@ -9,3 +9,5 @@
 **Test** `RandomDrawsTest` fails without the fix. It covers the loop's generator, and not a task's own draws. The first case, run again on a real node, passed.
 
 **Cost** One hash for every four draws. A task that is unfinished at this upgrade draws other numbers and keys after it, so if it had used any, its retry is in doubt.
+
+**Attacked** By reading. Nothing was found. A task's seed has 64 bits.

@@ -35,6 +35,7 @@ import dev.tern.core.shard.Silence;
 import dev.tern.core.shard.Site;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.shard.StopQueue;
+import dev.tern.core.shard.WallClocks;
 import dev.tern.core.sight.Dossier;
 import dev.tern.core.sight.Meters;
 import dev.tern.core.state.ActorFailures;
@@ -93,6 +94,7 @@ public final class Host implements Tenant {
             new ServingTime(loop),
             new SharedTime(loop),
             new StopQueue(loop),
+            new WallClocks(loop),
             stats,
             new ActorFailures(loop::wallMs),
             new Quarantine(loop, network, cluster, catalog, stats),

@@ -111,7 +111,8 @@ final class TaskLog {
     if (index == 0) {
       out.writeLong(origin.seed()).writeLong(origin.wallMs()).writeVarLong(origin.birthRegion());
     }
-    (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent())).write(out);
+    (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent()))
+        .write(out, shard.site().wallClocks().now());
     if (!keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), true)) {
       return false;
     }
@@ -198,7 +199,8 @@ final class TaskLog {
               then.accept(giveUp());
               return;
             }
-            TaskStep step = TaskStep.read(in, shard.clockS() - ageS);
+            TaskStep step =
+                TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
             earlier.add(step);
             amending = step.isAmendment() && step.sent().generation() == storage.generation();
             loadStep(then);

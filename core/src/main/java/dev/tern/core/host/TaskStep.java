@@ -5,6 +5,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.shard.WallClocks;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,15 +55,19 @@ record TaskStep(List<Told> heard, long fingerprint, Exposure sent, Map<Integer, 
     return !amended.isEmpty();
   }
 
-  /** {@code writtenAtS} is on this shard's clock, to which all times are restated. */
-  static TaskStep read(Input in, long writtenAtS) {
+  /**
+   * Restates all times to this shard's clock. By that the step has {@code ageS}, but it is taken to
+   * be older if the wall clocks say so.
+   */
+  static TaskStep read(Input in, long nowS, long ageS, WallClocks.Reading wall) {
     List<Told> heard = in.readList(Told::read);
     long fingerprint = in.readLong();
     int region = in.readVarInt();
     if (in.remaining() == 0) {
       // Disk format 3 had no more.
-      return new TaskStep(heard, fingerprint, new Exposure(region, 0, writtenAtS));
+      return new TaskStep(heard, fingerprint, new Exposure(region, 0, nowS - ageS));
     }
+    long writtenAtS = nowS - Math.max(ageS, wall.secondsSince(WallClocks.Reading.read(in)));
     Exposure sent = new Exposure(region, in.readVarLong(), writtenAtS);
     Map<Integer, Exposure> amended = new LinkedHashMap<>();
     for (int left = in.readCount(); left > 0; left--) {
@@ -71,8 +76,9 @@ record TaskStep(List<Told> heard, long fingerprint, Exposure sent, Map<Integer, 
     return new TaskStep(heard, fingerprint, sent, amended);
   }
 
-  void write(Output out) {
+  void write(Output out, WallClocks.Reading wall) {
     out.writeList(heard, Told::write).writeLong(fingerprint).writeVarLong(sent.region());
+    wall.write(out);
     out.writeVarLong(sent.generation()).writeVarLong(amended.size());
     amended.forEach((call, it) -> it.write(out.writeVarLong(call), sent.sinceS()));
   }

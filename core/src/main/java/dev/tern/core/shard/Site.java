@@ -39,6 +39,7 @@ public record Site(
     ServingTime servingTime,
     SharedTime effectsTime,
     StopQueue sequencerStops,
+    WallClocks wallClocks,
     Stats stats,
     ActorFailures failures,
     Quarantine quarantine,

@@ -50,7 +50,8 @@ final class NestedTaskTest {
     scenario
         .cluster
         .links()
-        .add((from, to) -> parted(from.region(), to.region()) || parted(to.region(), from.region()));
+        .add(
+            (from, to) -> parted(from.region(), to.region()) || parted(to.region(), from.region()));
   }
 
   @Test
@@ -85,7 +86,9 @@ final class NestedTaskTest {
         new Job.Branch(
             Job.Kind.NEST_IN_POOL, inNorth.caller().mintKey(), inSouth.caller().mintKey());
     String own = scenario.inWest.caller().mintKey();
-    patient.caller().call(WalletRef.Requests.work(own, new Job(1, "", List.of(nest))), answers::add);
+    patient
+        .caller()
+        .call(WalletRef.Requests.work(own, new Job(1, "", List.of(nest))), answers::add);
     scenario.world.runForMs(3000);
   }
 

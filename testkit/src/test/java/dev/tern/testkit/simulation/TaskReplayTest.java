@@ -261,12 +261,30 @@ final class TaskReplayTest {
   }
 
   @Test
-  @ExpectedToFail("E31")
   void anUpdateIsNotAppliedAgainAfterItsTasksRegionWasLongDown() {
+    retryAfterAnOutage(0);
+  }
+
+  @Test
+  @ExpectedToFail("E31")
+  void anUpdateIsNotAppliedAgainAfterAnOutageThatTheWallClockHides() {
+    retryAfterAnOutage(-35 * 60_000);
+  }
+
+  @Test
+  void aWallClockThatStepsAheadStrandsNoTask() {
+    Request payOut = payOutUnheard();
+    scenario.west.nodes().forEach(node -> node.process().stepWallClock(3_600_000));
+
+    assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
+  }
+
+  private void retryAfterAnOutage(long clockStepMs) {
     Request payOut = payOutUnheard();
     scenario.west.nodes().forEach(SimNode::crash);
     scenario.world.runForMs(35 * 60_000);
     scenario.west.nodes().forEach(SimNode::start);
+    scenario.west.nodes().forEach(node -> node.process().stepWallClock(clockStepMs));
     scenario.world.runForMs(15_000);
 
     scenario.call(scenario.inWest, payOut);

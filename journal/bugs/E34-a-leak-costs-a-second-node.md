@@ -1,0 +1,12 @@
+# E34. One player's leaking reminders cost two nodes
+
+**Showed** The audit's `bad-code` failed `heap-costs-one-node`. The first of five leaking reminders ended a node, and the third ended the next, ten seconds after its player had been banned.
+
+**Cause** A run that is stopped for memory has ended by the time that its leak ends the node, so it was not condemned. It counted as one offence of three.
+Since [E12](E12-a-ban-throws-away-accepted-work.md)'s fix, only stops for memory keep a reminder from running, so the player's ban did not.
+
+**Fix** A node that ends with a full heap within 30 s of such a stop first tells its region. That run's caller is banned at once, and his letters are set aside.
+
+**Test** `QuarantineTest#aLeakThatHasCostOneNodeIsNotRunOnTheNext` fails without the fix. It is simulated, and does not cover the hook in `OutOfMemoryExit`. See [E26](E26-the-audits-bad-code-miscounts.md) for the audit.
+
+**Cost** A node that has ever stopped a run for memory takes 300 ms longer to end. If something else filled the heap, a caller is banned for one stop, with [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md).
