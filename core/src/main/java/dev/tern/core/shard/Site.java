@@ -38,6 +38,8 @@ public record Site(
     RegionCheck regionCheck,
     ServingTime servingTime,
     SharedTime effectsTime,
+    StopQueue sequencerStops,
+    WallClocks wallClocks,
     Stats stats,
     ActorFailures failures,
     Quarantine quarantine,
