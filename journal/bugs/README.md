@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 182 bugs, 107 are fixed and 14 are partly fixed. For 3 a fix was tried and undone, and 58 have not been tried.
+Of 191 bugs, 116 are fixed and 15 are partly fixed. For 2 a fix was tried and undone, and 58 have not been tried.
 The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -63,6 +63,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X13](X13-tracks-pin-copies.md) | Tracks kept copies awake outside every budget, until the node ended. | fixed | |
 | [X8](X8-tracks-flood-verdicts.md) | 7 KB of Tracks ended a node. | fixed | |
 | [X3](X3-past-the-rate-limit.md) | A player got past `subject_calls` in three ways. | fixed | |
+| [X20](X20-endless-requests.md) | A stranger could have a node read any number of bytes, uncharged. | fixed | |
 | [X7](X7-ended-watches-fill-the-heap.md) | A watch that had ended kept its arguments, uncounted. | fixed | |
 | [L1](L1-long-journal-never-loads.md) | After a failover, a copy with a second of work in its journal never loaded, and took its region down. | fixed | |
 | [L11](L11-one-batch-stops-the-sequencer.md) | One costly batch made each host of the sequencer lose its shards, for ever. | fixed | |
@@ -95,6 +96,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [L20](L20-an-applied-key-was-called-lost.md) | A key that another region had applied was called lost after an outage. | fixed | |
 | [O4](O4-a-move-makes-an-update-look-young.md) | A move made a task's unanswered update look young, so it was applied twice. See also [E31](E31-an-outage-makes-an-update-look-young.md). | fixed | |
+| [E33](E33-a-nested-task-runs-again-at-the-heir.md) | A nested task that ran on during a leave went another way at the heir. | fixed | |
 | [G10](G10-outcomes-of-a-moving-actor-never-expire.md) | Outcomes never expired while their actor kept moving. | fixed | |
 | [O3](O3-a-leavers-actor-started-afresh-in-its-old-era.md) | An actor that a lost heir had created for a leaver started afresh in its old era. | fixed | |
 | [O6](O6-two-heirs-created-one-actor.md) | After two losses in a row, an old hint made both heirs create the same actor. | fixed | |
@@ -111,7 +113,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | **partly fixed** | `NewComponentTest` |
 | [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes is applied again. | **open, not tried** | `RepeatedKeyTest` |
 | [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
-| [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeats an update that its receiver has forgotten. | **open, tried** | `TaskReplayTest` |
+| [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeats an update that its receiver has forgotten. | **partly fixed** | `TaskReplayTest` |
 | [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard cannot be finished after 16 minutes. | **open, not tried** | `TaskReplayTest` |
 | [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but is only cut off, goes on confirming. | **open, not tried** | `SafeguardsTest` |
 | [G9](G9-an-unmodifiable-map-lost-its-order.md) | An unmodifiable view of an ordered map arrived in another order. | fixed | |
@@ -137,10 +139,16 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M5](M5-players-use-up-accounts.md) | Two players could lock every new Java client out of a shared actor. | fixed | |
 | [X14](X14-tracks-save-whole-headers.md) | Each Track saved a copy's whole header at once. | fixed | |
 | [G6](G6-unraised-floor.md) | A client that never raised its floor grew its actor's header without end. | fixed | |
+| [X22](X22-tasks-carry-an-unraised-floor.md) | A player could still grow a header, through the tasks of a shared actor. | fixed | |
+| [X21](X21-the-sweep-wakes-dormant-copies.md) | The sweep of archives woke dormant copies, whatever memory they needed. | fixed | |
 | [E3](E3-slow-calls-stall-the-region.md) | One client stalls a region with calls that keep the run limit. | **partly fixed** | `./tern bugs E3` |
 | [L10](L10-slow-updates-are-never-shed.md) | Updates of 250 ms are never shed, and nobody is served. | **open, not tried** | `./tern bugs L10` |
-| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | **partly fixed** | What is left is [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md). |
+| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | **partly fixed** | What is left is [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) and [E36](E36-a-banned-player-keeps-causing-stops.md). |
 | [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap sets its player's sound letters aside. | **open, tried** | `QuarantineTest` |
+| [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player can go on causing stops through new letters. | **open, not tried** | `QuarantineTest` |
+| [E35](E35-many-poisoned-backlogs-fill-a-loop.md) | The poisoned backlogs of many actors filled their sequencers' loop. | fixed | |
+| [E34](E34-a-leak-costs-a-second-node.md) | One player's leaking reminders cost two nodes. | fixed | |
+| [E37](E37-a-stop-strands-a-task.md) | One stop left a task part done for good. | fixed | |
 | [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player get a method banned for all. | **open, not tried** | `./tern bugs E11` |
 | [E13](E13-one-player-bans-a-method-for-all.md) | One player has a method banned for good through others' calls. | **open, not tried** | `AftermathTest` |
 | [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere close a hub to everybody. | **open, not tried** | `CloggedSenderTest` |
@@ -162,6 +170,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S11](S11-reads-of-a-hung-replica.md) | Reads kept going to a replica whose disk hung, while two sound ones were idle. | fixed | |
 | [S21](S21-seed-under-another-name.md) | A group that restarted waited for ever for its own members, if `store.seeds` spelled them otherwise. | fixed | |
 | [S22](S22-wait-for-a-spare-that-runs.md) | One empty disk beside restarts could leave a group waiting for ever for a spare node that was running. | fixed | |
+| [O20](O20-a-slow-backup-never-ended.md) | A backup to a slow disk never ended. | fixed | |
 | [U11](U11-java-client-never-answered.md) | The Java client never answered after a null key, or an observer that threw. | fixed | |
 | [W12](W12-large-value-kept-client-offline.md) | One large watched value kept the TypeScript client offline for good. | fixed | |
 | [W13](W13-one-listeners-error.md) | A Java listener that threw an `Error` silenced the client's other watches. | fixed | |
@@ -196,7 +205,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view shows an update whose caller was told that it is rejected. | **open, not tried** | `BacklogAtCopiesTest` |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once is accepted, and left out of the view. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. | **open, not tried** | `RepeatedKeyTest` |
-| [M18](M18-a-backlog-of-letters-is-rejected.md) | After a partition, sound updates are rejected because their letters come all at once. | **open, not tried** | `./tern bugs M18` |
+| [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. One batch whose own letters pass 1 MiB still has its last updates rejected. | fixed | |
 | [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt says `tentative` after `confirmed`. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host says `tentative` of a receipt whose verdict its region has given. | **open, not tried** | `./tern promises pauses`, in some runs |
 | [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never hears its verdict. | **open, not tried** | `ExceptionsAtCopiesTest` |
@@ -218,7 +227,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T2](T2-tests-of-runaway-code-failed-on-busy-cores.md) | `HeapIT` and `RunawayCodeIT` failed when the cores were busy. | fixed | |
 | [T3](T3-seeds-missed-a-branch-by-chance.md) | Fixed seeds could miss a rare branch after any change to a protocol. | fixed | |
 | [T3](T3-the-largest-entry-failed-on-busy-cores.md) | The store's tests of the largest entry failed on busy cores. | fixed | |
-| [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The audit's scenario has yet to be seen to pass. | fixed | |
+| [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has yet to be seen to pass. | fixed | |
 | [T5](T5-the-audit-passes-broken-promises.md) | The audit passes runs that break promises 2 and 3, and forgets crashes at a restart. | **open, not tried** | No case. |
 | [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judge promise 5 while a region's own store is away. | **open, not tried** | No case. |
 | [T4](T4-planted-bugs-that-nothing-catches.md) | Three planted bugs are caught by nothing, and `./tern mutate` cannot pass. | **open, not tried** | `./tern mutate` |
