@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 191 bugs, 116 are fixed and 15 are partly fixed. For 2 a fix was tried and undone, and 58 have not been tried.
+Of 192 bugs, 116 are fixed and 15 are partly fixed. For 2 a fix was tried and undone, and 59 have not been tried.
 The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -165,7 +165,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L7](L7-idle-large-actors-fill-the-heap.md) | Idle actors of just over 4 MiB take twice the memory that is counted. | **open, not tried** | `./tern bugs L7` |
 | [L8](L8-waking-large-actors-fills-the-heap.md) | Waking many large actors at once ends a node. | **open, not tried** | `./tern bugs L8` |
 | [G7](G7-timed-out-calls-stay-in-memory.md) | Forwarded calls that have timed out stay in memory while the store is away. | **open, not tried** | `EndlessGrowthTest` |
-| [L23](L23-keys-pile-up-while-a-region-is-away.md) | Sequencers' keys pile up without bound while a region is away. | **open, not tried** | `KeyHorizonTest` |
+| [L23](L23-keys-pile-up-while-a-region-is-away.md) | Sequencers' keys pile up without bound while a region is away, or keeps restarting. | **open, not tried** | `KeyHorizonTest` |
+| [L24](L24-an-update-of-seconds-is-never-decided.md) | An update that takes its sequencer seconds is never decided. | **open, not tried** | `CostlyOrderingTest` |
 | [G4](G4-a-node-without-its-store-keeps-shards.md) | A node that starts without its store keeps its shards. | **open, not tried** | `StuckShardsTest` |
 | [S11](S11-reads-of-a-hung-replica.md) | Reads kept going to a replica whose disk hung, while two sound ones were idle. | fixed | |
 | [S21](S21-seed-under-another-name.md) | A group that restarted waited for ever for its own members, if `store.seeds` spelled them otherwise. | fixed | |
