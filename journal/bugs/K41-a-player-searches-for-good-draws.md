@@ -8,4 +8,5 @@ him.
 
 **Fix** Not tried yet. Put a secret of the cluster into that hash.
 
-**Test** None. [The threat model](../../docs/security.md#threat-model) describes it.
+**Test** `ForetoldDrawsTest` is expected to fail: a player rehearses his call on clusters of his own, at 11 guesses of the time, and one of them gives the real draw.
+[The threat model](../../docs/security.md#threat-model) describes it.

@@ -128,7 +128,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [X5](X5-a-player-foretells-a-tasks-dice.md) | A player could foretell a task's random numbers, and others' minted keys. | fixed | |
-| [K41](K41-a-player-searches-for-good-draws.md) | A player can search for call ids that make `Context.random()` draw well. | **open, not tried** | No case. |
+| [K41](K41-a-player-searches-for-good-draws.md) | A player can search for call ids that make `Context.random()` draw well. | **open, not tried** | `ForetoldDrawsTest` |
 | [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | fixed | |
 | [X2](X2-a-made-up-field-held-up-a-region.md) | One argument with a made-up field held up a region's updates of an actor for ten minutes. | fixed | |
 | [X11](X11-receipt-blocks-a-leave.md) | One made-up receipt kept a region from finishing its leave. | fixed | |
