@@ -8,4 +8,5 @@ of 5,010 inquiries, in one of [two runs](../../audit/promises/RESULTS.md). Nothi
 
 **Fix** Not tried yet. Hold or refuse that answer while the epoch is contested.
 
-**Test** No case is marked. `./tern promises pauses` shows it in line R24, but not in every run.
+**Test** `TwoCopiesInOneRegionTest#theReplacedHostDoesNotCallAReceiptTentativeThatItsSuccessorHasConfirmed` is expected to fail. Its update has no idempotency
+key: with one, the isolated host timed out instead. `./tern promises pauses` shows it with keys in line R24, but not in every run.

@@ -198,7 +198,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. | **open, not tried** | `RepeatedKeyTest` |
 | [M18](M18-a-backlog-of-letters-is-rejected.md) | After a partition, sound updates are rejected because their letters come all at once. | **open, not tried** | `./tern bugs M18` |
 | [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt says `tentative` after `confirmed`. | **open, not tried** | `ExceptionsAtCopiesTest` |
-| [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host says `tentative` of a receipt whose verdict its region has given. | **open, not tried** | `./tern promises pauses`, in some runs |
+| [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host says `tentative` of a receipt whose verdict its region has given. | **open, not tried** | `TwoCopiesInOneRegionTest` |
 | [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never hears its verdict. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that has left falls silent. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. | **open, not tried** | `CloggedSenderTest` |

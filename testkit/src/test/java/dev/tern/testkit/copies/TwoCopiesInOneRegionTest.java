@@ -7,6 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,26 @@ final class TwoCopiesInOneRegionTest {
             "stale views, from %s to %s ms",
             stale.stream().findFirst(), stale.reversed().stream().findFirst())
         .isZero();
+  }
+
+  @Test
+  @ExpectedToFail("P-6")
+  void theReplacedHostDoesNotCallAReceiptTentativeThatItsSuccessorHasConfirmed() {
+    Stage it = new Stage(false);
+    Links.Cut partition = it.ticker.cut((from, to) -> !from.region().equals(to.region()));
+    Answer accepted = it.ticker.call(it.reader, TickerRef.Requests.publish(it.key, 1)).getFirst();
+    String receipt = requireNonNull(((Answer.Tentative) accepted).receipt()).token();
+    Set<SimProcess> island = Set.of(it.host, it.reader.process());
+    it.ticker.cut((from, to) -> island.contains(from) != island.contains(to));
+    it.ticker.cluster.links().remove(partition);
+    it.ticker.world.runForMs(3000);
+
+    assertThat(it.inquire(it.writer, receipt))
+        .as("at the successor")
+        .isInstanceOf(Answer.Confirmed.class);
+    assertThat(it.inquire(it.reader, receipt))
+        .as("at the replaced host")
+        .isNotInstanceOf(Answer.Tentative.class);
   }
 
   private static void loseHeartbeats(Stage it, int afterMs) {
@@ -111,6 +132,13 @@ final class TwoCopiesInOneRegionTest {
           .as("the shard's epochs")
           .hasSizeGreaterThan(1);
       return stale;
+    }
+
+    private Answer inquire(SimClient by, String receipt) {
+      List<Answer> answers = new ArrayList<>();
+      by.caller().inquire(receipt, answers::add);
+      assertThat(ticker.world.runUntil(() -> !answers.isEmpty(), 2000)).isTrue();
+      return answers.getFirst();
     }
 
     private SimProcess hostOf(String actor) {
