@@ -1,7 +1,7 @@
 // Planted flaws for the checks of sockets, views, tasks, repeats after a restore, and what an operator is shown.
 import assert from 'node:assert/strict';
 import { describe, test } from 'node:test';
-import { brokenRules, history, plant, run } from './planting.mjs';
+import { brokenRules, expectedToMiss, history, plant, run } from './planting.mjs';
 import { checkService, Timeline } from './service.mjs';
 
 const list = (entries) => ({ status: 'confirmed', version: entries.length, result: [...entries] });
@@ -70,6 +70,9 @@ describe('views that go back', () => {
     assert.deepEqual(brokenRules({ ...sound, again: read('confirmed', '') }, stall), ['region-never-back']);
     assert.deepEqual(brokenRules(back, [{ nodes: ['east-2'], silent: true, startMs: 0, endMs: 1e6 }]), ['region-never-back']);
   });
+  // The old view comes through east-1, which has not heard from east-2 for 35 s.
+  expectedToMiss('T5', 'a sound node that takes back a verdict while another is cut off', 'region-never-back', () =>
+    brokenRules({ ...sound, again: read('confirmed', '') }, [{ what: 'isolate east-2', nodes: ['east-2'], startMs: 15_000, endMs: 55_000 }]));
 });
 
 describe('tasks', () => {

@@ -8,4 +8,6 @@ and a restart resets them.
 
 **Fix** Not tried yet. Search the nodes' logs for alarms, and excuse an old view only if the shard's owner was the hurt node.
 
-**Test** None. [The check of the promises](../../audit/promises/check/README.md) judges those promises by rules of its own.
+**Test** A case in `audit/check/rare.test.mjs` is marked with `expectedToMiss`: a sound node takes back a verdict while another is isolated, and the checker
+only notes it. No case shows the missing bound of time or the forgotten crashes.
+[The check of the promises](../../audit/promises/check/README.md) judges those promises by rules of its own.
