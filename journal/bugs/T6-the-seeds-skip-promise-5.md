@@ -9,4 +9,5 @@ confirmed update.
 **Fix** Not tried yet. Judge calls to copies in memory when only the store is disturbed, and excuse overload only in seeds that deal stops or starvation. To
 judge the other copies takes the fix of [M11](M11-no-store-no-cold-copies.md).
 
-**Test** None.
+**Test** `InvariantTest#aRegionThatRefusesACopyInMemoryWhileOnlyItsStoreIsAway` and `#aHealthyRegionThatPleadsOverloadWithNothingQueued` are expected to fail.
+No case shows the skipped actors.

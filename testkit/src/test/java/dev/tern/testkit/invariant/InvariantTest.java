@@ -25,6 +25,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts from a sound history of two confirmed updates, and spoils it in one way at a time. */
 final class InvariantTest {
@@ -180,6 +181,23 @@ final class InvariantTest {
   @Test
   void aHealthyRegionThatRefusesAViewOfItsOwnCopy() {
     call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
+    assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
+  }
+
+  @Test
+  @ExpectedToFail("T6")
+  void aRegionThatRefusesACopyInMemoryWhileOnlyItsStoreIsAway() {
+    long lastServedNanos = nowNanos;
+    call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
+    disturbances.add(new Disturbance(Disturbance.Kind.STORE, "west", lastServedNanos, nowNanos));
+    assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
+  }
+
+  @Test
+  @ExpectedToFail("T6")
+  void aHealthyRegionThatPleadsOverloadWithNothingQueued() {
+    Answer overloaded = new Answer.Refused(Answer.Cause.OVERLOADED, "full");
+    call("west", new Intent.Read(View.TENTATIVE), new Heard(0, overloaded, null));
     assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
   }
 
