@@ -130,7 +130,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [X5](X5-a-player-foretells-a-tasks-dice.md) | A player could foretell a task's random numbers, and others' minted keys. | fixed | |
-| [K41](K41-a-player-searches-for-good-draws.md) | A player can search for call ids that make `Context.random()` draw well. | **open, not tried** | No case. |
+| [K41](K41-a-player-searches-for-good-draws.md) | A player can search for call ids that make `Context.random()` draw well. | **open, not tried** | `ForetoldDrawsTest` |
 | [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | fixed | |
 | [X2](X2-a-made-up-field-held-up-a-region.md) | One argument with a made-up field held up a region's updates of an actor for ten minutes. | fixed | |
 | [X11](X11-receipt-blocks-a-leave.md) | One made-up receipt kept a region from finishing its leave. | fixed | |
@@ -208,7 +208,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. | **open, not tried** | `RepeatedKeyTest` |
 | [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. One batch whose own letters pass 1 MiB still has its last updates rejected. | fixed | |
 | [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt says `tentative` after `confirmed`. | **open, not tried** | `ExceptionsAtCopiesTest` |
-| [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host says `tentative` of a receipt whose verdict its region has given. | **open, not tried** | `./tern promises pauses`, in some runs |
+| [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host says `tentative` of a receipt whose verdict its region has given. | **open, not tried** | `TwoCopiesInOneRegionTest` |
 | [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never hears its verdict. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that has left falls silent. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. | **open, not tried** | `CloggedSenderTest` |
@@ -229,8 +229,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T3](T3-seeds-missed-a-branch-by-chance.md) | Fixed seeds could miss a rare branch after any change to a protocol. | fixed | |
 | [T3](T3-the-largest-entry-failed-on-busy-cores.md) | The store's tests of the largest entry failed on busy cores. | fixed | |
 | [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has yet to be seen to pass. | fixed | |
-| [T5](T5-the-audit-passes-broken-promises.md) | The audit passes runs that break promises 2 and 3, and forgets crashes at a restart. | **open, not tried** | No case. |
-| [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judge promise 5 while a region's own store is away. | **open, not tried** | No case. |
+| [T5](T5-the-audit-passes-broken-promises.md) | The audit passes runs that break promises 2 and 3, and forgets crashes at a restart. | **open, not tried** | `audit/check/rare.test.mjs` |
+| [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judge promise 5 while a region's own store is away. | **open, not tried** | `InvariantTest` |
 | [T4](T4-planted-bugs-that-nothing-catches.md) | Three planted bugs are caught by nothing, and `./tern mutate` cannot pass. | **open, not tried** | `./tern mutate` |
 
 ## Other names of the same bugs
