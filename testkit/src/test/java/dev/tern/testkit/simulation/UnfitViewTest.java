@@ -29,6 +29,8 @@ final class UnfitViewTest {
       @Update void say() { lines++; }
       @Update void quote(byte[] text) { lines++; }
       @Update void cutTopic() { topic = Character.toString(0x1F426).substring(0, 1); }
+      @Update void sayAndCutTopic() { say(); cutTopic(); }
+      @Update byte[] exportAll() { return new byte[20_000_000]; }
       @Update void clearTopic() { topic = ""; }
       static class Runs { static long count; static void add() { count++; } }
       String motto = "";
@@ -121,6 +123,20 @@ final class UnfitViewTest {
 
     assertThat(numberIn(ask(request("runs"))) - before).isLessThan(1000);
     assertThat(numberIn(ask(request("lines")))).isEqualTo(101);
+  }
+
+  /** The sequencer never sees such a call, so it has no reason to reject the update. */
+  @Test
+  void aCallThatIsNotJournaledTakesNoUpdateOutOfTheView() {
+    ask(request("sayAndCutTopic"));
+    assertThat(ask(request("quote"))).isInstanceOf(Answer.Invalid.class);
+    assertThat(ask(request("exportAll"))).isInstanceOf(Answer.Invalid.class);
+    ask(request("clearTopic"));
+    assertThat(numberIn(ask(request("lines")))).isEqualTo(2);
+
+    scenario.heal();
+    scenario.world.runForMs(5000);
+    assertThat(numberIn(ask(request("lines").withView(View.CONFIRMED)))).isEqualTo(2);
   }
 
   @Test
