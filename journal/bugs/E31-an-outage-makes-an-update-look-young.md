@@ -15,3 +15,5 @@ What is left takes an outage and a wrong clock together. Only the receiver knows
 `#anUpdateIsNotAppliedAgainAfterAnOutageThatTheWallClockHides` is expected to fail.
 
 **Cost** Sixteen bytes in each step, in disk format 4. A task with an unanswered update is stranded if it passes between hosts whose clocks have differed by about 16 minutes ever since they started.
+
+**Attacked** Only by reading the change, which found nothing.

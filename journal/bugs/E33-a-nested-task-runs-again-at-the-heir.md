@@ -10,3 +10,5 @@ The heir then went on from a log that lacked the last steps.
 **Test** `NestedTaskTest#whatATaskDidLateInALeaveIsNotDoneInAnotherWayAtTheHeir` fails without the fix.
 
 **Cost** Such a task stays part done, and says so, if its nested task is unanswered when the leave ends. One with an idempotency key is not affected.
+
+**Attacked** Only by reading the change, which found nothing.

@@ -10,3 +10,5 @@ Since [E12](E12-a-ban-throws-away-accepted-work.md)'s fix, only stops for memory
 **Test** `QuarantineTest#aLeakThatHasCostOneNodeIsNotRunOnTheNext` fails without the fix. It is simulated, and does not cover the hook in `OutOfMemoryExit`. See [E26](E26-the-audits-bad-code-miscounts.md) for the audit.
 
 **Cost** A node that has ever stopped a run for memory takes 300 ms longer to end. If something else filled the heap, a caller is banned for one stop, with [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md).
+
+**Attacked** Only by reading the change, which found nothing.

@@ -9,3 +9,5 @@
 **Test** `PoisonedHallsTest` fails without the fix. It covers the queue, and not the rule for one turn. No real node was tried.
 
 **Cost** A loop drains twenty poisoned updates a second, however many actors have them, and the updates behind them wait.
+
+**Attacked** Only by reading the change, which found nothing.

@@ -9,3 +9,5 @@
 **Test** `StoppedTaskTest` fails without the fix.
 
 **Cost** That retry must come within 16 minutes.
+
+**Attacked** Only by reading the change, which found nothing.

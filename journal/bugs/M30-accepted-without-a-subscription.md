@@ -12,3 +12,5 @@ A copy without a subscription ignores pushes, and only another call began one.
 **Test** `CopyMemoryTest#coldCopiesThatWere*`. It failed before, and does without this fix even with that of [M35](M35-held-calls-wait-for-the-chores.md).
 
 **Cost** None but the requests that were missing.
+
+**Attacked** Only by reading the change, which found nothing.

@@ -11,3 +11,5 @@ The fix of [M4](M4-many-copies-fill-the-heap.md) brought this.
 **Test** `DormantCopyTest`. It failed before.
 
 **Cost** None.
+
+**Attacked** Only by reading the change, which found nothing.

@@ -12,3 +12,5 @@ It is tried again when the prefix grows, and after a rest of at least a second.
 By reading, an `@OnLoad` that throws only now and then can still cost a view an update, if it throws within an undo.
 
 **Cost** While an older node holds such a journal, that actor's tentative view and updates are refused in that region, until the update has its verdict or the node is upgraded. The `confirmed` view is served.
+
+**Attacked** Only by reading the change, which found nothing.

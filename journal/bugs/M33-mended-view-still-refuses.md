@@ -11,3 +11,5 @@ The fix of [L3](L3-view-fills-the-heap.md) brought this.
 **Test** `UnfitViewTest#aViewThatCanBeSavedAgain*` and `#soDoesThatOfASuccessor`. Both failed before.
 
 **Cost** One more encoding before such a refusal.
+
+**Attacked** Only by reading the change, which found nothing.

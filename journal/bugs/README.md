@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 191 bugs, 116 are fixed and 15 are partly fixed. For 2 a fix was tried and undone, and 58 have not been tried.
+Of 194 bugs, 117 are fixed and 16 are partly fixed. For 2 a fix was tried and undone, and 59 have not been tried.
 The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -106,6 +106,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M14](M14-old-view-called-current.md) | A copy showed an older prefix than before, or a long outdated one, and called it current. | fixed | |
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
+| [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | **partly fixed** | `UnprovedPurityTest` |
 | [D6](D6-loading-changed-a-record.md) | A record whose constructor changed its components was changed again by every load. | fixed | |
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch goes on showing the lost value. | **open, not tried** | `./tern bugs W10` |
@@ -205,7 +206,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view shows an update whose caller was told that it is rejected. | **open, not tried** | `BacklogAtCopiesTest` |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once is accepted, and left out of the view. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. | **open, not tried** | `RepeatedKeyTest` |
-| [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. One batch whose own letters pass 1 MiB still has its last updates rejected. | fixed | |
+| [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. One batch whose own letters pass 1 MiB still has its last updates rejected. | **partly fixed** | What is left is [M37](M37-a-backlog-outruns-the-next-delivery.md). |
+| [M36](M36-one-failing-letter-had-a-backlog-rejected.md) | One failing letter had a partition's backlog rejected. | fixed | |
+| [M37](M37-a-backlog-outruns-the-next-delivery.md) | After a partition, a backlog is still rejected if its letters are for a receiver that was failing. | **open, not tried** | `SharedOutboxTest` |
 | [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt says `tentative` after `confirmed`. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host says `tentative` of a receipt whose verdict its region has given. | **open, not tried** | `./tern promises pauses`, in some runs |
 | [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never hears its verdict. | **open, not tried** | `ExceptionsAtCopiesTest` |

@@ -12,3 +12,5 @@ that no subject has paid for ends its connection too. A chunked request is charg
 **Test.** `RateLimitsIT.aRequestWithoutEndIsAnsweredAndReadNoFurther` and `aLargeBodyThatNobodyPaysForEndsItsConnection`. Both fail without the fix.
 
 **Cost.** In a secured cluster, a client that reads only once it has sent all of such a request may get a reset in place of its 413 or 429. The request has not run.
+
+**Attacked** Only by reading the change, which found nothing.

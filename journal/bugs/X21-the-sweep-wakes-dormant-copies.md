@@ -9,3 +9,5 @@
 **Test.** `RogueTracksTest.theSweepLeavesCopiesDormantThatAreCutOffAndSweepsThemAfterHealing`, which fails without the fix. It counts the wakings; no heap was filled.
 
 **Cost.** A dormant copy's expired pages stay on disk until the partition ends.
+
+**Attacked** Only by reading the change, which found nothing.

@@ -9,3 +9,5 @@
 **Test.** `EndlessGrowthTest.aPlayerCannotGrowAHeaderThroughTheTasksOfASharedActorEither`, which fails without the fix.
 
 **Cost.** If a player repeats such a task after one that is 512 numbers later, its updates may be answered as in doubt. None is applied twice.
+
+**Attacked** Only by reading the change, which found nothing.

@@ -15,9 +15,12 @@ public interface Departures {
         }
       };
 
-  /** Whether any of them still takes up room. */
+  /** Whether any of them still takes up room, and its receiver does not keep failing. */
   boolean pending();
 
-  /** Whether it is no use to wait for them: a receiver keeps failing, or the actor has moved. */
+  /**
+   * Whether it is no use to wait for them: failing receivers have half the room, or the actor has
+   * moved.
+   */
   boolean stuck();
 }

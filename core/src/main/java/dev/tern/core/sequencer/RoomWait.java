@@ -6,8 +6,8 @@ import java.util.function.Supplier;
 
 /**
  * Has a batch wait that found no room for its letters, while those ahead of them are only held for
- * a backup or on their way. It is rejected only if a receiver keeps failing, or if it does not fit
- * even after them.
+ * a backup or on their way. It is rejected only if receivers that keep failing have half the room,
+ * or if it does not fit even after them.
  */
 final class RoomWait {
   private static final int LOOK_AGAIN_MS = 50;

@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shared actor's update that finds no room for its letters waits, if that can help. */
 final class SharedOutboxTest {
@@ -27,6 +28,7 @@ final class SharedOutboxTest {
           Services.NONE.with(Greeter.class, new Greeter()));
   private final String crier = tern.in("west").mintKey();
   private final String bo = tern.in("north").mintKey();
+  private final String cy = tern.in("east").mintKey();
   private final CrierRef inWest = CrierRef.of(tern.in("west"), crier);
   private final CrierRef inEast = CrierRef.of(tern.in("east"), crier);
 
@@ -46,6 +48,17 @@ final class SharedOutboxTest {
 
     assertThat(verdicts).allMatch(SharedOutboxTest::confirmed);
     assertThat(DiaryRef.of(tern.in("north"), bo).lines().join()).hasSize(32).endsWith("cry 30");
+  }
+
+  @Test
+  void soItIsThoughOneSmallLetterHasBeenFailingThroughoutTheCut() {
+    assertThat(backlogAfterALetterToTheEastHasFailed(bo)).allMatch(SharedOutboxTest::confirmed);
+  }
+
+  @Test
+  @ExpectedToFail("M37")
+  void soItIsThoughItsLettersAreForTheReceiverOfThatOne() {
+    assertThat(backlogAfterALetterToTheEastHasFailed(cy)).allMatch(SharedOutboxTest::confirmed);
   }
 
   @Test
@@ -75,6 +88,18 @@ final class SharedOutboxTest {
     assertThat(verdict).isCompletedExceptionally();
     tern.advance(ofSeconds(1));
     assertThat(others).allMatch(SharedOutboxTest::confirmed);
+  }
+
+  private List<CompletableFuture<?>> backlogAfterALetterToTheEastHasFailed(String to) {
+    inEast.cry(bo, 0).join();
+    tern.cutOff("east");
+    inWest.cry(cy, 0).join();
+    List<CompletableFuture<?>> verdicts =
+        repeat(30, () -> inEast.tentatively().cry(to, A_FIFTH_BYTES).join().verdict());
+    tern.advance(ofSeconds(60));
+    tern.heal();
+    tern.advance(ofSeconds(30));
+    return verdicts;
   }
 
   private List<CompletableFuture<?>> repeat(int times, Supplier<CompletableFuture<?>> update) {
