@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 194 bugs, 117 are fixed and 16 are partly fixed. For 2 a fix was tried and undone, and 59 have not been tried.
+Of 195 bugs, 117 are fixed and 16 are partly fixed. For 2 a fix was tried and undone, and 60 have not been tried.
 The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -131,7 +131,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [X5](X5-a-player-foretells-a-tasks-dice.md) | A player could foretell a task's random numbers, and others' minted keys. | fixed | |
-| [K41](K41-a-player-searches-for-good-draws.md) | A player can search for call ids that make `Context.random()` draw well. | **open, not tried** | No case. |
+| [K41](K41-a-player-searches-for-good-draws.md) | A player can search for call ids that make `Context.random()` draw well. | **open, not tried** | `ForetoldDrawsTest` |
 | [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | fixed | |
 | [X2](X2-a-made-up-field-held-up-a-region.md) | One argument with a made-up field held up a region's updates of an actor for ten minutes. | fixed | |
 | [X11](X11-receipt-blocks-a-leave.md) | One made-up receipt kept a region from finishing its leave. | fixed | |
@@ -166,7 +166,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L7](L7-idle-large-actors-fill-the-heap.md) | Idle actors of just over 4 MiB take twice the memory that is counted. | **open, not tried** | `./tern bugs L7` |
 | [L8](L8-waking-large-actors-fills-the-heap.md) | Waking many large actors at once ends a node. | **open, not tried** | `./tern bugs L8` |
 | [G7](G7-timed-out-calls-stay-in-memory.md) | Forwarded calls that have timed out stay in memory while the store is away. | **open, not tried** | `EndlessGrowthTest` |
-| [L23](L23-keys-pile-up-while-a-region-is-away.md) | Sequencers' keys pile up without bound while a region is away. | **open, not tried** | `KeyHorizonTest` |
+| [L23](L23-keys-pile-up-while-a-region-is-away.md) | Sequencers' keys pile up without bound while a region is away, or keeps restarting. | **open, not tried** | `KeyHorizonTest` |
+| [L24](L24-an-update-of-seconds-is-never-decided.md) | An update that takes its sequencer seconds is never decided. | **open, not tried** | `CostlyOrderingTest` |
 | [G4](G4-a-node-without-its-store-keeps-shards.md) | A node that starts without its store keeps its shards. | **open, not tried** | `StuckShardsTest` |
 | [S11](S11-reads-of-a-hung-replica.md) | Reads kept going to a replica whose disk hung, while two sound ones were idle. | fixed | |
 | [S21](S21-seed-under-another-name.md) | A group that restarted waited for ever for its own members, if `store.seeds` spelled them otherwise. | fixed | |
@@ -210,7 +211,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M36](M36-one-failing-letter-had-a-backlog-rejected.md) | One failing letter had a partition's backlog rejected. | fixed | |
 | [M37](M37-a-backlog-outruns-the-next-delivery.md) | After a partition, a backlog is still rejected if its letters are for a receiver that was failing. | **open, not tried** | `SharedOutboxTest` |
 | [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt says `tentative` after `confirmed`. | **open, not tried** | `ExceptionsAtCopiesTest` |
-| [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host says `tentative` of a receipt whose verdict its region has given. | **open, not tried** | `./tern promises pauses`, in some runs |
+| [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host says `tentative` of a receipt whose verdict its region has given. | **open, not tried** | `TwoCopiesInOneRegionTest` |
 | [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never hears its verdict. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that has left falls silent. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. | **open, not tried** | `CloggedSenderTest` |
@@ -231,8 +232,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T3](T3-seeds-missed-a-branch-by-chance.md) | Fixed seeds could miss a rare branch after any change to a protocol. | fixed | |
 | [T3](T3-the-largest-entry-failed-on-busy-cores.md) | The store's tests of the largest entry failed on busy cores. | fixed | |
 | [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has yet to be seen to pass. | fixed | |
-| [T5](T5-the-audit-passes-broken-promises.md) | The audit passes runs that break promises 2 and 3, and forgets crashes at a restart. | **open, not tried** | No case. |
-| [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judge promise 5 while a region's own store is away. | **open, not tried** | No case. |
+| [T5](T5-the-audit-passes-broken-promises.md) | The audit passes runs that break promises 2 and 3, and forgets crashes at a restart. | **open, not tried** | `audit/check/rare.test.mjs` |
+| [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judge promise 5 while a region's own store is away. | **open, not tried** | `InvariantTest` |
 | [T4](T4-planted-bugs-that-nothing-catches.md) | Three planted bugs are caught by nothing, and `./tern mutate` cannot pass. | **open, not tried** | `./tern mutate` |
 
 ## Other names of the same bugs
