@@ -10,6 +10,7 @@ And a player's chunked body to a forbidden path was charged to his address, whic
 that no subject has paid for ends its connection too. A chunked request is charged by that weight. So only the limit on connections bounds what is left: about 30 MiB a second for an address.
 
 **Test.** `RateLimitsIT.aRequestWithoutEndIsAnsweredAndReadNoFurther` and `aLargeBodyThatNobodyPaysForEndsItsConnection`. Both fail without the fix.
+The first case, rerun: the sender gets rid of 28 to 50 MB a second, counting what socket buffers take, and the median of the others stays at 5 ms.
 
 **Cost.** In a secured cluster, a client that reads only once it has sent all of such a request may get a reset in place of its 413 or 429. The request has not run.
 
