@@ -7,7 +7,7 @@
 **Fix** Each kind that has to be stopped has a player of its own, the letter goes first, and bans are released after each kind. No check was changed.
 
 **Test** `BadCodeCountTest` shows the count. The scenario was run three times on overloaded cores. The first two runs showed [faults of E12's fix](E32-a-ban-for-memory-sets-sound-letters-aside.md), and no other violation.
-The third, on the code as it stands, lost one node and was cut off before its verdict. So it has yet to be seen to pass.
+The third lost one node, and was cut off before its verdict. A fourth failed, as told below. The fifth, on `c4556aa9` with E34 mended, passed every check, also on overloaded cores.
 
 **Cost** None.
 

@@ -231,7 +231,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T2](T2-tests-of-runaway-code-failed-on-busy-cores.md) | `HeapIT` and `RunawayCodeIT` failed when the cores were busy. | fixed | |
 | [T3](T3-seeds-missed-a-branch-by-chance.md) | Fixed seeds could miss a rare branch after any change to a protocol. | fixed | |
 | [T3](T3-the-largest-entry-failed-on-busy-cores.md) | The store's tests of the largest entry failed on busy cores. | fixed | |
-| [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has yet to be seen to pass. | fixed | |
+| [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has since passed once. | fixed | |
 | [T5](T5-the-audit-passes-broken-promises.md) | The audit passes runs that break promises 2 and 3, and forgets crashes at a restart. | **open, not tried** | `audit/check/rare.test.mjs` |
 | [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judge promise 5 while a region's own store is away. | **open, not tried** | `InvariantTest` |
 | [T4](T4-planted-bugs-that-nothing-catches.md) | Three planted bugs are caught by nothing, and `./tern mutate` cannot pass. | **open, not tried** | `./tern mutate` |
