@@ -8,3 +8,6 @@
 still be believed.
 
 **Test** `LongWaitTest#aClockThatIsAheadForAMinuteFiresNoReminderDaysEarly` is expected to fail.
+
+**Seen again** [The check of the promises](../../audit/promises/RESULTS.md) on `20f2f3b0` broke R45 once: a reminder of 2.5 s, set as a clock that was an hour ahead was put back, had not rung 45 s later.
+By reading it was stored as due in an hour. `LongWaitTest#aReminderThatIsSetWhileTheClockIsAhead*` shows that, and is expected to fail.

@@ -9,3 +9,5 @@ connections made 40 of 1,589 other answers late. None was wrong. P-8 is the same
 324 answers late.
 
 **Test** `./tern bugs L9`.
+
+**Seen again** [The check of the promises](../../audit/promises/RESULTS.md) on `20f2f3b0` had 3,410 late answers at restarted nodes, against 641 in the run before the fixes. One run cannot tell a regression from chance.

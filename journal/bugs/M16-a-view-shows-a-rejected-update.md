@@ -7,3 +7,6 @@
 **Fix** Not tried yet. Hold a rejection until the view rests on a prefix that covers it.
 
 **Test** `BacklogAtCopiesTest#aViewDoesNotShowAnUpdateWhoseCallerHasBeenToldThatItIsRejected` is expected to fail.
+
+**Seen again** [The check of the promises](../../audit/promises/RESULTS.md) on `20f2f3b0` broke R3.b once, which the two runs before the fixes had not. An update was confirmed as version 332, and a read just after it gave version 315
+with that update as tentative, in place 326, and no `staleMs`. The cause above fits, but was not traced, and a regression is not ruled out. The fix must cover confirmations too, which the case does not.

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 196 bugs, 118 are fixed and 16 are partly fixed. For 2 a fix was tried and undone, and 60 have not been tried.
+Of 196 bugs, 117 are fixed and 17 are partly fixed. For 2 a fix was tried and undone, and 60 have not been tried.
 The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -199,7 +199,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L9](L9-late-answers-at-a-restart-and-in-a-flood.md) | Answers take over 2 s at a restarted node, and in a flood. | **open, not tried** | `./tern bugs L9` |
 | [U10](U10-a-slow-name-lookup-stops-a-loop.md) | A slow name lookup stops a loop for 5 s. | **open, not tried** | `./tern bugs U10` |
 | [D22](D22-rejections-of-a-large-actor-are-late.md) | A flood of rejections at a large shared actor is answered late. | **open, not tried** | `./tern bugs D22` |
-| [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asks for a move runs out of time if its actor is running other tasks. | fixed | |
+| [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asks for a move runs out of time if its actor is running other tasks. It still can while a node restarts. | **partly fixed** | `./tern promises upgrade`, in some runs |
 | [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | fixed | |
 | [L22](L22-a-slow-stint-starved-the-others.md) | One slow actor starved the other stints of its loop. | fixed | |
 | [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
@@ -216,7 +216,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that has left falls silent. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. | **open, not tried** | `CloggedSenderTest` |
 | [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |
-| [E25](E25-a-fast-clock-fires-reminders.md) | A clock that is ahead for a minute fires reminders days early. | **open, not tried** | `LongWaitTest` |
+| [E25](E25-a-fast-clock-fires-reminders.md) | A clock that is ahead for a minute fires reminders days early, and those set meanwhile late. | **open, not tried** | `LongWaitTest` |
 | [K49](K49-ready-with-hung-disks.md) | `/readyz` passes a node whose store's disks all hang. | **open, not tried** | `./tern bugs K49` |
 | [M21](M21-staged-pieces-stay-on-disk.md) | The pieces of a staged state stay on disk after a crash. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [U16](U16-the-test-kit-misses-randomness.md) | The test kit misses randomness in hooks and letters. | **open, not tried** | `UnseenChanceTest` |

@@ -27,6 +27,19 @@ final class LongWaitTest {
   }
 
   @Test
+  @ExpectedToFail("E25")
+  void aReminderThatIsSetWhileTheClockIsAheadIsNotAnHourLate() {
+    Town town = new Town(1);
+    town.cluster.nodes().getFirst().process().stepWallClock(3_600_000);
+    town.call(town.player(0, "ana"), PouchRef.Requests.promise("auction", 10_000));
+
+    town.cluster.nodes().getFirst().process().stepWallClock(-3_600_000);
+    town.world.runForMs(60_000);
+
+    assertThat(town.gold("auction")).isEqualTo(101);
+  }
+
+  @Test
   void aTaskThatIsRetriedThroughoutALongCutIsFinishedAfterIt() {
     Town town = new Town(3);
     SimClient ana = town.player(0, "ana");
