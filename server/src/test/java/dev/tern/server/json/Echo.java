@@ -101,9 +101,10 @@ class Echo {
   }
 
   @Query
-  Map<String, Integer> tally(List<@Nullable String> votes) {
+  Map<String, Integer> tally(String first, @Nullable String second) {
     Map<String, Integer> tally = new LinkedHashMap<>();
-    votes.forEach(vote -> tally.merge(vote, 1, Integer::sum));
+    tally.merge(first, 1, Integer::sum);
+    tally.merge(second, 1, Integer::sum);
     return tally;
   }
 

@@ -103,8 +103,8 @@ class JsonCallsTest {
 
   @Test
   void aKeyThatIsNullIsNotShownAsTheWord() throws IOException {
-    assertThat(call("tally", "[[\"null\"]]")).isEqualTo("{\"null\":1}");
-    assertThatThrownBy(() -> call("tally", "[[\"null\", null]]"))
+    assertThat(call("tally", "[\"null\", \"null\"]")).isEqualTo("{\"null\":2}");
+    assertThatThrownBy(() -> call("tally", "[\"null\", null]"))
         .isInstanceOf(Malformed.class)
         .hasMessageContaining("@Nullable");
   }
