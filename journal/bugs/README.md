@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 196 bugs, 117 are fixed and 17 are partly fixed. For 2 a fix was tried and undone, and 60 have not been tried.
+Of 197 bugs, 117 are fixed and 17 are partly fixed. For 2 a fix was tried and undone, and 61 have not been tried.
 The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -190,6 +190,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [M11](M11-no-store-no-cold-copies.md) | A region whose own store is away refuses every copy that is not in memory. | **open, not tried** | `StoreAwayTest` |
+| [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region fails a few calls that it should serve. | **open, not tried** | `./tern audit --quick` prints a miss |
 | [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refuses every multi-instance update. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [M13](M13-a-rejoined-region-refuses-updates.md) | A region that has joined again refuses updates while its heir is out of reach. | **open, not tried** | `ExceptionsAtCopiesTest` |
 | [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. | **open, not tried** | `UnfitViewTest` |
