@@ -7,7 +7,9 @@ import dev.tern.store.raft.group.Health.Phase;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -76,9 +78,7 @@ final class ProcessGroup implements AutoCloseable {
   }
 
   void await(BooleanSupplier condition) {
-    Await.until(
-        condition,
-        () -> nodes.stream().map(it -> it.phase + " in term " + it.term).toList().toString());
+    Await.until(condition, nodes::toString);
   }
 
   /** The longest time without a confirmed write since a moment. */
@@ -198,6 +198,12 @@ final class ProcessGroup implements AutoCloseable {
       return ledger;
     }
 
+    /** In one step, for a sync that finds the file still empty is only slow, and succeeds. */
+    void fillDisk() throws IOException {
+      Path staged = Files.writeString(badDisk.resolveSibling("full-disk"), "full");
+      Files.move(staged, badDisk, StandardCopyOption.ATOMIC_MOVE);
+    }
+
     void kill() {
       process
           .toHandle()
@@ -224,6 +230,11 @@ final class ProcessGroup implements AutoCloseable {
 
     boolean isAlive() {
       return process.isAlive();
+    }
+
+    @Override
+    public String toString() {
+      return (process == null || isAlive() ? "" : "dead, last ") + phase + " in term " + term;
     }
   }
 }

@@ -133,11 +133,11 @@ class ReplicaFaultsIT {
   void fullDisksEndNoProcessAndRecoverWithTheSpace() throws IOException {
     try (ProcessGroup group = new ProcessGroup(root, compileBadDisk())) {
       Node leader = group.start();
-      Files.writeString(leader.badDisk, "full");
+      leader.fillDisk();
       group.awaitLeader(group.others(leader));
       group.awaitWrites(200);
       for (Node node : group.nodes) {
-        Files.writeString(node.badDisk, "full");
+        node.fillDisk();
       }
       Await.ms(3000);
       assertThat(group.nodes).allMatch(node -> node.isAlive() && node.phase != Phase.LEADING);
