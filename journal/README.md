@@ -33,6 +33,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [What the store costs: disk, stalls, catching up, and CPU](store-costs.md)
 - [The guard for a returning replica, and elections](replica-guard.md)
 - [Disks that rot, fill and fail: parity, scrubbing and last copies](disks.md)
+- [The other regions as witnesses of a store](witnesses.md)
 - [Identities, founding on purpose, and accepting a loss](identity.md)
 - [PostgreSQL as a second store](postgres.md)
 - [Backup, restore and upgrades](recovery.md)

@@ -1,11 +1,17 @@
-# K7. A store whose disks all go back together serves old state as confirmed
+# K7. A store whose disks all went back together served old state as confirmed
 
-**Shows** All three disks of a region are put back to one earlier moment, as from a snapshot of its machines. The region then confirms a read that lacks later
-updates, of an actor that has since moved to another region. So it is too with a store of one node.
+**Showed** All three disks of a region were put back to one earlier moment, as from a snapshot of its machines. The region then confirmed a read that lacked later
+updates, of an actor that had since moved to another region. So it was too with a store of one node.
 
-**Cause** Only the members of a group check each other's disks. When all go back, nothing in the group knows that it had come further.
+**Cause** Only the members of a group checked each other's disks. When all go back, nothing in the group knows that it had come further.
 
-**Fix** Not tried yet. Each region could leave with the others a mark of how far it has committed, every second and with each handover, and stop if it finds
-itself behind one. A cluster of one region would have nobody to ask.
+**Fix** Each shard [leaves marks with the other regions](../witnesses.md), every second and with each message, and asks for them before it opens. A region that is behind one stops, and
+`tern status` says [what to do](../../docs/operating/runbooks.md#a-regions-store-has-gone-back). One that has restarted and can ask nobody confirms nothing.
 
-**Test** `./tern bugs K7`.
+**What no design can mend:** a cluster of one region, and updates of the last second or of a partition. No trace of those is left; [the proof](../witnesses.md#what-is-left) is short. That page also
+has what was left by choice: a store that goes back under running hosts, while the region that could tell is out of reach, is stopped only when that is heard again.
+
+**Test** `StoreGoesBackTest`, `OldStoreIT`, and the seeds of `./tern sim --kind rollbacks`. With the checks switched off, 7 of the first's 8 cases fail, and 61 of 100 seeds. In the first case, on real processes, the read is now refused, with the reason.
+
+**Cost** [A round trip at each failover, and a small key in each batch](../witnesses.md#what-it-costs). **A region that restarts while it can reach no other now refuses its single-instance actors, and gives no verdicts,** until it hears from one, or
+is given `tern vouch`. It still serves tentative calls. Two cases of `BuildAdmissionTest`, one of `SealTest`, and the audit's `combined`, now give that word. Wire format 4 and disk format 4 changed; a shard of an older disk has no marks until it next writes.

@@ -1,9 +1,12 @@
-# K8. A PostgreSQL database that goes back in time is not noticed
+# K8. A PostgreSQL database that went back in time was not noticed
 
-**Shows** A region's schema is restored from a dump, after an actor has moved away. The region serves its old state as confirmed, so the actor lives twice.
+**Showed** A region's schema was restored from a dump, after an actor had moved away. The region served its old state as confirmed, so the actor lived twice.
 
-**Cause** The store's identity is checked, but not its progress, and a dump has the same identity.
+**Cause** The store's identity was checked, but not its progress, and a dump has the same identity.
 
-**Fix** Not tried yet. The marks that would catch [K7](K7-disks-that-go-back-together.md) would catch this too.
+**Fix** That of [K7](K7-disks-that-go-back-together.md), which lies above the store. For a failover to a late standby, a shard asks the other regions each time that it is opened, and not only after a restart.
+A host also stops its region if the database has lost a commit that this host saw confirmed.
 
-**Test** `./tern bugs K8`.
+**Test** Those of K7, whose simulated store also goes back under running nodes. `StoreContract` holds every store to the failure by which a host knows of a gap. In the first case, on a real PostgreSQL, the read is now refused, with the reason. No real standby was promoted.
+
+**Cost** That of K7. In a cluster of several regions each batch writes one more row. A failover to a standby that lacks commits now stops the region, where it used to lose them in silence.

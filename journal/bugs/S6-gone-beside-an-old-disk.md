@@ -1,13 +1,15 @@
-# S6. Declaring a node gone can put a single-instance actor in two regions
+# S6. Declaring a node gone could put a single-instance actor in two regions
 
 **Showed** An actor moved from virginia to oregon. Virginia then had a dead node, an old disk and a laggard, and took the word `gone`. Both regions confirmed appends.
 
-**Cause** The guard goes past a possible loss on the word `gone` alone.
+**Cause** The guard goes past a possible loss on the word `gone` alone, and nothing checked what was left.
 
-**Fix** In part, by [S7](S7-old-disk-beside-a-bad-one.md)'s. If the disk is shown to be old, `gone` is not enough, and the group waits for `accept-loss`, which a cluster of several regions refuses. **Still open** for a copy from the laggard's last two seconds or later.
+**Fix** If the disk is shown to be old, `gone` is not enough ([S7](S7-old-disk-beside-a-bad-one.md)). Otherwise the group goes on, and its shards are [checked against the marks](../witnesses.md) that came with
+their handovers. Virginia lacks one, and stops. A cluster of one region cannot fork, and what it can still lose is under S7.
 
-**Test** `SilentLossesTest.aLaggardStopsADiskThatIsOlderThanItselfThoughTheThirdMemberIsDeclaredGone` and `GuardTest.aDiskThatIsShownToBeOldCountsAsAnEmptyOne`. `declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing` is marked. The first case takes such a recent copy, and still forks: `./tern bugs S6`.
+**Test** `StoreGoesBackTest.anActorThatLeftAnInstantBeforeDoesNotLiveTwice`, which fails without the marks; `SilentLossesTest.aLaggardStopsADiskThatIsOlderThanItselfThoughTheThirdMemberIsDeclaredGone`; and
+`GuardTest.aDiskThatIsShownToBeOldCountsAsAnEmptyOne`. In the first case, on real processes, virginia now refuses the append and says that its store has gone back, while oregon confirms its own.
 
-**Cost** That of S7.
+**Cost** That of S7 and [K7](K7-disks-that-go-back-together.md).
 
-**Attacked** By reading, and with [S20](S20-sighting-beyond-every-log.md), in which `gone` went past an entry that was known to be committed.
+**Attacked** By reading, and with [S20](S20-sighting-beyond-every-log.md), in which `gone` went past an entry that was known to be committed. That was before the marks.

@@ -42,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       InitCommand.class,
       AcceptLossCommand.class,
+      VouchCommand.class,
       QuarantineCommand.class,
       CertsCommand.class,
       TokenCommand.class,

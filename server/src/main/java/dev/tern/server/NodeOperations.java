@@ -2,9 +2,11 @@ package dev.tern.server;
 
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
+import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
+import dev.tern.core.cluster.StoreTrust;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
@@ -135,9 +137,10 @@ final class NodeOperations implements Operations {
         parts.replicas().entrySet().stream()
             .filter(it -> !it.getValue().serves())
             .map(it -> describe(it.getKey(), it.getValue()));
-    return parts.store() instanceof StoreNode store
-        ? Stream.concat(unwell, store.warnings().stream()).toList()
-        : unwell.toList();
+    List<String> ofStore = parts.store() instanceof StoreNode store ? store.warnings() : List.of();
+    return Stream.of(unwell, ofStore.stream(), parts.storeDoubt().stream())
+        .flatMap(it -> it)
+        .toList();
   }
 
   private static String describe(String group, Health replica) {
@@ -265,6 +268,28 @@ final class NodeOperations implements Operations {
     parts.store().declareGone(node);
     return CompletableFuture.completedFuture(
         new Progress(true, "this node no longer waits for it; tell each other store node too"));
+  }
+
+  @Override
+  public CompletableFuture<Progress> vouch() {
+    if (parts.hosts().isEmpty()) {
+      return wrong("this node hosts no actors; tell a host of the region");
+    }
+    HostLoop first = parts.hosts().getFirst();
+    return first.endpoint().submit(() -> vouch(first.membership())).thenCompose(it -> it);
+  }
+
+  private static CompletableFuture<Progress> vouch(Membership host) {
+    StoreTrust trust = host.storeTrust();
+    if (trust.stopped()) {
+      return wrong(trust.problem());
+    }
+    if (!host.ready()) {
+      return CompletableFuture.completedFuture(
+          new Progress(false, "waiting for this node to be ready"));
+    }
+    trust.vouch();
+    return CompletableFuture.completedFuture(new Progress(true, "the region confirms again"));
   }
 
   @Override

@@ -28,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -181,6 +182,14 @@ record Parts(
   CompletableFuture<Void> drainHosts() {
     return CompletableFuture.allOf(
         hosts.stream().map(HostLoop::drain).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Why the region's store may not be the latest, and what to do about it. */
+  Optional<String> storeDoubt() {
+    return hosts.stream()
+        .map(it -> it.membership().storeTrust().problem())
+        .filter(it -> !it.isEmpty())
+        .findFirst();
   }
 
   DiskStatus disk() {

@@ -1,6 +1,7 @@
 package dev.tern.simulator;
 
 import dev.tern.simulator.recovery.RecoverySimulation;
+import dev.tern.simulator.rollback.RollbackSimulation;
 import dev.tern.simulator.store.StoreSimulation;
 import dev.tern.testkit.simulation.ReceiptSimulation;
 import dev.tern.testkit.simulation.Report;
@@ -24,7 +25,10 @@ public enum SeedKind {
   RECOVERY(3, RecoverySimulation::run),
 
   /** Nodes that restart on other builds, and updates that leave a state which cannot be loaded. */
-  UPGRADES(1, UpgradeSimulation::run);
+  UPGRADES(1, UpgradeSimulation::run),
+
+  /** A region's store goes back in time, under running nodes or restarted ones. */
+  ROLLBACKS(1, RollbackSimulation::run);
 
   /** A prime, so that a kind may still choose by whether its seed is even, or a multiple of 3. */
   private static final int CYCLE = 23;

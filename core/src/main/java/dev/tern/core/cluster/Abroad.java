@@ -158,6 +158,7 @@ final class Abroad {
     }
     FarRegion far = region(ping.region());
     if (far != null && chart.region() != 0) {
+      chart.knownAbroad(ping.known());
       Counterpart from = far.host(ping.from());
       far.heard(from, ping, loop.millis());
       boolean getsRoutinePings = from.pinged() && !chart.topology().gone(far.id);

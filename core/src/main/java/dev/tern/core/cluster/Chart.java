@@ -11,6 +11,7 @@ final class Chart {
   private final Consumer<Known> changed;
   private Topology topology = Topology.EMPTY;
   private Assignment assignment = Assignment.NONE;
+  private long numberKnownAbroad;
 
   /** The listener is told of each change, with what was known before it. */
   Chart(Consumer<Known> changed) {
@@ -27,6 +28,20 @@ final class Chart {
 
   int region() {
     return assignment.region();
+  }
+
+  /**
+   * The highest number that anyone is known to have for the region's assignment. It is ahead of the
+   * store's if that has been put back, and nobody would heed a lower one.
+   */
+  long highestNumber() {
+    return Math.max(assignment.number(), numberKnownAbroad);
+  }
+
+  void knownAbroad(Known theirs) {
+    if (theirs.region() == region()) {
+      numberKnownAbroad = Math.max(numberKnownAbroad, theirs.assignment());
+    }
   }
 
   Known known() {

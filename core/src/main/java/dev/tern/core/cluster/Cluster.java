@@ -39,4 +39,6 @@ public interface Cluster extends Routes {
    * assignment.
    */
   long doubtedAtMs();
+
+  StoreTrust storeTrust();
 }

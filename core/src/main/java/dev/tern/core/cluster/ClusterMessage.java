@@ -232,6 +232,21 @@ sealed interface ClusterMessage extends Message {
     }
   }
 
+  /**
+   * Between the hosts of a region: what the sender's {@link StoreTrust} knows. It is answered by a
+   * host that knows more.
+   *
+   * @param evidence that the store has gone back, or empty
+   */
+  record Trust(Address from, int region, boolean vouchedFor, String evidence)
+      implements ClusterMessage {
+    @Override
+    public void write(Output out) {
+      from.write(out.writeByte(6));
+      out.writeVarLong(region).writeBoolean(vouchedFor).writeString(evidence);
+    }
+  }
+
   @Override
   default Protocol protocol() {
     return Protocol.CLUSTER;
@@ -245,6 +260,7 @@ sealed interface ClusterMessage extends Message {
       case 3 -> new Released(in.readVarLong(), in.readList(ClusterMessage::readShard));
       case 4 -> Ping.read(in);
       case 5 -> Relay.read(in);
+      case 6 -> new Trust(Address.read(in), in.readVarInt(), in.readBoolean(), in.readString());
       default -> throw new Malformed("unknown kind of cluster message");
     };
   }

@@ -8,6 +8,7 @@ import dev.tern.core.cluster.ClusterMessage.Ping;
 import dev.tern.core.cluster.ClusterMessage.Relay;
 import dev.tern.core.cluster.ClusterMessage.Released;
 import dev.tern.core.cluster.ClusterMessage.Report;
+import dev.tern.core.cluster.ClusterMessage.Trust;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -35,6 +36,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
   private final Member self;
   private final Abroad abroad;
   private final Watchers watchers;
+  private final StoreTrust storeTrust;
   private final Attendance.Parts parts;
   private @Nullable Running running;
   private boolean servedAll;
@@ -46,6 +48,8 @@ public final class Membership extends ChartedRoutes implements Cluster {
         new Member(settings.self(), loop.random().nextLong(), settings.node(), settings.zone());
     this.abroad = new Abroad(loop, network, self, chart, this::tellListeners);
     this.watchers = new Watchers(loop);
+    this.storeTrust =
+        new StoreTrust(loop, network, self.address(), chart, this::isolated, this::releaseAll);
     this.parts =
         new Attendance.Parts(loop, network, store, directory, settings, self, chart, abroad);
   }
@@ -104,6 +108,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
     return servedAll
         && !running.attendance().draining()
         && !isolated()
+        && !storeTrust.stopped()
         && !topology().lost(region());
   }
 
@@ -128,7 +133,10 @@ public final class Membership extends ChartedRoutes implements Cluster {
     if (running != null && !running.gate().problem().isEmpty()) {
       return running.gate().problem();
     }
-    return office == null || office.problem().isEmpty() ? null : office.problem();
+    if (office != null && !office.problem().isEmpty()) {
+      return office.problem();
+    }
+    return storeTrust.problem().isEmpty() ? null : storeTrust.problem();
   }
 
   private List<MembershipStatus.Host> hosts() {
@@ -214,6 +222,17 @@ public final class Membership extends ChartedRoutes implements Cluster {
     return running == null ? Long.MIN_VALUE : running.attendance().touch().doubtedAtMs();
   }
 
+  @Override
+  public StoreTrust storeTrust() {
+    return storeTrust;
+  }
+
+  private void releaseAll() {
+    if (running != null) {
+      running.holdings().close();
+    }
+  }
+
   /** Whether this host has lost touch with its region for longer than any failover takes. */
   public boolean isolated() {
     return running != null && running.attendance().isolated();
@@ -251,6 +270,11 @@ public final class Membership extends ChartedRoutes implements Cluster {
       }
       case Released released -> started.holdings().released(released);
       case Ping ping -> abroad.heard(ping);
+      case Trust trust -> {
+        if (isNeighbour(trust.from())) {
+          storeTrust.heard(trust);
+        }
+      }
     }
   }
 

@@ -141,6 +141,11 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return region(id) instanceof Region it && it.standing().gone();
   }
 
+  /** The ids of the other regions that are not gone. */
+  public int[] othersThan(int id) {
+    return regions.stream().mapToInt(Region::id).filter(it -> it != id && !gone(it)).toArray();
+  }
+
   public boolean lost(int id) {
     return region(id) instanceof Region it && it.standing().lost();
   }

@@ -40,6 +40,7 @@ import dev.tern.core.sight.Dossier;
 import dev.tern.core.sight.Meters;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.store.Store;
+import dev.tern.core.witness.MarkExchange;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -86,6 +87,7 @@ public final class Host implements Tenant {
             directory,
             cluster,
             links,
+            new MarkExchange(loop, cluster),
             chores,
             new Reads(loop),
             new Silence(loop),

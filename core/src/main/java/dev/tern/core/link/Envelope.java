@@ -19,6 +19,7 @@ import dev.tern.core.link.ShardMessage.FetchEstate;
 import dev.tern.core.link.ShardMessage.Forward;
 import dev.tern.core.link.ShardMessage.Handover;
 import dev.tern.core.link.ShardMessage.JournalsResolved;
+import dev.tern.core.link.ShardMessage.Marks;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.link.ShardMessage.Pull;
 import dev.tern.core.link.ShardMessage.Push;
@@ -35,12 +36,19 @@ import dev.tern.core.link.ShardMessage.Watching;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.store.Store;
+import dev.tern.core.witness.MarkNote;
+import dev.tern.core.witness.Postmark;
 
 /**
  * The {@link Protocol#SHARD} protocol. It names both regions by id, because a later incarnation of
  * a region may listen at the addresses of an earlier one.
  */
-public record Envelope(int from, int to, int shard, ShardMessage body) implements Message {
+public record Envelope(int from, int to, int shard, Postmark postmark, ShardMessage body)
+    implements Message {
+  public Envelope(int from, int to, int shard, ShardMessage body) {
+    this(from, to, shard, Postmark.NONE, body);
+  }
+
   @Override
   public Protocol protocol() {
     return Protocol.SHARD;
@@ -56,7 +64,7 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
 
   @Override
   public void write(Output out) {
-    out.writeVarLong(from).writeVarLong(to).writeVarLong(shard);
+    postmark.write(out.writeVarLong(from).writeVarLong(to).writeVarLong(shard));
     switch (body) {
       case Forward it -> {
         it.call().writeFields(out.writeByte(0));
@@ -73,6 +81,7 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
           it.receipt().write(out);
         }
       }
+      case Marks it -> out.writeByte(50).writeList(it.notes(), MarkNote::write);
       case Moved it -> writeMoved(it, out.writeByte(3));
       case Pull it -> begin(4, it, out).writeVarLong(it.generation());
       case Handover it -> {
@@ -117,7 +126,8 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
 
   public static Envelope read(Input in) {
     Envelope envelope =
-        new Envelope(in.readVarInt(), in.readVarInt(), in.readVarInt(), readBody(in));
+        new Envelope(
+            in.readVarInt(), in.readVarInt(), in.readVarInt(), Postmark.read(in), readBody(in));
     boolean misrouted =
         envelope.body instanceof ShardMessage.AboutActor about
             && about.actor().shard() != envelope.shard;
@@ -182,6 +192,7 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
       case 41 ->
           new Relayed(
               in.readLong(), Answers.read(in), in.readBoolean() ? UpdateReceipt.read(in) : null);
+      case 50 -> new Marks(in.readList(MarkNote::read));
       default -> throw new Malformed("unknown kind of shard message");
     };
   }

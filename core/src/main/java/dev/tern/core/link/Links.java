@@ -3,6 +3,7 @@ package dev.tern.core.link;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
+import dev.tern.core.witness.Postmark;
 import java.util.function.Consumer;
 
 /** One host's way to the owners of its shards in every region, its own included. */
@@ -20,9 +21,9 @@ public final class Links {
   }
 
   /** Returns false if the message certainly did not leave. */
-  public boolean send(int region, int shard, ShardMessage body) {
+  public boolean send(int region, int shard, Postmark postmark, ShardMessage body) {
     sent++;
-    Envelope envelope = new Envelope(cluster.region(), region, shard, body);
+    Envelope envelope = new Envelope(cluster.region(), region, shard, postmark, body);
     if (region == cluster.region()) {
       loop.execute(() -> local.accept(envelope));
       return true;

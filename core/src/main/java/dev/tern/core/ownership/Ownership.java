@@ -112,6 +112,7 @@ public final class Ownership {
         }
       }
       case ShardMessage.Watching _,
+          ShardMessage.Marks _,
           ShardMessage.Forward _,
           ShardMessage.Relay _,
           ShardMessage.Relayed _,

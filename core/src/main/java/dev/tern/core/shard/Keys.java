@@ -66,6 +66,21 @@ public final class Keys {
     return new byte[] {'q'};
   }
 
+  /** The mark of the shard's last batch. The scan that opens it finds this, and the next two. */
+  public static byte[] lastMark() {
+    return new byte[] {'w', 'm'};
+  }
+
+  /** The marks at which the epochs before that one ended. */
+  public static byte[] earlierMarks() {
+    return new byte[] {'w', 'e'};
+  }
+
+  /** The marks that other regions have left with the shard. */
+  public static byte[] othersMarks() {
+    return new byte[] {'w', 'o'};
+  }
+
   public static byte[] outboxes() {
     return new byte[] {OUTBOX};
   }

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -183,6 +184,7 @@ public final class Lane {
 
   private void send(Flight flight) {
     flight.failed = false;
+    flight.sentFirst = flight == flights.peek();
     if (flight.writes) {
       site.stats().add(Stats.Event.COMMIT);
       site.stats().add(Stats.Event.COMMIT_BYTES, flight.commit.bytes().length);
@@ -205,7 +207,12 @@ public final class Lane {
         scheduleSeal();
       }
       case Result.Failed<int[]> refusal when refusal.forGood() -> abandon(flight, refusal.reason());
-      case Result.Failed<int[]> _ -> {
+      case Result.Failed<int[]> failure -> {
+        if (failure.reason().equals(Store.TOO_EARLY) && flight.followsOnlyConfirmed()) {
+          site.cluster()
+              .storeTrust()
+              .wentBack("a host saw store group " + group + " confirm a commit");
+        }
         flight.failed = true;
         draining = true;
         if (!resendScheduled) {
@@ -296,6 +303,7 @@ public final class Lane {
     final OutputGate gate;
     boolean failed;
     boolean resent;
+    boolean sentFirst;
     int @Nullable [] stale;
 
     Flight(Commit commit, boolean writes, List<Shard> shards, OutputGate gate) {
@@ -305,6 +313,11 @@ public final class Lane {
       this.gate = gate;
       this.sequences = new long[shards.size()];
       Arrays.setAll(sequences, i -> shards.get(i).sealedSequence());
+    }
+
+    /** Whether the store had confirmed every earlier batch of its shards when this was sent. */
+    boolean followsOnlyConfirmed() {
+      return sentFirst && shards.stream().noneMatch(Shard::closed);
     }
   }
 }

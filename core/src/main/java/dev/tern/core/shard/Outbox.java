@@ -77,6 +77,9 @@ public final class Outbox {
               shard.hasQuarantine = true;
               continue;
             }
+            if (shard.witnesses().restore(entry)) {
+              continue;
+            }
             Sender sender = new Sender(Keys.roleOf(entry.key()), Keys.actorOf(entry.key()));
             if (senders.isEmpty() || !senders.getLast().equals(sender)) {
               senders.add(sender);

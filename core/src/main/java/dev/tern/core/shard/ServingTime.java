@@ -14,7 +14,7 @@ public final class ServingTime {
     this.loop = loop;
   }
 
-  void shardTaken() {
+  public void shardTaken() {
     beganAtMs = Math.min(beganAtMs, loop.millis());
   }
 

@@ -9,6 +9,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.store.Store;
+import dev.tern.core.witness.MarkExchange;
 
 /**
  * What all the shards of one host share.
@@ -31,6 +32,7 @@ public record Site(
     Directory directory,
     Cluster cluster,
     Links links,
+    MarkExchange marks,
     Chores chores,
     Reads reads,
     Silence ofLookUps,

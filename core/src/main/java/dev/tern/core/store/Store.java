@@ -22,6 +22,9 @@ public interface Store {
   /** In place of an epoch: the takeover rested on an older assignment than one already used. */
   long DECLINED = 0;
 
+  /** The reason for which a commit fails if one of its batches comes too early. */
+  String TOO_EARLY = "a batch came before its turn, or the store has lost earlier ones";
+
   /**
    * If an operator accepts a loss of data, a store ends every epoch, and goes on from the next
    * multiple of this. It no longer knows which epochs it had granted.

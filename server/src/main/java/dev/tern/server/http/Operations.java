@@ -63,4 +63,7 @@ public interface Operations {
 
   /** Has this node's groups go on without what only emptied or damaged disks held. */
   CompletableFuture<Progress> acceptLoss();
+
+  /** An operator's word that the region's store is no old copy, while no other region can say. */
+  CompletableFuture<Progress> vouch();
 }

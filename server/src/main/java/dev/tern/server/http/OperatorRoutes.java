@@ -144,6 +144,11 @@ final class OperatorRoutes {
     return respond(operations.acceptLoss(), OperatorRoutes::tell);
   }
 
+  CompletableFuture<Response> vouch(Target target) {
+    target.allowOnly(List.of());
+    return respond(operations.vouch(), OperatorRoutes::tell);
+  }
+
   CompletableFuture<Response> declareGone(Target target) {
     target.allowOnly(List.of("node"));
     try {

@@ -116,6 +116,11 @@ final class Diagnosis {
   private void examine(String region, Report report) {
     name(report, Node.State.SILENT, "No answer from ", "TernNodeDown");
     name(report, Node.State.NOT_READY, "Not ready: ", "TernNodeNotReady");
+    report.nodes().stream()
+        .filter(it -> it.state() == Node.State.READY)
+        .flatMap(it -> it.waitingFor().stream())
+        .distinct()
+        .forEach(it -> add(WARNING, "In " + region + ": " + it, "TernRegionUnreachable"));
     for (Node node : report.nodes()) {
       for (Replica replica : node.replicas()) {
         // A node that is not ready says so itself. The directory's replica does not count for that.

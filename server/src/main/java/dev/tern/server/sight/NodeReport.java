@@ -2,6 +2,7 @@ package dev.tern.server.sight;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.cluster.MembershipStatus;
+import dev.tern.core.cluster.StoreTrust;
 import dev.tern.core.sight.Heat;
 import dev.tern.server.config.NodeConfig;
 import java.util.ArrayList;
@@ -31,6 +32,14 @@ record NodeReport(
     return new NodeReport(Overview.Node.silent(name), List.of(), List.of(), List.of());
   }
 
+  private static List<String> problemsOf(List<Recorder.Reading> loops) {
+    return loops.stream()
+        .map(it -> it.view().problem())
+        .filter(StoreTrust.UNVOUCHED::equals)
+        .distinct()
+        .toList();
+  }
+
   static NodeReport of(Subject subject, List<Recorder.Reading> loops, List<String> waitingFor) {
     NodeConfig config = subject.config();
     List<Period> history = Period.merge(loops.stream().flatMap(it -> it.history().stream()));
@@ -39,7 +48,7 @@ record NodeReport(
             config.name(),
             config.zone(),
             waitingFor.isEmpty() ? Overview.Node.State.READY : Overview.Node.State.NOT_READY,
-            waitingFor,
+            waitingFor.isEmpty() ? problemsOf(loops) : waitingFor,
             loops.stream()
                 .limit(1)
                 .flatMap(it -> it.view().hosts().stream())

@@ -60,7 +60,7 @@ public record Overview(
   /**
    * One node of a region.
    *
-   * @param waitingFor what keeps it from being ready
+   * @param waitingFor what keeps it from being ready or, if it is, what its region waits for
    * @param latest null until it has run for a few seconds
    * @param failing the methods that have thrown or been stopped in the last few minutes
    */

@@ -201,6 +201,11 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Progress> vouch() {
+    return CompletableFuture.completedFuture(new Progress(true, "accepted"));
+  }
+
+  @Override
   public List<String> warnings() {
     return List.of();
   }

@@ -171,6 +171,16 @@ public final class SimNode {
     first.loop().execute(() -> first.membership().requestLeave(heir, _ -> {}));
   }
 
+  /** Whether it runs, and knows that its region's store has gone back. */
+  public boolean stoppedForItsStore() {
+    return process.alive() && loops.getFirst().membership().storeTrust().stopped();
+  }
+
+  /** Gives an operator's word that the region's store is no old copy. */
+  public void vouch() {
+    loops.forEach(it -> it.loop().execute(it.membership().storeTrust()::vouch));
+  }
+
   /** Makes a call as the node does for an operator. If the node is down or dies, nobody answers. */
   public void call(Request request, Consumer<Answer> listener) {
     if (process.alive()) {

@@ -6,7 +6,6 @@ import static dev.tern.testkit.contract.Batch.text;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tern.core.Limits;
@@ -127,7 +126,7 @@ public abstract class StoreContract {
     fence(shard, 1);
     Batch second = new Batch(shard, 1, 2).append("log", "2");
 
-    assertInstanceOf(Result.Failed.class, commit(second));
+    assertEquals(new Result.Failed<>(Store.TOO_EARLY), commit(second));
     ok(commit(new Batch(shard, 1, 1).append("log", "1")));
     ok(commit(second));
     assertEquals(Optional.of("12"), read(new Mark(shard, 1, 2), "log"));

@@ -27,6 +27,11 @@ final class UndoLog {
     }
   }
 
+  /** Says that the writes up to this batch are not here. */
+  void startAt(long epoch, long sequence) {
+    lastDropped = new Undo(epoch, sequence, new byte[0], null);
+  }
+
   /** Whether every write since the mark is still here. */
   boolean reaches(Store.Mark mark) {
     return lastDropped == null || !lastDropped.isAfter(mark);

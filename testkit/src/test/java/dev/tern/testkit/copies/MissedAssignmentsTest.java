@@ -39,7 +39,9 @@ final class MissedAssignmentsTest {
     it.world.runForMs(20);
     List<List<Answer>> news =
         keys.stream().map(key -> it.submit(TickerRef.Requests.publish(key, 2))).toList();
-    it.world.runForMs(200);
+    // The successor first asks the far region for its marks.
+    assertThat(it.world.runUntil(() -> news.stream().noneMatch(List::isEmpty), 600)).isTrue();
+    it.world.runForMs(20);
     assertThat(news).allMatch(answers -> answers.getFirst() instanceof Answer.Tentative);
     it.cluster.links().remove(mute);
     successor.crash();

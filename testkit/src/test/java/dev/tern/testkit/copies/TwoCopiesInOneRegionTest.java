@@ -23,7 +23,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class TwoCopiesInOneRegionTest {
   /** The overlap is short, and shows only at some moments between two heartbeats. */
   @Test
-  @ExpectedToFail("M10")
   void theHostsHeartbeatsStopReachingTheCoordinator() {
     loseHeartbeats(new Stage(false), 0);
     for (int afterMs = 0; afterMs < 400; afterMs += 25) {

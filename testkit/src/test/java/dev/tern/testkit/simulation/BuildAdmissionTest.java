@@ -90,6 +90,7 @@ final class BuildAdmissionTest {
     assertThat(west.nodes()).allMatch(node -> node.refusal().contains("Vault.gold"));
 
     restart(build(FIRST), west.nodes());
+    west.nodes().forEach(SimNode::vouch);
     assertThat(earnInAll(0)).containsOnly(10_000L);
   }
 
@@ -160,6 +161,7 @@ final class BuildAdmissionTest {
     cluster.links().add(westAlone);
 
     restart(build(FIRST), cluster.nodes());
+    west.nodes().forEach(SimNode::vouch);
 
     assertThat(earnInAll(0)).containsOnly(10_000L);
     assertThat(east.nodes().getFirst().refusal()).contains("Vault.gold is stored as long");

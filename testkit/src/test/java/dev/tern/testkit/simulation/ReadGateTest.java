@@ -29,6 +29,7 @@ final class ReadGateTest {
   private final List<Integer> staleShards = new ArrayList<>();
   private boolean withholding;
   private boolean allCommitsStale;
+  private int hostsStarted;
   private int commits;
   private int checks;
   private long checkDelayMs;
@@ -235,6 +236,10 @@ final class ReadGateTest {
 
     @Override
     public Store store(Store store, Loop loop) {
+      // The east's commits save the west's marks, on a beat of their own.
+      if (hostsStarted++ > 0) {
+        return store;
+      }
       return new ForwardingStore(store) {
         @Override
         public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {

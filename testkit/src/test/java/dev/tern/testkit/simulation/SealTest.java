@@ -86,6 +86,7 @@ final class SealTest {
     staleTopology = beforeTheLeave;
     node.start();
     assertThat(scenario.cluster.awaitReady(10_000)).isTrue();
+    node.vouch();
     scenario.world.runForMs(1000);
     assertThat(node.status().topology()).isEqualTo(beforeTheLeave);
     tryAppend(scenario.inWest, key, 2, confirmed);

@@ -1,0 +1,77 @@
+package dev.tern.core.witness;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Shard;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Which batches a shard's store holds: each batch stores its own mark, and the first of an epoch
+ * also stores where the epochs before it ended. Writing on after going back therefore hides no gap.
+ */
+final class CommitHistory {
+  /** A witness that has missed more epochs than this can no longer be checked against. */
+  private static final int KEPT_EPOCHS = 64;
+
+  private final Shard shard;
+  private final long run;
+
+  /** The last batch of each earlier epoch that wrote, oldest first. */
+  private final List<CommitMark> earlier = new ArrayList<>(0);
+
+  private final ArrayDeque<CommitMark> unconfirmed = new ArrayDeque<>(0);
+  private CommitMark committed = CommitMark.NONE;
+  private boolean begun;
+
+  CommitHistory(Shard shard, long run) {
+    this.shard = shard;
+    this.run = run;
+  }
+
+  void restoreEarlier(byte[] stored) {
+    earlier.addAll(0, new Input(stored).readList(CommitMark::read));
+  }
+
+  void restoreLast(byte[] stored) {
+    committed = CommitMark.read(new Input(stored));
+    earlier.add(committed);
+  }
+
+  CommitMark committed() {
+    return committed;
+  }
+
+  boolean holds(CommitMark mark) {
+    return mark.equals(CommitMark.NONE)
+        || committed.covers(mark)
+        || earlier.stream().anyMatch(it -> it.covers(mark))
+        || (earlier.size() > KEPT_EPOCHS && mark.epoch() < earlier.getFirst().epoch());
+  }
+
+  /** Adds its mark to the open batch, which has this number. */
+  void mark(long sequence) {
+    if (!begun) {
+      begun = true;
+      List<CommitMark> kept =
+          earlier.subList(Math.max(0, earlier.size() - KEPT_EPOCHS), earlier.size());
+      shard.put(Keys.earlierMarks(), new Output().writeList(kept, CommitMark::write).toBytes());
+    }
+    CommitMark mark = new CommitMark(shard.epoch(), run, sequence);
+    Output value = new Output(24);
+    mark.write(value);
+    shard.put(Keys.lastMark(), value.toBytes());
+    unconfirmed.add(mark);
+  }
+
+  /** Returns whether {@link #committed} has moved on. */
+  boolean confirmed(long sequence) {
+    CommitMark before = committed;
+    while (!unconfirmed.isEmpty() && unconfirmed.element().sequence() <= sequence) {
+      committed = unconfirmed.remove();
+    }
+    return committed.isAfter(before);
+  }
+}

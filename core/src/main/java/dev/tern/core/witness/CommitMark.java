@@ -1,0 +1,40 @@
+package dev.tern.core.witness;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+
+/**
+ * A batch that a shard has committed.
+ *
+ * @param run tells this use of the epoch from another, since a store that has gone back grants its
+ *     epochs again
+ */
+public record CommitMark(long epoch, long run, long sequence) {
+  public static final CommitMark NONE = new CommitMark(0, 0, 0);
+
+  boolean isAfter(CommitMark other) {
+    return epoch != other.epoch ? epoch > other.epoch : sequence > other.sequence;
+  }
+
+  /** Whether the other is this batch, or an earlier one of the same run. */
+  boolean covers(CommitMark other) {
+    return epoch == other.epoch && run == other.run && sequence >= other.sequence;
+  }
+
+  static CommitMark read(Input in) {
+    long epoch = in.readVarLong();
+    return epoch == 0 ? NONE : new CommitMark(epoch, in.readLong(), in.readVarLong());
+  }
+
+  void write(Output out) {
+    out.writeVarLong(epoch);
+    if (epoch != 0) {
+      out.writeLong(run).writeVarLong(sequence);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "batch " + sequence + " of epoch " + epoch;
+  }
+}

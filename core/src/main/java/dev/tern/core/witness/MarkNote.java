@@ -1,0 +1,30 @@
+package dev.tern.core.witness;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
+
+/**
+ * What a shard tells the same shard of another region about the marks of both.
+ *
+ * @param sender has no mark until the sender knows that it reaches the one which the receiver holds
+ * @param receiver the latest epoch and mark of the receiver's that the sender has heard of
+ * @param question the sender's run if it wants an answer, or else 0
+ * @param answers the question that this follows, or 0
+ */
+public record MarkNote(int shard, Postmark sender, Postmark receiver, long question, long answers) {
+  public static MarkNote read(Input in) {
+    int shard = in.readVarInt();
+    if (shard >= Limits.SHARDS) {
+      throw new Malformed("there is no shard " + shard);
+    }
+    return new MarkNote(shard, Postmark.read(in), Postmark.read(in), in.readLong(), in.readLong());
+  }
+
+  public void write(Output out) {
+    sender.write(out.writeVarLong(shard));
+    receiver.write(out);
+    out.writeLong(question).writeLong(answers);
+  }
+}

@@ -1,0 +1,62 @@
+# The other regions as witnesses of a store
+
+## The problem
+
+From inside, a store that was put back to an earlier time looks like one that never went further. So it is with a snapshot of all a region's
+machines ([K7](bugs/K7-disks-that-go-back-together.md)), a PostgreSQL dump or a late standby ([K8](bugs/K8-postgres-goes-back.md)), and a group that goes on
+from an old disk and a laggard ([S7](bugs/S7-old-disk-beside-a-bad-one.md)). The region then confirms reads that lack confirmed updates, and an actor that it had
+handed over lives twice.
+
+## The rule
+
+It is in `core.witness`, above the `Store` port, so it serves every kind of store.
+
+1. Each batch of a shard stores its own **mark**: epoch, sequence, and a random number for this use of the epoch. An epoch's first batch also stores where the
+   last 64 ended. So a shard can say whether its store holds a batch, even after it has gone back and written on.
+2. A shard tells the same shard of every other region its latest confirmed mark: at most once a second, and on every message that it sends there, but for the
+   answers to forwarded calls. The receiver stores the mark in the same batch as whatever the message causes. No actor is taken over without the mark of its giving up.
+3. Whenever a shard is opened, it first asks each region within reach for that mark, and waits up to a second. Nothing else passes between it and a region until that one has
+   answered. From then on that region drops what earlier epochs still have in flight, since the new one did not have to reach their marks.
+4. A shard that lacks a mark checks its fence, because a successor's mark looks the same. If its epoch is current, the store has gone back, and the whole region stops.
+   So it does if the store calls a commit too early though it had confirmed all before it, which needs no other region.
+5. A region most of whose hosts have restarted confirms nothing until one other region has answered, or an operator has given `tern vouch`. It serves tentative calls meanwhile.
+
+A group of the store that resumes beside an empty, damaged or absent disk needs no rule of its own. It elects its best log, and rules 3 to 5 judge that.
+
+| option | why not |
+| --- | --- |
+| A mark for each store group, as a log position | PostgreSQL has none that survives a dump, and a handover would wait for a second round trip. |
+| Marks in the directory | Every handover would wait for a commit across regions, and two regions could not move actors without a third. |
+| Epoch and sequence alone | A store that has gone back grants its epochs again, and soon passes the mark. |
+| Asking only after a restart | A host and its database's primary can die together, and the standby be late. |
+| After a restart, waiting for every region | One region that is down would keep each other from surviving a power cut. Any one has the marks of all but the last second. |
+| Waiting at every failover while cut off | One crash in a partition would stop that host's actors until it heals. |
+
+A store that has lost only epochs, and no write, fences again until it is past them. Its coordinator likewise numbers its assignments above any that
+another region knows, or that region would go on calling the old hosts. The `rollbacks` seeds found that in 14 of their first 200.
+
+## What is left
+
+A write can be known to be missing only by a trace of it outside the store. If there is none, the run in which the store went back and the run in which the
+write was never made are the same to every process, and whatever serves in the second serves in the first. Only never serving after any restart would differ. So these remain:
+
+- **A cluster of one region,** unless a host that made the write still runs and commits to that shard again.
+- **Updates that had not been marked:** those of the last second, or since a partition began. Marking each before its answer would make every update wait for another
+  region, and stop at each partition. A handover is never among them.
+
+These could be narrowed, at the price in the table above:
+
+- **A shard that opens without hearing from the region which holds the telling mark** serves until it does, and then the region stops. That takes a store that goes back while most hosts run on,
+  or while one other region answers, together with a partition, or a witness that is over a second late.
+- **A copy from before any other region had joined** knows of nobody to ask, until one of them calls.
+- **A witness that is more than 64 writing epochs behind** is not checked against.
+
+## What it costs
+
+Not measured, since nothing was run on a quiet machine. By the design, in a cluster of several regions:
+
+- Each failover or move of a shard takes a round trip to the farthest region longer. If a region has just fallen silent, or cannot open that shard itself, it takes up to a second longer.
+- Each batch writes one more key of about 12 bytes, which in PostgreSQL is one more row. Each message between shards is about 12 bytes longer.
+- A shard that is written to costs each other region one small write a second.
+
+A cluster of one region pays nothing.

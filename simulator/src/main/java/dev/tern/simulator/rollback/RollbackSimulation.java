@@ -1,0 +1,161 @@
+package dev.tern.simulator.rollback;
+
+import dev.tern.core.Catalog;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimStore;
+import dev.tern.testkit.world.World;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed: actors are updated and moved about, and one region's store goes back to a copy. No
+ * actor may then go on in two regions, or without an update that there was time to mark.
+ */
+public final class RollbackSimulation {
+  private static final List<String> NAMES = List.of("virginia", "frankfurt", "tokyo");
+
+  /** A mark leaves within a second, and has then to cross the longest link. */
+  private static final long MARKED_WITHIN_MS = 1500;
+
+  private static final long PATIENCE_MS = 60_000;
+
+  private final World world;
+  private final SimCluster cluster;
+  private final MovingActors actors;
+  private final SimRegion victim;
+
+  private RollbackSimulation(World world) {
+    this.world = world;
+    cluster = new SimCluster(world, new Catalog(List.of(SingleProbeType.INSTANCE)), Wiring.DIRECT);
+    for (String name : NAMES.subList(0, world.random().nextInt(2, 4))) {
+      int nodes = world.random().nextInt(1, 4);
+      int groups = world.random().nextInt(1, 3);
+      cluster
+          .start(new RegionShape(name, nodes, 1, groups, 1 << 20))
+          .connect(CallerSettings.defaults());
+    }
+    victim = any(cluster.regions());
+    actors = new MovingActors(cluster);
+  }
+
+  public static Report run(long seed, @Nullable Consumer<String> trace) {
+    World world = new World(seed);
+    world.traceTo(trace);
+    Throwable failure = null;
+    try {
+      new RollbackSimulation(world).play();
+    } catch (RuntimeException | AssertionError e) {
+      failure = e;
+    }
+    return new Report(
+        seed, failure, world.digest(), world.millis(), world.turns(), world.counters());
+  }
+
+  private void play() {
+    require(cluster.awaitReady(PATIENCE_MS), "the cluster did not start");
+    actors.start();
+    for (int i = world.random().nextInt(3); i > 0; i--) {
+      harmlessFault();
+    }
+    world.runForMs(4000);
+    SimStore.Copy old = victim.store().copy();
+    if (world.chance(0.3)) {
+      harmlessFault();
+      world.runForMs(4000);
+    }
+    world.runForMs(world.random().nextLong(world.chance(0.5) ? 400 : 4000));
+    require(!stopped(), "a region stopped though its store had lost nothing");
+
+    SimStore.Copy newest = victim.store().copy();
+    actors.excuseLast(MARKED_WITHIN_MS);
+    goBackTo(old);
+    world.runForMs(8000);
+    actors.check();
+
+    // Shards that had lost nothing may have confirmed more, which the newest copy would then lack.
+    if (stopped() && world.chance(0.5)) {
+      victim.nodes().forEach(SimNode::crash);
+      world.runForMs(6000);
+      victim.store().putBack(newest);
+      victim.nodes().forEach(SimNode::start);
+      actors.excuseSince();
+      world.runForMs(10_000);
+      actors.check();
+      world.count(stopped() ? "rollback: stopped on the newest copy too" : "rollback: undone");
+    }
+    world.count(stopped() ? "rollback: ended stopped" : "rollback: ended serving");
+    require(cluster.count(Stats.Event.SHARD_CRASHED) == 0, "a shard crashed");
+    require(
+        stopped() || world.runUntil(actors.confirmedEverywhere(), PATIENCE_MS),
+        "the region neither serves nor says that it has stopped");
+  }
+
+  private void harmlessFault() {
+    world.runForMs(world.random().nextLong(2000));
+    SimRegion region = any(cluster.regions());
+    Links.Cut cut = cutOff(region);
+    if (world.chance(0.5)) {
+      cluster.links().add(cut);
+    }
+    SimNode node = any(region.nodes());
+    switch (world.random().nextInt(3)) {
+      case 0 -> region.nodes().forEach(SimNode::losePower);
+      case 1 -> node.crash();
+      default -> node.process().pause(world.random().nextLong(3000));
+    }
+    world.runForMs(world.random().nextLong(3000));
+    region.nodes().forEach(SimNode::start);
+    world.runForMs(world.random().nextLong(4000));
+    cluster.links().remove(cut);
+    require(cluster.awaitReady(PATIENCE_MS), "a region did not get over a harmless fault");
+  }
+
+  private void goBackTo(SimStore.Copy old) {
+    world.trace(() -> "PHASE " + victim.name() + " goes back");
+    Links.Cut cut = cutOff(victim);
+    switch (world.random().nextInt(4)) {
+      case 0 -> world.count("rollback: under running nodes");
+      case 1 -> any(victim.nodes()).crash();
+      case 2 -> victim.nodes().forEach(SimNode::losePower);
+      default -> {
+        world.count("rollback: restarted while cut off");
+        victim.nodes().forEach(SimNode::losePower);
+        cluster.links().add(cut);
+      }
+    }
+    victim.store().putBack(old);
+    world.runForMs(world.random().nextLong(3000));
+    victim.nodes().forEach(SimNode::start);
+    world.runForMs(world.random().nextLong(8000));
+    cluster.links().remove(cut);
+  }
+
+  private boolean stopped() {
+    return cluster.nodes().stream().anyMatch(SimNode::stoppedForItsStore);
+  }
+
+  private static Links.Cut cutOff(SimRegion region) {
+    return (from, to) -> from.region().equals(region.name()) != to.region().equals(region.name());
+  }
+
+  private <T> T any(List<T> all) {
+    return all.get(world.random().nextInt(all.size()));
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new Violation("Progress", otherwise);
+    }
+  }
+}

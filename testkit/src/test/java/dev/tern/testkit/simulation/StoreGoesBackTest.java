@@ -1,0 +1,158 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.world.SimStore;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** The west's store is put back to a copy that holds only the first update of a purse. */
+final class StoreGoesBackTest {
+  private static final String PURSE = "purse";
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final SimNode west = scenario.west.nodes().getFirst();
+  private final SimStore store = scenario.west.store();
+  private final SimStore.Copy old;
+
+  StoreGoesBackTest() {
+    confirm(scenario.inWest, append(1));
+    old = store.copy();
+  }
+
+  @Test
+  void aRegionThatRestartsOnAnOldStoreStopsAndSaysWhatToDo() {
+    confirm(scenario.inWest, append(2));
+    restartOn(old);
+
+    assertStopped();
+    assertThat(west.status().problem()).contains("east saw shard", "tern lose");
+  }
+
+  @Test
+  void anActorThatLeftAnInstantBeforeDoesNotLiveTwice() {
+    scenario.inEast.caller().call(append(2).withMoveHere(), _ -> {});
+    assertThat(
+            scenario.world.runUntil(
+                () -> scenario.cluster.count(Stats.Event.HANDOVER_TAKEN) > 0, 2000))
+        .isTrue();
+    restartOn(old);
+
+    assertStopped();
+    assertThat(log(scenario.inEast)).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void theOtherRegionKeepsItsMarksThroughARestart() {
+    confirm(scenario.inWest, append(2));
+    scenario.east.nodes().forEach(SimNode::losePower);
+    scenario.east.nodes().forEach(SimNode::start);
+    restartOn(old);
+
+    assertStopped();
+  }
+
+  @Test
+  void theNewestCopyEndsTheStopThoughTheOldOneWasTriedTwice() {
+    confirm(scenario.inWest, append(2));
+    SimStore.Copy newest = store.copy();
+    restartOn(old);
+    restartOn(store.copy());
+    assertStopped();
+    restartOn(newest);
+
+    assertThat(log(scenario.inWest)).containsExactly(1L, 2L);
+    assertThat(log(scenario.inEast)).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aHostThatFindsAGapUnderItsOwnCommitsStopsItsRegionWithNoOthersHelp() {
+    scenario.partition();
+    confirm(scenario.inWest, append(2));
+    store.putBack(old);
+    scenario.settled(scenario.inWest, append(3));
+
+    assertStopped();
+  }
+
+  @Test
+  void aRegionThatRestartsWhileCutOffServesTentativelyAndConfirmsNothing() {
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("lobby", 1, 0));
+    scenario.partition();
+    restartOn(store.copy());
+
+    List<Answer> shared =
+        scenario.call(scenario.inWest, MultiProbeRef.Requests.append("lobby", 2, 0));
+    assertThat(scenario.settled(scenario.inWest, append(2))).isInstanceOf(Answer.Refused.class);
+    assertThat(shared).singleElement().isInstanceOf(Answer.Tentative.class);
+    assertThat(west.ready()).isTrue();
+    assertThat(west.status().problem()).contains("tern vouch");
+
+    scenario.heal();
+    scenario.world.runForMs(8000);
+    assertThat(shared.getLast()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(log(scenario.inWest)).containsExactly(1L);
+    assertThat(west.status().problem()).isNull();
+  }
+
+  @Test
+  void anOperatorsWordLetsItConfirm() {
+    scenario.partition();
+    restartOn(store.copy());
+    west.vouch();
+
+    assertThat(log(scenario.inWest)).containsExactly(1L);
+  }
+
+  @Test
+  void writingPastTheMarkDoesNotHideThatTheStoreWentBack() {
+    confirm(scenario.inWest, append(2));
+    scenario.partition();
+    restartOn(old);
+    west.vouch();
+    for (long tag = 3; tag < 10; tag++) {
+      confirm(scenario.inWest, append(tag));
+    }
+    restartOn(store.copy());
+    scenario.heal();
+    scenario.world.runForMs(5000);
+
+    assertStopped();
+  }
+
+  private void restartOn(SimStore.Copy copy) {
+    west.losePower();
+    store.putBack(copy);
+    west.start();
+    scenario.world.runForMs(15_000);
+  }
+
+  private void assertStopped() {
+    assertThat(scenario.settled(scenario.inWest, SingleProbeRef.Requests.look(PURSE)))
+        .isInstanceOf(Answer.Refused.class);
+    assertThat(west.ready()).isFalse();
+    assertThat(west.status().problem()).contains("gone back in time");
+  }
+
+  private void confirm(SimClient client, Request request) {
+    assertThat(scenario.settled(client, request)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private List<Long> log(SimClient client) {
+    Answer answer = scenario.settled(client, SingleProbeRef.Requests.look(PURSE));
+    return Objects.requireNonNull(Recorder.sight(answer), answer::toString).log();
+  }
+
+  private static Request append(long tag) {
+    return SingleProbeRef.Requests.append(PURSE, tag, 0);
+  }
+}
