@@ -6,10 +6,14 @@
 
 **Fix** In part. Whenever a majority has restarted, it hears from every node in `store.seeds` that has not denied having the group, and from the members in any neighbour's newer layout. A replica is deleted only if its own log shows the group on other nodes; otherwise it goes to `GROUP.kept/`.
 
-**Still open:** if fewer than two of the old members list N, and no neighbour knows of it, they still go on without it. N's replica is then kept, but the group does not use it. Refusing any move onto a node that not every member lists would mend that, and has not been tried.
+Members tell each other whom they list, so one member's list is enough. And in a cluster of several regions, a group that goes on without N is [behind its marks](../witnesses.md), and its region stops.
 
-**Test** Four cases of `SilentLossesTest` fail without the fix and pass with it: `twoOldDisksAndAReplacedMember…`, `thatNodesReplicaIsNotDeleted`, `anAcceptedLossDoesNotGoOn…` and `aMemberThatWasDeclaredGone…`. `theyWaitForItThoughNoConfigurationNamesIt` is marked, for what is left.
+**Still open, in a cluster of one region:** if none of the old members lists N, and no neighbour knows of it, they still go on without it. N's replica is then kept, but the group does not use it.
+While N is down, nothing that runs holds a trace of the move, so this looks just like a power cut before it. Refusing a move onto a node that is not listed would leave a trace, unless the configuration goes back with the disk.
+That was weighed and not built: a region with the default, empty list would then never replace a dead replica, which risks more than two old disks do.
 
-**Cost** After most of a group restarts, a dead node that is still in `store.seeds` must be taken off that list or declared gone, even if it is no member. The simulator's operator now takes retired nodes off the list. A replaced node that returns, and a failing disk that is relieved, keep their replicas and raise `TernDataKept`, so only an operator frees that space. So did some node in 155 of 1,500 runs that moved replicas during storms.
+**Test** Four cases of `SilentLossesTest` fail without the fix and pass with it: `twoOldDisksAndAReplacedMember…`, `thatNodesReplicaIsNotDeleted`, `anAcceptedLossDoesNotGoOn…` and `aMemberThatWasDeclaredGone…`. `theyAllWaitForItThoughOnlyOneOfThemListsIt` failed in 10 of 10 timings without the sharing of lists. `theyWaitForItThoughNoConfigurationNamesIt` is marked, for what is left.
+
+**Cost** After most of a group restarts, a dead node that is still in `store.seeds` must be taken off every member's list or declared gone, even if it is no member. The simulator's operator now takes retired nodes off the list. A replaced node that returns, and a failing disk that is relieved, keep their replicas and raise `TernDataKept`, so only an operator frees that space. So did some node in 155 of 1,500 runs that moved replicas during storms.
 
 **Attacked** The wait for `store.seeds` had brought two hangs, which were shown by tests and mended: [S21](S21-seed-under-another-name.md) and [S22](S22-wait-for-a-spare-that-runs.md). The status named a dead seed, but not the list that it is on; now it does, and `ListedNodesTest` takes both ways out. What is kept and what is deleted was checked by reading.

@@ -51,7 +51,7 @@ final class SilentLossesTest {
   }
 
   @Test
-  @ExpectedToFail("S6")
+  @ExpectedToFail("S7")
   void declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing() {
     declareGoneBesideAnOldDisk(0);
   }
@@ -122,6 +122,23 @@ final class SilentLossesTest {
     play(
         (cluster, _) ->
             rollBackToBeforeAReplacement(cluster, it -> startWithAllListed(cluster, it)));
+  }
+
+  @Test
+  void theyAllWaitForItThoughOnlyOneOfThemListsIt() {
+    play(
+        (cluster, _) -> {
+          StoreMachine lister = leaderFirst(cluster).getFirst();
+          rollBackToBeforeAReplacement(
+              cluster,
+              machine -> {
+                if (machine.equals(lister)) {
+                  startWithAllListed(cluster, machine);
+                } else {
+                  machine.start();
+                }
+              });
+        });
   }
 
   @Test
