@@ -71,7 +71,7 @@ final class MovingActors {
           confirmed.stream()
               .filter(it -> it.actor() == wanted)
               .filter(it -> it.answeredMs() <= safeUntilMs || it.sentMs() > wentBackAtMs)
-              .sorted(Comparator.comparing(it -> it.log().size()))
+              .sorted(Comparator.comparingInt(it -> it.log().size()))
               .toList();
       for (int i = 1; i < kept.size(); i++) {
         List<Long> shorter = kept.get(i - 1).log();
