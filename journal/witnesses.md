@@ -14,7 +14,7 @@ It is in `core.witness`, above the `Store` port, so it serves every kind of stor
 1. Each batch of a shard stores its own **mark**: epoch, sequence, and a random number for this use of the epoch. An epoch's first batch also stores where the
    last 64 ended. So a shard can say whether its store holds a batch, even after it has gone back and written on.
 2. A shard tells the same shard of every other region its latest confirmed mark: at most once a second, and on every message that it sends there, but for the
-   answers to forwarded calls. The receiver stores the mark in the same batch as whatever the message causes. No actor is taken over without the mark of its giving up.
+   results of forwarded calls. The receiver stores the mark in the same batch as whatever the message causes. No actor is taken over without the mark of its giving up.
 3. Whenever a shard is opened, it first asks each region within reach for that mark, and waits up to a second. Nothing else passes between it and a region until that one has
    answered. From then on that region drops what earlier epochs still have in flight, since the new one did not have to reach their marks.
 4. A shard that lacks a mark checks its fence, because a successor's mark looks the same. If its epoch is current, the store has gone back, and the whole region stops.
@@ -33,7 +33,7 @@ A group of the store that resumes beside an empty, damaged or absent disk needs 
 | Waiting at every failover while cut off | One crash in a partition would stop that host's actors until it heals. |
 
 A store that has lost only epochs, and no write, fences again until it is past them. Its coordinator likewise numbers its assignments above any that
-another region knows, or that region would go on calling the old hosts. The `rollbacks` seeds found that in 14 of their first 200.
+another region knows, or that region would go on calling the old hosts. The `rollbacks` seeds found that in 14 of their first 200. They also found that a forwarded call must leave its mark, because of the hint that it brings.
 
 ## What is left
 

@@ -132,6 +132,9 @@ final class SystemShard {
             if (!closed) {
               then.accept(value);
             }
+          } else if (result.equals(new Result.Failed<T>(Store.TOO_EARLY))) {
+            // The store has lost an earlier save, so only a new reign can write another.
+            deposed = true;
           } else {
             loop.scheduleMs(
                 Math.clamp(failingMs() / 8, FIRST_RETRY_MS, LAST_RETRY_MS),

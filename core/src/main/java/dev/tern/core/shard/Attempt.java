@@ -219,7 +219,11 @@ public final class Attempt implements Runnable, Origin {
     if (close(null)) {
       from.send(
           new Envelope(
-              in.to(), in.from(), in.shard(), new ShardMessage.Redirect(call.ticket(), location)));
+              in.to(),
+              in.from(),
+              in.shard(),
+              Objects.requireNonNull(shard).witnesses().postmark(),
+              new ShardMessage.Redirect(call.ticket(), location)));
     }
   }
 
