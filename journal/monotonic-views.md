@@ -12,7 +12,7 @@ host showed an older state for as long as the partition lasted: a client with 20
 | **Keep two states, and show the one that is saved** | No answer waits, and a light push is still one save. |
 
 For a heavy push the state is saved first. Its verdicts are then given, and saved with the next state. So a stored copy may contain updates
-that are still in its journal, and the tentative view skips those.
+that are still in its journal, and the tentative view skips those. *Since [M19](bugs/M19-a-receipt-goes-back-to-tentative.md), no verdict is given before it is saved.*
 
 The cost is delay. A busy copy saves every 400 ms, so its views and verdicts come up to that much later. It was measured, and shortened for smaller states, [later](peak-profile.md).
 

@@ -5,10 +5,9 @@
 **Cause** [O2](O2-a-leave-strands-tasks.md)'s fix repeats such a call at the heir. But a shard passes its records on once, and the nested task runs on there until every other shard is done.
 The heir then went on from a log that lacked the last steps.
 
-**Fix** A nested task that may have run in a region which has left is not repeated, as before O2's fix. To stop it when its shard is sealed would also cut short the tasks that players call there, which nobody can retry elsewhere.
+**Fix** A nested task always has a named id, as it had if its caller has a key. So it runs where its actor's sequencer is, and its log moves with the actor, after which the old run can log nothing more.
+The first fix was to leave such a task part done; that special case is gone.
 
-**Test** `NestedTaskTest#whatATaskDidLateInALeaveIsNotDoneInAnotherWayAtTheHeir` fails without the fix.
+**Test** `NestedTaskTest#whatATaskDidLateInALeaveIsNotDoneInAnotherWayAtTheHeir` now asks that the task is confirmed, with each update made once. Before, it ended in doubt.
 
-**Cost** Such a task stays part done, and says so, if its nested task is unanswered when the leave ends. One with an idempotency key is not affected.
-
-**Attacked** Only by reading the change, which found nothing.
+**Cost** A nested task of a multi-instance actor needs its sequencer's region within reach, and reads that region's views.

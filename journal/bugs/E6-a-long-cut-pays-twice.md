@@ -12,9 +12,9 @@ That takes back the exposure of an update that was only refused, and renews that
 An amendment replaces the one before it within one generation of the actor, so retries do not lengthen the log, and no late copy can differ from the last.
 Each retry also saves the shard's clock, or a crash would make the exposures look young.
 
-To keep the outcomes of all tasks' updates for a day would also have done, at 72 times the keys on disk and in the filters. What is left are [E30](E30-an-unheard-update-strands-its-task.md) and [E31](E31-an-outage-makes-an-update-look-young.md).
+To keep the outcomes of all tasks' updates for a day would also have done, at 72 times the keys on disk and in the filters. The rest is in [E30](E30-an-unheard-update-strands-its-task.md) and [E31](E31-an-outage-makes-an-update-look-young.md).
 
-**Test** `LongWaitTest#aTaskThatIsRetriedEveryMinuteNeverPaysTwice` and `#aTaskThatIsRetriedThroughoutALongCutIsFinishedAfterIt`, the first cases, now pass. `TaskReplayTest` adds an update that was only refused,
+**Test** `LongWaitTest#aTaskThatIsRetriedEveryMinuteNeverPaysTwice` and `#aTaskThatIsRetriedThroughoutALongCutIsFinishedAfterIt`, the first cases, now pass. `TaskReplayTest` and `UnheardUpdateTest` add an update that was only refused,
 a branch that was answered, crashes between retries, and twelve days of retries. All fail without the fix. Its `anUpdateIsRepeatedOnlyWhileItsOutcomeMustBeKnown` had an update that was only refused, which is now made; it has one that was applied unheard instead.
 
 **Cost** Disk format 4 and backup format 3; older records are read. A step is a few bytes longer. A retry that gets nowhere makes up to three more small writes. A task that nobody finishes keeps its steps, and its key, for a week.

@@ -1,10 +1,19 @@
 # K16. An attempt that was held up for over 20 minutes is applied again
 
-**Shows** A keyed update is confirmed. Another attempt of it arrives 40 minutes later, as from a proxy or a suspended machine, and is applied too.
+**Mended in part.** For what is left of plain HTTP, no fix is possible.
+
+**Showed** A keyed update is confirmed. Another attempt of it arrives 40 minutes later, as from a proxy or a suspended machine, and is applied too.
 
 **Cause** Its outcome has been forgotten by then, and nothing in an attempt shows its age.
 
-**Fix** Not tried yet. An attempt could carry a recent reading of its receiver's clock, and be refused once that is older than outcomes are kept. A plain HTTP
-caller would have to fetch that reading first.
+**Fix** A Java client, and a node that calls for others, went by a steady clock, which stops while its machine is suspended. It now sends no attempt of a write that is over four minutes old by the wall clock either, as the TypeScript client already did.
+An attempt that is held within a connection was safe already, since nodes close one that is silent for minutes.
 
-**Test** `RepeatedKeyTest#anAttemptThatWasHeldUpForLongIsNotAppliedAgain` is expected to fail.
+What is left is a request that a proxy stores and sends later on a new connection, or that lies in a node whose machine is suspended with both its clocks. Such a request has the same bytes as a first use of that key,
+which must be applied. So a node can tell them apart only by keeping every key for ever, or by refusing all requests that bear no date, which is every plain HTTP call. Both break the interface, which keeps a key for 15 minutes and asks for no date.
+A node that is suspended, and whose wall clock then jumps, could refuse what lay in its sockets. It does not, for it cannot tell that from a clock that was set.
+
+**Test** `CallerTest#aCallerWhoseMachineWasSuspendedSendsNothingAgain` fails without the fix. `RepeatedKeyTest#anAttemptThatWasHeldUpForLongIsNotAppliedAgain` is expected to fail:
+it does what `RetentionTest#anIdempotencyKeyHoldsForFifteenMinutes*` does, and wants the opposite answer.
+
+**Cost** A write that is open while its caller's wall clock is set ahead by over four minutes is not retried, and may end in doubt.

@@ -6,7 +6,9 @@ confirmed after the second (promise 3).
 **Cause** Separate HTTP requests belong to no stream, and the lost update left no trace. So its repeat looks new. See [the earlier
 decision](../resent-updates.md).
 
-**Fix** Not tried yet. A repeat that brought its first receipt could be rejected as lost, which keeps the order. One that brings only its key cannot be told
-from a first attempt.
+**Fix** None is possible for a repeat that brings only its key. Take two histories. In one, the host answers the update while its store is away, as promise 5 demands, and dies. In the other, the update is never sent.
+The successor and the sequencer hold the same bytes in both, and then get the same two requests. In the second history the keyed one is new, and must be applied after the other. So it is in the first.
 
-**Test** `RepeatedKeyTest#anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer` is expected to fail.
+A caller that was answered has the receipt, though, and need not send anything again. Asking for it rejects the update as lost, a repeat is then told the same, and the order holds. That now takes one inquiry, and [works after a partition](M9-outcomes-expire-in-a-partition.md).
+
+**Test** `RepeatedKeyTest#anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer` is expected to fail. `#anUpdateThatIsLostKeepsOutOfALaterPlaceIfItsReceiptIsAskedFirst` shows the way that works.

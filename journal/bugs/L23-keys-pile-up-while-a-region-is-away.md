@@ -1,15 +1,18 @@
 # L23. Sequencers' keys pile up without bound while a region is away
 
-**Open.** It is the cost of the fix of [M9](M9-outcomes-expire-in-a-partition.md), and gives no wrong answer.
+**Mended in part.** It is the cost of the fix of [M9](M9-outcomes-expire-in-a-partition.md), and gives no wrong answer.
 
 **Showed** An hour into a partition, a sequencer had forgotten no key and refused none. Each takes 60 bytes and its result, for every multi-instance update that has a key or came over HTTP.
-Nor is any forgotten while a shard changes hands every 15 minutes in some region, which is the cost of [L20](L20-an-applied-key-was-called-lost.md).
+Nor was any forgotten while a shard changed hands every 15 minutes in some region, which was the cost of [L20](L20-an-applied-key-was-called-lost.md).
 
 **Cause** Only an operator ends the wait, by bringing the region back or declaring it lost. Nothing stops the growth short of a full disk.
 
-**Fix** Not tried. No key may be forgotten, so beyond a bound the copies must refuse keyed updates. They would have to hear of that in a push, and in a cut-off region could not.
-Most of the growth could go if the ids that a node draws for HTTP were told from callers' keys.
+**Fix** Restarts no longer hold keys. A shard answers the horizon's question at once, and says which of its receipts may be of lost updates, and which it has written off. The answer counts when a later one shows that those are all written off.
+The asker remembers that only within its epoch, so its own shard must stay put for about 40 minutes.
 
-**Test** `KeyHorizonTest#keysDoNotPileUpWithoutEndWhileARegionIsAway` and `norWhileARegionRestartsEveryQuarterOfAnHour` are expected to fail.
+A bound for a region that is away was not built. No key may be forgotten, so it could only refuse every keyed or HTTP update, in the healthy regions too, against promise 5. A bound for each shard that one hot actor does not reach
+in ordinary use is, over 1,024 shards, more than any disk. It would have to come from the store's free room, which a host does not know. A full disk loses nothing.
 
-**Cost** None yet.
+**Test** `KeyHorizonTest#keysAreForgottenThoughARegionRestartsEveryQuarterOfAnHour` failed before and passes. `#keysDoNotPileUpWithoutEndWhileARegionIsAway` is expected to fail.
+
+**Cost** Two numbers more in a message of wire format 4.

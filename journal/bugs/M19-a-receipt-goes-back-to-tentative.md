@@ -1,10 +1,12 @@
-# M19. A receipt says `tentative` after `confirmed`
+# M19. A receipt said `tentative` after `confirmed`
 
-**Shows** A client hears that 100 updates are confirmed. Its host dies, and the region is cut off. The last receipt then says `tentative`. Nothing is lost.
-[P-6](P-6-a-replaced-host-says-tentative.md) looks the same, but has another cause.
+**Showed** A client heard that 100 updates were confirmed. Its host died, and the region was cut off. The last receipt then said `tentative`. Nothing was lost.
+[P-6](P-6-a-replaced-host-says-tentative.md) looked the same, but had another cause.
 
-**Cause** `PushedState` delivers the verdicts of a heavy push before the save that records them.
+**Cause** `PushedState` delivered the verdicts of a heavy push before the save that recorded them, so that their results need never be written.
 
-**Fix** Not tried yet. Save each run's kind and version with the state, and put off only the results.
+**Fix** That special case is gone. Verdicts are saved with their state. Those of a spilled journal, and any that do not fit the batch, are held until the next save.
 
-**Test** `ExceptionsAtCopiesTest#aReceiptDoesNotSayTentativeOnceItsUpdateWasAcknowledgedAsConfirmed` is expected to fail.
+**Test** `ExceptionsAtCopiesTest#aReceiptDoesNotSayTentativeOnceItsUpdateWasAcknowledgedAsConfirmed`, the first case, failed before and passes.
+
+**Cost** A hot copy writes every result to its archive, and deletes it when the client's floor has passed. For 100,000 updates that is 6.1 MB, where `ManyVerdictsTest` used to allow 1.2 MB. What it costs a hot actor's throughput was not measured.

@@ -13,11 +13,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>numbered</em> id is a client and a sequence number that rises with each call to the
  * actor. Its outcome is kept until the client's floor passes it. A <em>named</em> id is the 128-bit
- * hash of an idempotency key, and its outcome is kept for a fixed time.
+ * hash of an idempotency key, and its outcome is kept for a fixed time, unless a task {@linkplain
+ * #awaited awaits} it.
  */
 public record CallId(boolean named, long client, long sequence) {
   /** The id of a query, which needs none. */
   public static final CallId NONE = numbered(0, 0);
+
+  /** The top bits of the client of an {@link #awaited} id. They leave it 88 bits of its own. */
+  private static final long AWAITED_MARK = 0xA3A17ED5C9L;
+
+  private static final int BITS_BELOW_MARK = 24;
 
   public static CallId numbered(long client, long sequence) {
     return new CallId(false, client, sequence);
@@ -57,6 +63,17 @@ public record CallId(boolean named, long client, long sequence) {
       derived = mix(derived + b);
     }
     return new CallId(named, derived, sequence);
+  }
+
+  /** A named id made from this one, whose outcome is kept until its task releases it. */
+  public CallId asAwaited() {
+    CallId hash = digestOf(new Output().writeLong(client).writeLong(sequence).toBytes());
+    long below = hash.client >>> (Long.SIZE - BITS_BELOW_MARK);
+    return new CallId(true, AWAITED_MARK << BITS_BELOW_MARK | below, hash.sequence);
+  }
+
+  public boolean awaited() {
+    return named && client >>> BITS_BELOW_MARK == AWAITED_MARK;
   }
 
   public static CallId read(Input in) {

@@ -23,7 +23,7 @@ public record CallerSettings(
    * A call may repeat a key that is 15 minutes old, and outcomes are kept for 20. A later attempt
    * would be taken for a new call.
    */
-  private static final long LONGEST_DEADLINE_MS = 3 * 60_000;
+  static final long LONGEST_DEADLINE_MS = 3 * 60_000;
 
   /**
    * What follows a refused or timed-out attempt. Following a shard to its new owner is no retry.

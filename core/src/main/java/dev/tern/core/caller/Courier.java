@@ -103,7 +103,7 @@ final class Courier {
   void open(Exchange exchange) {
     long nanos = loop.nanos();
     exchange.serial = ++lastSerial;
-    exchange.openedMs = toMs(nanos);
+    exchange.opened(toMs(nanos), loop.wallMs());
     open.put(exchange.serial, exchange);
     order.join(exchange);
     retryCredit = Math.min(MAX_RETRY_CREDIT, retryCredit + 1);
@@ -239,7 +239,7 @@ final class Courier {
 
   /** Returns whether the exchange left. */
   private boolean dispatch(Exchange exchange, long nanos) {
-    if (abandoned || toMs(nanos) - exchange.openedMs >= settings.deadlineMs()) {
+    if (abandoned || exchange.tooOldToSend(toMs(nanos), loop.wallMs(), settings.deadlineMs())) {
       // The next tick ends it. After a long pause, its host may have forgotten its outcome.
       return false;
     }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A question that awaits its first answer. The {@link Courier} alone changes its fields. */
 abstract class Exchange {
+  private static final long SLACK_MS = 60_000;
+
   final ActorId actor;
 
   /** Null for an inquiry. */
@@ -19,6 +21,7 @@ abstract class Exchange {
 
   long serial;
   long openedMs;
+  private long openedWallMs;
   int attempts;
   int retries;
   int reroutes;
@@ -57,6 +60,11 @@ abstract class Exchange {
     this.request = request;
   }
 
+  void opened(long nowMs, long wallMs) {
+    openedMs = nowMs;
+    openedWallMs = wallMs;
+  }
+
   boolean writes() {
     return request != null && request.method().kind() != ActorMethod.Kind.QUERY;
   }
@@ -64,6 +72,12 @@ abstract class Exchange {
   /** Whether any incarnation of the region could tell a repeat from a new call. */
   boolean outlivesRegion() {
     return !writes();
+  }
+
+  /** The steady clock stops while a machine is suspended, so for a write the wall clock counts. */
+  boolean tooOldToSend(long nowMs, long wallMs, long deadlineMs) {
+    return nowMs - openedMs >= deadlineMs
+        || (writes() && wallMs - openedWallMs > CallerSettings.LONGEST_DEADLINE_MS + SLACK_MS);
   }
 
   boolean isTask() {

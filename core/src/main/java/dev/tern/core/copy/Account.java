@@ -148,11 +148,20 @@ final class Account {
     return confirmations ? floor : forgottenBelow;
   }
 
+  /** Whether its client has been silent for a term, and has no update queued. */
+  boolean closing(long nowS, long lowestQueued) {
+    return expiresAtS < nowS && lowestQueued == NONE;
+  }
+
+  /** The account's own runs that its client has not said it has heard. */
+  List<VerdictRun> untaken() {
+    return runs.list().stream().filter(run -> run.end() > floor).toList();
+  }
+
   /** Drops what need no longer be kept, and returns whether the whole account can go. */
   boolean tidy(long nowS, long lowestQueued) {
-    if (expiresAtS < nowS && lowestQueued == NONE) {
-      // The floor rises so that the archive is swept. Its client has long given up on those
-      // numbers.
+    if (closing(nowS, lowestQueued)) {
+      // The floor rises so that the archive is swept.
       runs.list().forEach(run -> raiseFloor(run.end()));
       raiseFloor(Math.max(archivedConfirmations.end, archivedOthers.end));
       forgottenBelow = floor;
@@ -164,7 +173,7 @@ final class Account {
     }
     runs.list().removeIf(run -> run.end() <= obsoleteBelow(run.confirmed()));
     confirmed.forgetBelow(forgottenBelow);
-    return expiresAtS < nowS && lowestQueued == NONE && !hasArchived();
+    return closing(nowS, lowestQueued) && !hasArchived();
   }
 
   /** Takes out the runs that belong in the archive, if the account holds more than so many. */

@@ -6,6 +6,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.copy.Account.Extent;
+import dev.tern.core.copy.UntakenVerdicts.Source;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
@@ -130,6 +131,9 @@ final class Archive {
           startBefore,
           whole ? endBefore : wholePagesEnd,
           page -> {
+            if (account.expiresAtS() < shard.clockS()) {
+              keepUntaken(extent, page);
+            }
             // Runs that were added meanwhile are not obsolete, and may share the last page.
             long reached =
                 delete(page, whole && extent.end == endBefore ? endBefore : wholePagesEnd);
@@ -140,6 +144,13 @@ final class Archive {
             }
           });
     }
+  }
+
+  private void keepUntaken(Extent extent, Store.Page page) {
+    Runs runs = new Runs();
+    page.entries().forEach(entry -> readPage(entry.value(), runs));
+    Source source = extent.confirmations ? Source.ARCHIVED_CONFIRMATIONS : Source.ARCHIVED_OTHERS;
+    new UntakenVerdicts(shard, id).keep(source, runs.list());
   }
 
   /** Deletes the scanned pages that begin below a number, and returns below which none is left. */

@@ -48,6 +48,7 @@ final class Bookkeeper {
   private final ActorId id;
   private final QueuedIds queued;
   private final Deliveries deliveries;
+  private final Activation activation;
   private final Archive archive;
   private final Saves saves;
   private final ArchiveSweep sweep;
@@ -69,6 +70,7 @@ final class Bookkeeper {
       ArchiveSweep sweep) {
     this.shard = shard;
     this.id = id;
+    this.activation = activation;
     this.queued = queued;
     this.deliveries = deliveries;
     this.archive = new Archive(shard, id, activation, saves::soon);
@@ -176,6 +178,35 @@ final class Bookkeeper {
       return;
     }
     long start = Math.max(0, track.from());
+    if (wouldBeKept(track, account, start)) {
+      answer(track, account, start);
+    } else {
+      answerLate(track, account, start);
+    }
+  }
+
+  /** Its account may have been closed since. The client asks again for what lies beyond a span. */
+  private void answerLate(Track track, Account account, long start) {
+    int bytes = READING_BYTES + track.weightBytes();
+    shard.tracking().take(bytes);
+    account.tracking = true;
+    Consumer<Runs> then =
+        untaken -> {
+          shard.tracking().take(-bytes);
+          account.tracking = false;
+          untaken.list().stream()
+              .filter(run -> run.end() > start)
+              .forEach(run -> deliveries.add(run, account));
+          if (untaken.holding(start) == null && accounts.find(account.client) == account) {
+            answer(track, account, start);
+          }
+          deliveries.release();
+        };
+    new UntakenVerdicts(shard, id)
+        .recall(CallId.numbered(account.client, start), activation.pinned(then));
+  }
+
+  private void answer(Track track, Account account, long start) {
     if (start < account.forgottenBelow()) {
       long count = Math.min(account.forgottenBelow() - start, VerdictRun.SPAN);
       CallId first = CallId.numbered(track.client(), start);
@@ -190,7 +221,7 @@ final class Bookkeeper {
     long nowS = shard.clockS();
     // A sealed shard keeps everything, so that its heir can tell what it would have known.
     boolean forgets = !shard.sealed();
-    accounts.all().removeIf(it -> forgets && it.tidy(nowS, queued.lowest(it.client)));
+    accounts.all().removeIf(it -> forgets && tidy(it, nowS));
     // Once its journal has drained it moves nothing either. The header and the pages are bequeathed
     // one by one, by each owner in turn, and the heir may be left with any mixture of them.
     boolean archives = forgets || dequeued;
@@ -211,6 +242,14 @@ final class Bookkeeper {
     accounts.shedResults();
     hasArchive = accounts.anyArchived();
     return accounts;
+  }
+
+  private boolean tidy(Account account, long nowS) {
+    long lowestQueued = queued.lowest(account.client);
+    if (account.closing(nowS, lowestQueued)) {
+      new UntakenVerdicts(shard, id).keep(UntakenVerdicts.Source.HEADER, account.untaken());
+    }
+    return account.tidy(nowS, lowestQueued);
   }
 
   private void replay(Track track, Account account, long start, @Nullable Excerpt excerpt) {

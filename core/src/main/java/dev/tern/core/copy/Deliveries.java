@@ -75,20 +75,15 @@ final class Deliveries {
     return held;
   }
 
-  /** Sends what is queued once the open batch is confirmed, and returns about how long it takes. */
-  int release() {
+  /** Sends what is queued once the open batch is confirmed. */
+  void release() {
     if (unsent.isEmpty() || held) {
-      return 0;
+      return;
     }
     List<Unsent> released = unsent;
     unsent = new ArrayList<>();
     shard.afterCommit(
         () -> released.forEach(it -> conveyor.add(weightBytes(it.run()), () -> deliver(it))));
-    long bytes = 0;
-    for (Unsent it : released) {
-      bytes += weightBytes(it.run());
-    }
-    return (int) (bytes / BYTES_A_MS);
   }
 
   private void deliver(Unsent it) {

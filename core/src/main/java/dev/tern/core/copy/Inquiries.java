@@ -5,7 +5,10 @@ import dev.tern.core.CallId;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,32 +22,49 @@ record Inquiries(
     Deliveries deliveries,
     Saves saves,
     Teller teller) {
+  private static final int LOOK_EVERY_MS = 100;
+  private static final int LOOKS_FOR_A_VERDICT = 6;
 
   void answer(Attempt attempt, UpdateReceipt receipt) {
     if (receipt.id().named()) {
-      answerNamed(attempt, receipt, Estate.recentUntilS(shard, receipt.issuedAtS()));
+      answerNamed(attempt, receipt, () -> receipt.issuedAtS() > ReceiptAge.writtenOffS(shard));
     } else {
       numbered.lookUp(
           receipt.id(), archived -> tell(attempt, receipt, standing(receipt, archived)));
     }
   }
 
-  /** Before {@code untilS}, on the shard's clock, no record means that the update was lost. */
-  void answerNamed(Attempt attempt, UpdateReceipt receipt, long untilS) {
+  /** {@code wouldBeKept} says whether no record still means that the update was lost. */
+  void answerNamed(Attempt attempt, UpdateReceipt receipt, BooleanSupplier wouldBeKept) {
     receipts.recall(
         receipt.id(),
-        memory ->
-            tell(
-                attempt,
-                receipt,
-                memory != null ? Estate.forReceipt(memory) : untraced(receipt, untilS)));
+        memory -> {
+          if (memory != null) {
+            tell(attempt, receipt, Estate.forReceipt(memory));
+          } else if (!wouldBeKept.getAsBoolean()) {
+            tell(attempt, receipt, Estate.FORGOTTEN);
+          } else if (shard.sealed()) {
+            tell(attempt, receipt, null);
+          } else {
+            Answer standing = teller.withdraw(receipt.id(), receipt.method());
+            awaitVerdict(attempt, receipt, standing, LOOKS_FOR_A_VERDICT);
+          }
+        });
   }
 
-  private @Nullable Answer untraced(UpdateReceipt receipt, long untilS) {
-    if (shard.clockS() >= untilS) {
-      return Estate.FORGOTTEN;
+  /** Whoever asks after a lost update should hear of its end, if that takes only a round trip. */
+  private void awaitVerdict(Attempt attempt, UpdateReceipt receipt, Answer standing, int looks) {
+    if (looks == 0
+        || !(standing instanceof Answer.Tentative)
+        || !teller.subscription().reachable()) {
+      tell(attempt, receipt, standing);
+      return;
     }
-    return shard.sealed() ? null : teller.withdraw(receipt.id(), receipt.method());
+    Consumer<@Nullable Memory> then =
+        it ->
+            awaitVerdict(
+                attempt, receipt, it == null ? standing : Estate.forReceipt(it), looks - 1);
+    shard.schedule(LOOK_EVERY_MS, teller.copy().pinned(() -> receipts.recall(receipt.id(), then)));
   }
 
   private @Nullable Answer standing(UpdateReceipt receipt, @Nullable Runs archived) {
@@ -53,12 +73,23 @@ record Inquiries(
         : numbered.outcomeOf(receipt, archived);
   }
 
+  /** That passes no fence, and a successor may have given the verdict. */
+  private void tellTentative(Attempt attempt, UpdateReceipt receipt, Answer standing) {
+    deliveries.watch(receipt.id(), attempt.from());
+    if (shard.site().cluster().mayBeReplaced()) {
+      attempt.refuse(Answer.Cause.NOT_OWNER, "this host is cut off from its region; call another");
+    } else if (shard.tenure().uncontested()) {
+      attempt.answer(standing, receipt.issuedAtS());
+    } else {
+      shard.afterCommit(() -> attempt.answer(standing, receipt.issuedAtS()));
+    }
+  }
+
   /** {@code standing} is null if no epoch journaled the update. */
   private void tell(Attempt attempt, UpdateReceipt receipt, @Nullable Answer standing) {
     CallId call = receipt.id();
     if (standing instanceof Answer.Tentative) {
-      deliveries.watch(call, attempt.from());
-      attempt.answer(standing, receipt.issuedAtS());
+      tellTentative(attempt, receipt, standing);
     } else if (standing instanceof Answer.Refused) {
       attempt.answer(standing);
     } else if (standing != null && call.named()) {

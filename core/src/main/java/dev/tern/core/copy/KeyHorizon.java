@@ -12,9 +12,7 @@ import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Keeps a sequencer's idempotency keys for as long as a repeat may wait in some region's journal.
@@ -25,7 +23,8 @@ import java.util.Set;
  * now has been resolved. So a region that is away holds the horizon until it is back, or is lost.
  *
  * <p>An update that was lost with its host is in no journal, yet its receipt may bring a withdrawal
- * of its key. So a shard does not answer while it would still make one.
+ * of its key. So an answer counts only once its sender, then or in a later answer, has written off
+ * all the receipts that might.
  */
 public final class KeyHorizon {
   private static final int ASKS_EVERY_S = 60;
@@ -33,7 +32,10 @@ public final class KeyHorizon {
   private static final long UNLOADED = -1;
 
   /** A region's question, and for each copy the position that it has yet to resolve. */
-  private record Question(long ticket, Map<ActorId, Long> awaited) {}
+  private record Question(JournalsResolved answer, Map<ActorId, Long> awaited) {}
+
+  /** An answer that will count once its sender has written off its receipts through a time. */
+  private record Pending(long askedAtS, long lostThroughS) {}
 
   private final Shard shard;
   private final Catalog catalog;
@@ -45,7 +47,11 @@ public final class KeyHorizon {
   private long askedAtS = Long.MIN_VALUE;
   private long askedUnderTopology;
   private long ticket;
-  private final Set<Integer> answered = new HashSet<>();
+
+  /** By region, when the latest question was asked whose answer counts. */
+  private final Map<Integer, Long> cleared = new HashMap<>(0);
+
+  private final Map<Integer, Pending> pending = new HashMap<>(0);
   private final Map<Integer, Question> questions = new HashMap<>(0);
 
   public KeyHorizon(Shard shard, Catalog catalog, Activations<Copy> copies) {
@@ -56,9 +62,12 @@ public final class KeyHorizon {
 
   /** Whether a memory must outlive its term. If so, the next sweep may be told otherwise. */
   public boolean holds(byte[] key, Memory memory) {
-    if (Keys.isMemoryOfRegion(key)
-        || Keys.regionOfMemory(key) != 0
-        || (memory.keptAtS() <= horizonS && memory.expired(horizonS))
+    if (!Keys.isOutcome(key)) {
+      return !Keys.isMemoryOfRegion(key)
+          && Keys.regionOfMemory(key) == shard.site().cluster().region()
+          && ReceiptAge.holds(shard, memory);
+    }
+    if ((memory.keptAtS() <= horizonS && memory.expired(horizonS))
         || (catalog.type(Keys.actorOf(key).type()) instanceof ActorType<?> type
             && type.instances() == Instances.SINGLE)) {
       return false;
@@ -75,11 +84,20 @@ public final class KeyHorizon {
     if (answer.ticket() != ticket || topology.version() != askedUnderTopology) {
       return;
     }
-    answered.add(region);
-    if (topology.regions().stream()
-        .allMatch(it -> it.standing().gone() || answered.contains(it.id()))) {
-      horizonS = askedAtS;
+    if (pending.get(region) instanceof Pending earlier
+        && earlier.lostThroughS() <= answer.writtenOffS()) {
+      cleared.put(region, pending.remove(region).askedAtS());
     }
+    if (answer.lostThroughS() <= answer.writtenOffS()) {
+      cleared.put(region, askedAtS);
+    } else {
+      pending.putIfAbsent(region, new Pending(askedAtS, answer.lostThroughS()));
+    }
+    topology.regions().stream()
+        .filter(it -> !it.standing().gone())
+        .mapToLong(it -> cleared.getOrDefault(it.id(), horizonS))
+        .min()
+        .ifPresent(it -> horizonS = Math.max(horizonS, it));
   }
 
   public void serve(int region, AwaitJournals request) {
@@ -87,7 +105,14 @@ public final class KeyHorizon {
   }
 
   private void await(int region, long askersTicket) {
-    Question question = new Question(askersTicket, new HashMap<>());
+    long lostThroughS = shard.meta().earlierReceiptCapS();
+    if (ReceiptAge.writtenOffS(shard) < lostThroughS) {
+      // In a lull they would not age.
+      shard.meta().saveClockIfAheadS(0);
+    }
+    JournalsResolved answer =
+        new JournalsResolved(askersTicket, lostThroughS, ReceiptAge.writeOff(shard));
+    Question question = new Question(answer, new HashMap<>());
     copies.active().forEach(copy -> question.awaited().put(copy.id(), UNLOADED));
     questions.put(region, question);
     answerWhenResolved(region, question);
@@ -95,9 +120,14 @@ public final class KeyHorizon {
 
   private void ask() {
     askedAtS = shard.clockS();
-    askedUnderTopology = shard.site().cluster().topology().version();
+    long version = shard.site().cluster().topology().version();
+    if (version != askedUnderTopology) {
+      cleared.clear();
+      pending.clear();
+    }
+    askedUnderTopology = version;
     ticket = shard.nextTicket();
-    answered.clear();
+
     for (Topology.Region region : shard.site().cluster().topology().regions()) {
       if (!region.standing().gone() && shard.reaches(region.id())) {
         shard.send(region.id(), new AwaitJournals(ticket));
@@ -118,7 +148,7 @@ public final class KeyHorizon {
     if (question.awaited().isEmpty()) {
       questions.remove(region);
       // Behind the fence, for a host that was replaced does not know its successor's journals.
-      shard.afterCommit(() -> shard.send(region, new JournalsResolved(question.ticket())));
+      shard.afterCommit(() -> shard.send(region, question.answer()));
     } else {
       shard.schedule(LOOKS_EVERY_MS, () -> answerWhenResolved(region, question));
     }
@@ -126,7 +156,7 @@ public final class KeyHorizon {
 
   private void startAgain(int region, Question question) {
     if (question.equals(questions.get(region))) {
-      await(region, question.ticket());
+      await(region, question.answer().ticket());
     }
   }
 

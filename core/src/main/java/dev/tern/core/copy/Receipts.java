@@ -118,7 +118,11 @@ final class Receipts {
           .keep(
               key(run.first()),
               new Memory(
-                  shard.clockS(), method, run.verdictOn(run.start()), copy.sequencer().era()));
+                  shard.clockS(),
+                  method,
+                  run.verdictOn(run.start()),
+                  copy.sequencer().era(),
+                  Memory.Term.of(run.first())));
       deliveries.add(run, null);
     } else {
       numbered.decide(run);

@@ -3,7 +3,6 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Pace;
-import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Shard;
 import java.util.ArrayList;
@@ -13,8 +12,7 @@ import java.util.function.IntSupplier;
 /**
  * When a copy is saved, and what waits for that.
  *
- * <p>Light news is saved at once, and its verdicts leave with the save. The verdicts of heavy news
- * leave once its state is saved, and the next save gives their clients' floors time to pass them.
+ * <p>News is saved at once, and its verdicts leave with the save. A pause follows heavy news.
  */
 final class Saves {
   /** After a save of heavy news of a large state, or of a header that has very many clients. */
@@ -27,11 +25,6 @@ final class Saves {
 
   private static final int HEADER_BYTES_A_MS = 4 << 10;
 
-  /** For a commit, and for the clients' next calls to bring their floors. */
-  private static final int FLOORS_WAIT_MS = 30;
-
-  private static final long NO_DEADLINE = Long.MAX_VALUE;
-
   private final Shard shard;
   private final Deliveries deliveries;
   private final IntSupplier write;
@@ -43,7 +36,6 @@ final class Saves {
   private boolean heavy;
   private boolean staging;
   private int headerBytes;
-  private long deadlineMs = NO_DEADLINE;
 
   /** {@code write} adds the copy as it stands to the open batch, and gives its header's size. */
   Saves(
@@ -67,8 +59,8 @@ final class Saves {
   }
 
   /**
-   * As {@link #soon}, for a verdict that the copy has given itself. A late repeat of its update
-   * must find it in any later epoch, so no verdict is told until this one is saved.
+   * As {@link #soon}, for a verdict that is not yet in the open batch. Its receipt, or a late
+   * repeat, must find it in any later epoch, so no verdict is told until this one is saved.
    */
   void beforeTelling() {
     deliveries.hold(true);
@@ -87,7 +79,7 @@ final class Saves {
   void now() {
     dirty = false;
     heavy = false;
-    deadlineMs = NO_DEADLINE;
+
     headerBytes = write.getAsInt();
     deliveries.hold(false);
     deliveries.release();
@@ -98,14 +90,6 @@ final class Saves {
   /** As {@link #soon}, for what a push has changed. */
   void afterPush(boolean heavyPush) {
     heavy |= heavyPush;
-    soon();
-  }
-
-  /** Sends verdicts whose state is saved already, and saves them once they may have been taken. */
-  void afterVerdicts() {
-    long nowMs = shard.site().loop().millis();
-    deadlineMs = Math.min(deadlineMs, nowMs + Push.HEAVY_SAVED_WITHIN_MS);
-    pace.putOff(Math.min(deadlineMs, nowMs + deliveries.release() + FLOORS_WAIT_MS));
     soon();
   }
 

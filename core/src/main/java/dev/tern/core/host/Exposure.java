@@ -4,8 +4,9 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 
 /**
- * Through which region, and since when, an update of a task may have taken effect unheard. Its
- * receiver forgets an outcome in time, so this says whether it is still safe to repeat.
+ * Through which region, and since when, an update of a task may have taken effect unheard. Unless
+ * it is awaited its receiver forgets the outcome in time, so this says whether it is safe to
+ * repeat.
  *
  * @param generation of the task's storage at that time
  * @param sinceS on the clock of the task's shard, and so below 0 if that has not run for so long

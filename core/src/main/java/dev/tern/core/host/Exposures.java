@@ -42,7 +42,7 @@ final class Exposures {
         continue;
       }
       call.doubtful = !earlier.isTakenBack();
-      if ((call.doubtful && earlier.tooOldAt(now))
+      if ((call.doubtful && call.awaited == null && earlier.tooOldAt(now))
           || (call.kind == Kind.REGIONAL_UPDATE && topology.passesLoss(earlier.region()))) {
         call.state = State.STRANDED;
       } else if (!call.doubtful) {
@@ -58,19 +58,11 @@ final class Exposures {
     return Objects.requireNonNull(byCall.get(update.number)).region();
   }
 
-  /**
-   * Whether this is a nested task that may have run in a region which has left. It ran on after its
-   * shard had passed its log to the heir, so a run there might go another way.
-   */
-  boolean hasLeftWithItsRegion(TaskCall call, Topology topology) {
-    return call.regional != null
-        && !call.regional.id().named()
-        && call.doubtful
-        && topology.successor(regionOf(call)) != regionOf(call);
-  }
-
   /** Takes note of the answer to an attempt at an update that left at {@code sent}. */
   void answered(TaskCall update, Exposure sent, Answer answer) {
+    if (!update.updates()) {
+      return;
+    }
     update.doubtful |= answer instanceof Answer.InDoubt || answer instanceof Answer.Tentative;
     if (answer instanceof Answer.Tentative || TaskDoubts.saysUnfinished(answer)) {
       // The term of its outcome has not begun.

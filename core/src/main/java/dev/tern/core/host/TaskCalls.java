@@ -130,14 +130,14 @@ final class TaskCalls implements TaskContext {
     CallId id =
         request.idempotencyKey() != null
             ? CallId.named(request.idempotencyKey())
-            : childId(
-                callee, toCopy || (!multi && request.method().kind() == ActorMethod.Kind.TASK));
+            : childId(callee, toCopy || request.method().kind() == ActorMethod.Kind.TASK);
     TaskCall update =
         number(
-            toCopy || (multi && !id.named()) ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
+            toCopy ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
             content,
             then -> caller.call(request, id, call.floor(), then),
             watched);
+    update.awaited = id.awaited() ? new TaskCall.Awaited(callee, id) : null;
     if (!multi && callee.equals(call.actor())) {
       update.ownUpdate = ownUpdate(request, id);
     } else if (update.kind == Kind.REGIONAL_UPDATE) {
@@ -164,8 +164,8 @@ final class TaskCalls implements TaskContext {
 
   /**
    * A tentative update may outlive the task, and so must not depend on the floor of the task's
-   * caller. Another task must know that it may be a repeat, whichever run sends it. So both of
-   * these have {@code named} ids.
+   * caller. Another task must know that it may be a repeat, whichever run sends it, and its log
+   * must move with its actor. So both of these have {@code named} ids.
    */
   private CallId childId(ActorId callee, boolean named) {
     CallId id = log.childId(updatesByCallee.merge(callee, 1, Integer::sum));

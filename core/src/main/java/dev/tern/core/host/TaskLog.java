@@ -12,6 +12,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Memory.Term;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.Site;
@@ -113,7 +114,9 @@ final class TaskLog {
     }
     (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent()))
         .write(out, shard.site().wallClocks().now());
-    if (!keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), true)) {
+    // A task that awaits this one may come back at any time, and must find that it has begun.
+    Term term = index == 0 && call.id().awaited() ? Term.AWAITED : Term.LASTING;
+    if (!keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term)) {
       return false;
     }
     length = index + 1;
@@ -128,7 +131,7 @@ final class TaskLog {
   boolean finish(Answer outcome) {
     boolean moved =
         !earlier.isEmpty() && earlier.getFirst().sent().generation() != storage.generation();
-    if (!keep(outcomeId(), outcome, moved)) {
+    if (!keepOutcome(outcome, moved ? Term.LASTING : Term.USUAL)) {
       return false;
     }
     for (int index = 0; index < length; index++) {
@@ -172,12 +175,18 @@ final class TaskLog {
 
   /**
    * The id of the task's {@code ordinal}th update of one callee. An idempotency key that has been
-   * forgotten may be used again, and that task must not meet the outcomes of this one's updates.
+   * forgotten may be used again, and that task must not meet the outcomes of this one's updates. A
+   * task with no key is retried for minutes at most, so its updates need not be awaited.
    */
   CallId childId(int ordinal) {
     CallId id = call.id();
-    return (id.named() ? id.withClient(id.client() ^ origin.seed()) : id)
-        .child(call.actor(), ordinal);
+    if (!id.named()) {
+      return id.child(call.actor(), ordinal);
+    }
+    CallId child = id.withClient(id.client() ^ origin.seed()).child(call.actor(), ordinal);
+    // A task that began under disk format 3 goes on under the ids that it had there.
+    boolean old = !earlier.isEmpty() && earlier.getFirst().sent().generation() == 0;
+    return old ? child : child.asAwaited();
   }
 
   private void loadStep(Consumer<@Nullable Answer> then) {
@@ -226,14 +235,17 @@ final class TaskLog {
 
   /** Each repeat starts this outcome's term afresh, so the task is never forgotten by one. */
   private Answer giveUp() {
-    keep(outcomeId(), TaskDoubts.STRANDED, true);
+    keepOutcome(TaskDoubts.STRANDED, Term.LASTING);
     return TaskDoubts.STRANDED;
   }
 
-  private boolean keep(CallId id, Answer value, boolean lasting) {
+  private boolean keepOutcome(Answer outcome, Term term) {
+    return keep(outcomeId(), outcome, call.id().awaited() ? Term.AWAITED : term);
+  }
+
+  private boolean keep(CallId id, Answer value, Term term) {
     return !shard.batchFull()
-        && storage.keep(
-            id, new Memory(shard.clockS(), call.method(), value, beganInEra, 0, lasting));
+        && storage.keep(id, new Memory(shard.clockS(), call.method(), value, beganInEra, term));
   }
 
   /** The log tells of other actors, which a restore may have taken back without it. */

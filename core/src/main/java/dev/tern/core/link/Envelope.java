@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
@@ -25,6 +26,7 @@ import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Redirect;
 import dev.tern.core.link.ShardMessage.Relay;
 import dev.tern.core.link.ShardMessage.Relayed;
+import dev.tern.core.link.ShardMessage.Release;
 import dev.tern.core.link.ShardMessage.Returned;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.link.ShardMessage.Submit;
@@ -51,6 +53,7 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
   public boolean patient() {
     return body instanceof ShardMessage.Submit
         || body instanceof ShardMessage.Cached
+        || body instanceof Release
         || body instanceof ShardMessage.ToCopy;
   }
 
@@ -72,6 +75,10 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
         if (it.receipt() != null) {
           it.receipt().write(out);
         }
+      }
+      case Release it -> {
+        it.id().write(begin(47, it, out));
+        out.writeBoolean(it.atCopy()).writeVarLong(it.hopsLeft());
       }
       case Moved it -> writeMoved(it, out.writeByte(3));
       case Pull it -> begin(4, it, out).writeVarLong(it.generation());
@@ -96,7 +103,11 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
         out.writeBytes(it.next());
       }
       case AwaitJournals it -> out.writeByte(30).writeLong(it.ticket());
-      case JournalsResolved it -> out.writeByte(31).writeLong(it.ticket());
+      case JournalsResolved it ->
+          out.writeByte(31)
+              .writeLong(it.ticket())
+              .writeVarLong(it.lostThroughS())
+              .writeVarLong(it.writtenOffS());
       case Subscribe it ->
           begin(9, it, out).writeVarLong(it.subscription()).writeVarLong(it.version());
       case Submit it -> begin(10, it, out).writeVarLong(it.subscription()).writeBytes(it.batch());
@@ -177,11 +188,12 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
       case 16 -> new EstatePage(in.readLong(), in.readList(Envelope::readEntry), in.readBytes());
       case 20 -> new Watching(ActorId.read(in), CallMessage.read(in));
       case 30 -> new AwaitJournals(in.readLong());
-      case 31 -> new JournalsResolved(in.readLong());
+      case 31 -> new JournalsResolved(in.readLong(), in.readVarLong(), in.readVarLong());
       case 40 -> new Relay(in.readLong(), CallMessage.Call.readFields(in));
       case 41 ->
           new Relayed(
               in.readLong(), Answers.read(in), in.readBoolean() ? UpdateReceipt.read(in) : null);
+      case 47 -> new Release(ActorId.read(in), CallId.read(in), in.readBoolean(), in.readVarInt());
       default -> throw new Malformed("unknown kind of shard message");
     };
   }

@@ -21,12 +21,19 @@ public final class Links {
 
   /** Returns false if the message certainly did not leave. */
   public boolean send(int region, int shard, ShardMessage body) {
+    if (region != cluster.region()) {
+      return sendToOwner(region, shard, body);
+    }
+    sent++;
+    Envelope envelope = new Envelope(region, region, shard, body);
+    loop.execute(() -> local.accept(envelope));
+    return true;
+  }
+
+  /** As {@link #send}, for a shard that in this region may be another host's. */
+  public boolean sendToOwner(int region, int shard, ShardMessage body) {
     sent++;
     Envelope envelope = new Envelope(cluster.region(), region, shard, body);
-    if (region == cluster.region()) {
-      loop.execute(() -> local.accept(envelope));
-      return true;
-    }
     Peer owner = cluster.owner(region, shard);
     return owner != null && !cluster.topology().lost(region) && owner.send(envelope);
   }

@@ -169,10 +169,11 @@ public final class Departure {
         memory -> {
           if (Keys.isOutcome(memory.key())) {
             // It may have come ahead of an actor whose handover will now go to the heir.
-            Memory outcome = Memory.read(memory.value()).leavingAt(shard.clockS());
-            return outcome.expired(shard.clockS())
+            Memory outcome = Memory.read(memory.value());
+            byte[] leaving = outcome.leavingAt(shard.clockS(), outcome.generation()).toBytes();
+            return outcome.generation() == 0
                 ? Optional.empty()
-                : Optional.of(new Store.Entry(memory.key(), outcome.toBytes()));
+                : Optional.of(new Store.Entry(memory.key(), leaving));
           }
           if (!Keys.isMemoryOfRegion(memory.key())) {
             return Optional.of(memory);

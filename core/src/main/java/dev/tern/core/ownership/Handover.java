@@ -113,7 +113,8 @@ final class Handover {
       if (!Keys.isOutcome(entry.key())) {
         sent.add(entry);
       } else if (!memory.expired(nowS) || resident.sequencer() != null) {
-        sent.add(new Store.Entry(entry.key(), memory.leavingAt(nowS).toBytes()));
+        Memory leaving = memory.leavingAt(nowS, destination.generation());
+        sent.add(new Store.Entry(entry.key(), leaving.toBytes()));
       }
     }
     return sent;

@@ -15,15 +15,20 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Bequeathed;
 import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.link.ShardMessage.Moved;
+import dev.tern.core.link.ShardMessage.Release;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Chores;
 import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -104,6 +109,11 @@ public final class Ownership {
           visitFor(from, it.actor(), home -> transfers.unborn(home, from));
       case ShardMessage.ToSequencer it ->
           visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
+      case Release it when it.atCopy() ->
+          shard
+              .memories()
+              .release(Keys.memory(it.actor(), shard.site().cluster().region(), it.id()));
+      case Release it -> visit(it.actor(), home -> release(home, it));
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
         LongConsumer then = bequests.remove(it.ticket());
@@ -206,6 +216,14 @@ public final class Ownership {
     shard.site().chores().add(delivery);
   }
 
+  private void release(Home home, Release it) {
+    if (home.occupied()) {
+      shard.memories().release(Keys.outcome(it.actor(), home.location().era(), it.id()));
+    } else if (home.region() != 0 && it.hopsLeft() > 0) {
+      shard.send(home.region(), new Release(it.actor(), it.id(), false, it.hopsLeft() - 1));
+    }
+  }
+
   private void inherit(int from, Bequest bequest) {
     if (shard.sealed() && from != shard.site().cluster().region()) {
       return;
@@ -213,8 +231,15 @@ public final class Ownership {
     // Saved with the answer, so that no crash sets the clock far back from what the sender is told.
     shard.meta().saveClockIfAheadS(ShardClock.SLACK_S);
     Bequeathed taken = new Bequeathed(bequest.ticket(), shard.clockS());
-    shard.memories().inherit(bequest.memories());
-    int[] unsaved = {bequest.pointers().size() + 2};
+    Map<ActorId, List<Store.Entry>> outcomes = new LinkedHashMap<>();
+    for (Store.Entry entry : bequest.memories()) {
+      if (Keys.isOutcome(entry.key())) {
+        outcomes.computeIfAbsent(Keys.actorOf(entry.key()), _ -> new ArrayList<>()).add(entry);
+      } else {
+        shard.memories().inherit(List.of(entry));
+      }
+    }
+    int[] unsaved = {bequest.pointers().size() + outcomes.size() + 2};
     Runnable saved =
         () -> {
           if (--unsaved[0] == 0) {
@@ -222,6 +247,17 @@ public final class Ownership {
           }
         };
     Estate.adoptKeys(shard, from, bequest.memories(), saved);
+    outcomes.forEach(
+        (actor, entries) ->
+            visitFor(
+                from,
+                actor,
+                home -> {
+                  // Once their handover has come, a key may have been forgotten and used again.
+                  entries.removeIf(it -> home.hasHad(Memory.read(it.value()).generation()));
+                  shard.memories().inherit(entries);
+                  saved.run();
+                }));
     for (Moved pointer : bequest.pointers()) {
       visitFor(
           from,

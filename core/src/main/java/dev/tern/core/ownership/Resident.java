@@ -20,12 +20,12 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Conviction;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Memory.Term;
 import dev.tern.core.shard.Passes;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
-import dev.tern.core.state.Outcomes;
 import dev.tern.core.state.Stop;
 import dev.tern.core.state.Update;
 import java.util.ArrayList;
@@ -474,8 +474,8 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         }
         any = true;
         if (call.id().named()) {
-          shard.memories().keep(outcomeKey(call.id()), call.method(), answers[index]);
-          memoriesUntilS = Math.max(memoriesUntilS, nowS + Outcomes.KEPT_S);
+          shard.memories().keep(outcomeKey(call.id()), Memory.of(call, answers[index], nowS));
+          memoriesUntilS = Math.max(memoriesUntilS, nowS + Term.of(call.id()).lengthS());
         } else {
           clientele.add(call, answers[index], nowS);
         }

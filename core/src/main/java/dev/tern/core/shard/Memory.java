@@ -3,6 +3,7 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.CallId;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.state.Outcomes;
@@ -14,22 +15,59 @@ import dev.tern.core.state.Outcomes;
  * @param era for an outcome that is kept apart from the state that it tells of, the era in which it
  *     was true. A restore to a later one may have undone it.
  * @param earlierS how old it already was at {@code keptAtS}, having come from another region
- * @param lasting whether it is kept for {@link #LASTING_S}, and not for the usual term
+ * @param generation that of the handover with which it came from another region, or 0
  */
 public record Memory(
-    long keptAtS, int method, Answer answer, int era, long earlierS, boolean lasting) {
+    long keptAtS, int method, Answer answer, int era, long earlierS, Term term, long generation) {
   public static final long LASTING_S = 7 * 86_400;
 
   public static final Answer OTHER_METHOD =
       new Answer.Invalid(
           Answer.Flaw.MALFORMED, "this idempotency key was used for another method; use a new key");
 
+  private static final Answer NEVER_COLLECTED =
+      new Answer.InDoubt("this update of a task had its outcome over a week ago");
+
+  /** For how long a memory is kept. Ordinals are on disk. */
+  public enum Term {
+    USUAL(Outcomes.KEPT_S),
+    LASTING(LASTING_S),
+    /** Until the task that made the update has {@linkplain Memories#release released} it. */
+    AWAITED(1L << 40);
+
+    private static final Term[] ALL = values();
+
+    private final long lengthS;
+
+    Term(long lengthS) {
+      this.lengthS = lengthS;
+    }
+
+    public long lengthS() {
+      return lengthS;
+    }
+
+    /** The term of a named call's outcome. */
+    public static Term of(CallId id) {
+      return id.awaited() ? AWAITED : USUAL;
+    }
+  }
+
   public Memory(long keptAtS, int method, Answer answer) {
     this(keptAtS, method, answer, 0);
   }
 
   public Memory(long keptAtS, int method, Answer answer, int era) {
-    this(keptAtS, method, answer, era, 0, false);
+    this(keptAtS, method, answer, era, Term.USUAL);
+  }
+
+  public Memory(long keptAtS, int method, Answer answer, int era, Term term) {
+    this(keptAtS, method, answer, era, 0, term, 0);
+  }
+
+  /** The outcome of a named call. */
+  public static Memory of(CallMessage.Call call, Answer outcome, long nowS) {
+    return new Memory(nowS, call.method(), outcome, 0, Term.of(call.id()));
   }
 
   public static Memory read(byte[] value) {
@@ -40,15 +78,16 @@ public record Memory(
         Answers.read(in),
         in.readVarInt(),
         in.remaining() > 0 ? in.readVarLong() : 0,
-        in.remaining() > 0 && in.readBoolean());
+        in.remaining() > 0 ? in.readEnum(Term.ALL) : Term.USUAL,
+        in.remaining() > 0 ? in.readVarLong() : 0);
   }
 
   public byte[] toBytes() {
     Output out = new Output().writeVarLong(keptAtS).writeInt(method);
     Answers.write(answer, out);
     out.writeVarLong(era);
-    if (earlierS > 0 || lasting) {
-      out.writeVarLong(earlierS).writeBoolean(lasting);
+    if (earlierS > 0 || term != Term.USUAL || generation > 0) {
+      out.writeVarLong(earlierS).writeByte(term.ordinal()).writeVarLong(generation);
     }
     return out.toBytes();
   }
@@ -58,17 +97,27 @@ public record Memory(
   }
 
   public long termS() {
-    return lasting ? LASTING_S : Outcomes.KEPT_S;
+    return term.lengthS;
   }
 
   /** This memory as it leaves its shard, so that the next one counts on from its present age. */
-  public Memory leavingAt(long nowS) {
-    return new Memory(nowS, method, answer, era, ageS(nowS), lasting);
+  public Memory leavingAt(long nowS, long handover) {
+    return new Memory(nowS, method, answer, era, ageS(nowS), term, handover);
   }
 
   /** This memory as it is kept by a shard with another clock. */
   public Memory arrivingAt(long nowS) {
-    return new Memory(nowS, method, answer, era, earlierS, lasting);
+    return new Memory(nowS, method, answer, era, earlierS, term, generation);
+  }
+
+  /** Whether this has been awaited for so long that its task has surely been given up. */
+  boolean uncollected(long nowS) {
+    return term == Term.AWAITED && ageS(nowS) > LASTING_S && !answer.equals(NEVER_COLLECTED);
+  }
+
+  /** What stays of such a memory. A task's clock may have stood still, and it must not repeat. */
+  Memory stub() {
+    return new Memory(keptAtS, method, NEVER_COLLECTED, era, earlierS, term, generation);
   }
 
   /** Whether this says that a call was applied, and a restore since may have taken that back. */

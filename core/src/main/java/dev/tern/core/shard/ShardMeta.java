@@ -18,6 +18,10 @@ public final class ShardMeta {
   /** Short of the slack, so that epochs which write in the same second can each raise the cap. */
   private static final int LEAST_CAP_AHEAD_S = ShardClock.SLACK_S - 10;
 
+  /** No sweep has deleted the outcome of a receipt that was this young when the clock was saved. */
+  private static final long KEPT_BEFORE_SAVE_S =
+      Outcomes.KEPT_S - ShardClock.SLACK_S - CLOCK_SAVE_S;
+
   /**
    * A time in which the shard wrote nothing. No update that was written before it has a receipt of
    * a later time than {@code lastReceiptS}.
@@ -38,6 +42,7 @@ public final class ShardMeta {
    * @param lulls the long ones that ended within the time that outcomes are kept, oldest first
    * @param restoreWindow opened by the latest restore that the shard took part in
    * @param backups those for which it holds its letters
+   * @param writtenOffS no receipt of this time or earlier leads to a withdrawal
    */
   record Stored(
       long clockS,
@@ -49,7 +54,8 @@ public final class ShardMeta {
       long earlierCapS,
       List<Lull> lulls,
       RestoreWindow restoreWindow,
-      List<Long> backups) {
+      List<Long> backups,
+      long writtenOffS) {
     static final Stored FRESH =
         new Stored(
             1,
@@ -61,11 +67,13 @@ public final class ShardMeta {
             0,
             List.of(),
             RestoreWindow.UNKNOWN,
-            List.of());
+            List.of(),
+            0);
 
     static Stored read(Input in) {
+      long clockS = in.readVarLong();
       return new Stored(
-          in.readVarLong(),
+          clockS,
           in.readBoolean(),
           in.readVarInt(),
           in.readVarLong(),
@@ -75,7 +83,8 @@ public final class ShardMeta {
           in.readList(it -> new Lull(it.readVarLong(), it.readVarLong())),
           RestoreWindow.read(in),
           // Disk formats before 4 end here.
-          in.remaining() > 0 ? in.readList(Input::readLong) : List.of());
+          in.remaining() > 0 ? in.readList(Input::readLong) : List.of(),
+          in.remaining() > 0 ? in.readVarLong() : Math.max(0, clockS - KEPT_BEFORE_SAVE_S));
     }
 
     byte[] toBytes() {
@@ -90,6 +99,7 @@ public final class ShardMeta {
           .writeList(lulls, (it, to) -> to.writeVarLong(it.lastReceiptS()).writeVarLong(it.toS()))
           .writeRaw(restoreWindow.toBytes())
           .writeList(backups, (it, to) -> to.writeLong(it))
+          .writeVarLong(writtenOffS)
           .toBytes();
     }
   }
@@ -98,6 +108,7 @@ public final class ShardMeta {
   private final ShardClock clock;
   private final LetterHolds letterHolds;
   private Stored stored = Stored.FRESH;
+  private long writtenOffS;
   private boolean savedInEpoch;
 
   ShardMeta(Shard shard, ShardClock clock) {
@@ -172,8 +183,21 @@ public final class ShardMeta {
     return savedInEpoch ? stored.earlierCapS() : stored.receiptCapS();
   }
 
+  public long writtenOffS() {
+    return writtenOffS;
+  }
+
+  /** From this batch on, and in every later epoch, receipts up to this time are written off. */
+  public void writeOff(long throughS) {
+    if (throughS > writtenOffS) {
+      writtenOffS = throughS;
+      save(stored.hasMemories(), stored.heir(), stored.topologyVersion());
+    }
+  }
+
   void restore(Stored found) {
     stored = found;
+    writtenOffS = found.writtenOffS();
     clock.startAt(found.clockS(), found.receiptCapS());
     found.backups().forEach(letterHolds::lease);
   }
@@ -232,7 +256,8 @@ public final class ShardMeta {
             earlierCapS,
             lullsUntil(nowS),
             window,
-            letterHolds.backups());
+            letterHolds.backups(),
+            writtenOffS);
     savedInEpoch = true;
     stored = next;
     shard.put(Keys.META, next.toBytes());

@@ -44,7 +44,8 @@ final class OldRecordsTest {
                 200,
                 List.of(new ShardMeta.Lull(30, 250)),
                 new RestoreWindow(2, 900),
-                List.of()));
+                List.of(),
+                0));
   }
 
   private static byte[] bytes(String hex) {

@@ -53,7 +53,6 @@ final class TwoCopiesInOneRegionTest {
   }
 
   @Test
-  @ExpectedToFail("P-6")
   void theReplacedHostDoesNotCallAReceiptTentativeThatItsSuccessorHasConfirmed() {
     Stage it = new Stage(false);
     Links.Cut partition = it.ticker.cut((from, to) -> !from.region().equals(to.region()));

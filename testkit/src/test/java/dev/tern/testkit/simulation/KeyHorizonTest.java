@@ -72,8 +72,7 @@ final class KeyHorizonTest {
   }
 
   @Test
-  @ExpectedToFail("L23")
-  void norWhileARegionRestartsEveryQuarterOfAnHour() {
+  void keysAreForgottenThoughARegionRestartsEveryQuarterOfAnHour() {
     scenario.settled(scenario.inWest, keyed(1));
     scenario.settled(scenario.inEast, keyed(2));
 

@@ -25,7 +25,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A task with no key calls a task of a multi-instance actor, whose log stays in one region. */
+/** A task with no key calls a task of a multi-instance actor, and their region leaves. */
 final class NestedTaskTest {
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private final Set<String> cutOff = new HashSet<>();
@@ -73,8 +73,10 @@ final class NestedTaskTest {
     swap("north", "");
     assertThat(scenario.world.runUntil(() -> !answers.isEmpty(), 120_000)).isTrue();
 
-    assertThat(postingsOfPool()).extracting(Posting::step).doesNotHaveDuplicates();
-    assertThat(answers.getFirst().toString()).contains("InDoubt", "part done");
+    assertThat(postingsOfPool())
+        .extracting(Posting::step)
+        .containsExactlyInAnyOrder("0.0a", "0.1a");
+    assertThat(answers.getFirst()).isInstanceOf(Answer.Confirmed.class);
   }
 
   /** One branch of the nested task starts in the north, the other in the south. */

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A receipt says what is on record, whatever its client's floor is. */
 final class ReceiptRecordTest {
@@ -91,8 +93,9 @@ final class ReceiptRecordTest {
     assertAlternating(scenario.inEast, calls);
   }
 
-  @Test
-  void aFreshLossIsRejectedThoughItsClientStillAwaitsAVerdictThatHasExpired() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFreshLossIsRejectedThoughItsClientStillAwaitsAVerdictThatHasExpired(boolean forOverAWeek) {
     List<Answer> old = scenario.call(scenario.inWest, append(2));
     SimProcess client = scenario.inWest.process();
     Links.Cut away = (from, to) -> from == client || to == client;
@@ -100,13 +103,21 @@ final class ReceiptRecordTest {
     world.runForMs(45 * 60_000);
     scenario.settled(scenario.inEast, append(3));
     scenario.settled(scenario.newClientInWest(), append(4));
+    if (forOverAWeek) {
+      scenario.cluster.nodes().forEach(node -> node.process().pause(8 * 86_400_000L));
+      client.pause(8 * 86_400_000L);
+      world.runForMs(8 * 86_400_000L + 11 * 60_000);
+      scenario.settled(scenario.newClientInWest(), append(6));
+    }
     scenario.cluster.links().remove(away);
     cutOffStore();
     List<Answer> fresh = scenario.call(scenario.inWest, append(5));
     restartWest();
     world.runForMs(10_000);
 
-    assertThat(old).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.InDoubt.class);
+    assertThat(old)
+        .hasExactlyElementsOfTypes(
+            Answer.Tentative.class, forOverAWeek ? Answer.InDoubt.class : Answer.Confirmed.class);
     assertThat(fresh).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Rejected.class);
     assertThat(scenario.inquire(scenario.inWest, old)).isInstanceOf(Answer.Invalid.class);
   }

@@ -97,6 +97,38 @@ final class RepeatedKeyTest {
   }
 
   @Test
+  void anUpdateThatIsLostKeepsOutOfALaterPlaceIfItsReceiptIsAskedFirst() {
+    useInBothRegions();
+    List<Answer> first = acceptAndCrash();
+    scenario.settled(newClientInEast(), MultiProbeRef.Requests.append("m", 3, 0));
+
+    assertThat(scenario.inquire(newClientInEast(), first)).isInstanceOf(Answer.Rejected.class);
+    assertThat(scenario.settled(newClientInEast(), KEYED)).isInstanceOf(Answer.Rejected.class);
+    Answer latest =
+        scenario.settled(scenario.inWest, MultiProbeRef.Requests.look("m").withView(View.LATEST));
+    assertThat(requireNonNull(Recorder.sight(latest)).log()).containsExactly(1L, 3L);
+  }
+
+  /** The east forgets its outcome long before the partition ends, unless it is held. */
+  @Test
+  void aReceiptThatOutlastsAPartitionDoesNotCallAnAppliedKeyLost() {
+    useInBothRegions();
+    scenario.settled(scenario.inWest, KEYED);
+    scenario.world.runForMs(14 * MINUTE_MS);
+    List<Answer> repeat = scenario.call(scenario.inEast, KEYED);
+    scenario.world.runForMs(17 * MINUTE_MS);
+    restartEast();
+    scenario.partition();
+    scenario.world.runForMs(45 * MINUTE_MS);
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+
+    assertThat(scenario.inquire(scenario.inEast, repeat)).isInstanceOf(Answer.Confirmed.class);
+    scenario.world.runForMs(40 * MINUTE_MS);
+    assertThat(scenario.inquire(scenario.inEast, repeat)).isInstanceOf(Answer.Invalid.class);
+  }
+
+  @Test
   void aRepeatIsNotToldOfARejectionThatACrashThenTakesBack() {
     useInBothRegions();
     List<Answer> first = acceptAndCrash();

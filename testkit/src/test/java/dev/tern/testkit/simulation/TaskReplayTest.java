@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task stops half-way, and its retry meets a world in which it would go another way. */
 final class TaskReplayTest {
@@ -239,95 +238,6 @@ final class TaskReplayTest {
     assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-3L, 0L);
   }
 
-  @ParameterizedTest
-  @CsvSource({"14, true", "17, false"})
-  void anUpdateIsRepeatedOnlyWhileItsOutcomeMustBeKnown(long minutes, boolean goesOn) {
-    Request payOut = payOutUnheard();
-    scenario.world.runForMs(minutes * 60_000);
-
-    Answer answer = scenario.call(scenario.inWest, payOut).getFirst();
-
-    assertThat(answer.toString()).contains(goesOn ? "Confirmed" : "over 16 minutes ago");
-    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
-  }
-
-  @Test
-  @ExpectedToFail("E30")
-  void aTaskWhoseUpdateWasAppliedUnheardCanBeFinishedAfterALongWait() {
-    Request payOut = payOutUnheard();
-    scenario.world.runForMs(30 * 60_000);
-
-    assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
-  }
-
-  @Test
-  void anUpdateIsNotAppliedAgainAfterItsTasksRegionWasLongDown() {
-    retryAfterAnOutage(0);
-  }
-
-  @Test
-  @ExpectedToFail("E31")
-  void anUpdateIsNotAppliedAgainAfterAnOutageThatTheWallClockHides() {
-    retryAfterAnOutage(-35 * 60_000);
-  }
-
-  @Test
-  void aWallClockThatStepsAheadStrandsNoTask() {
-    Request payOut = payOutUnheard();
-    scenario.west.nodes().forEach(node -> node.process().stepWallClock(3_600_000));
-
-    assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
-  }
-
-  private void retryAfterAnOutage(long clockStepMs) {
-    Request payOut = payOutUnheard();
-    scenario.west.nodes().forEach(SimNode::crash);
-    scenario.world.runForMs(35 * 60_000);
-    scenario.west.nodes().forEach(SimNode::start);
-    scenario.west.nodes().forEach(node -> node.process().stepWallClock(clockStepMs));
-    scenario.world.runForMs(15_000);
-
-    scenario.call(scenario.inWest, payOut);
-
-    assertThat(balance("far")).isEqualTo(90);
-  }
-
-  @Test
-  void aCrashDoesNotMakeTheUpdateOfATaskThatIsRetriedLookYoung() {
-    Request payOut = payOutUnheard();
-    scenario.partition();
-    for (int minute = 1; minute <= 33; minute++) {
-      scenario.call(scenario.inWest, payOut);
-      if (minute % 3 == 0) {
-        scenario.west.nodes().forEach(SimNode::crash);
-        scenario.west.nodes().forEach(SimNode::start);
-      }
-      scenario.world.runForMs(60_000);
-    }
-    scenario.heal();
-    scenario.world.runForMs(15_000);
-
-    scenario.call(scenario.inWest, payOut);
-
-    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
-  }
-
-  @Test
-  void aTaskThatCannotBeFinishedNeverStartsAgainWhileItIsRetried() {
-    Request payOut = payOutUnheard();
-    confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 5));
-
-    for (int day = 2; day <= 12; day += 2) {
-      // Each shard's clock runs on, and no turn is spent on the wait.
-      scenario.cluster.nodes().forEach(node -> node.process().pause(2 * 86_400_000L));
-      scenario.world.runForMs(2 * 86_400_000L + 11 * 60_000);
-      assertThat(scenario.call(scenario.inWest, payOut).getFirst().toString())
-          .contains("part done");
-    }
-
-    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(5L, 90L);
-  }
-
   @Test
   void anUpdateThatWasOnlyEverRefusedIsMadeHoweverLateTheRetry() {
     confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
@@ -398,21 +308,6 @@ final class TaskReplayTest {
     confirmed(scenario.inWest, pay);
 
     assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-5L, 5L);
-  }
-
-  /** Leaves a task half done, with an update that the east has applied and never answered. */
-  private Request payOutUnheard() {
-    confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
-    Request payOut = TreasuryRef.Requests.payOutAll("crown", "far").withIdempotencyKey("once");
-    Links.Cut noAnswers = (from, to) -> from.region().equals("east") && to.region().equals("west");
-    scenario.cluster.links().add(noAnswers);
-    assertThat(scenario.call(scenario.inWest, payOut).getFirst())
-        .isInstanceOf(Answer.InDoubt.class);
-    scenario.west.nodes().forEach(SimNode::crash);
-    scenario.west.nodes().forEach(SimNode::start);
-    scenario.cluster.links().remove(noAnswers);
-    scenario.world.runForMs(15_000);
-    return payOut;
   }
 
   /**

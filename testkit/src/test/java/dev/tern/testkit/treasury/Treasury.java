@@ -81,6 +81,28 @@ public class Treasury {
                     : move(context, context.key(), to, gold).thenApply(_ -> gold));
   }
 
+  /** The same, but the payment has a key of its own, and so is remembered as any key is. */
+  @Task
+  public static CompletableFuture<Long> payOutUnderKey(TaskContext context, String to) {
+    TreasuryRef own = TreasuryRef.of(context, context.key());
+    return own.balance()
+        .thenCompose(gold -> own.change(-gold))
+        .thenCompose(TreasuryRef.of(context, to).withIdempotencyKey("pay-out")::change)
+        .thenApply(opposite -> -opposite);
+  }
+
+  /** Has another treasury pay all that it has to this one. */
+  @Task
+  public static CompletableFuture<Long> collect(TaskContext context, String from) {
+    return TreasuryRef.of(context, from).payOutAll(context.key());
+  }
+
+  /** Notes a fee in a multi-instance actor, and does not wait for the verdict. */
+  @Task
+  public static CompletableFuture<Void> noteInPassing(TaskContext context, String register) {
+    return MultiProbeRef.of(context, register).tentatively().append(1, 0).thenAccept(_ -> {});
+  }
+
   /** Pays a sum that blocking work names. */
   @Task
   public static CompletableFuture<Long> payQuote(TaskContext context, String to) {

@@ -1,0 +1,94 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.VerdictRun;
+import dev.tern.core.shard.Budget;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Shard;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdicts of a closed {@link Account} that its client may not have heard, kept for a week
+ * among the shard's memories. Only a client that was away for long has them read.
+ */
+record UntakenVerdicts(Shard shard, ActorId actor) {
+  /** Larger results and reasons are dropped. */
+  private static final int MOST_PAYLOAD_BYTES = 1024;
+
+  /** They may fill this share of the key filters' budget, which other keys need more. */
+  private static final int BUDGET_DIVISOR = 8;
+
+  /** The ids of a span below this one name the pages of an {@link Estate}. */
+  private static final int FIRST_ID_IN_SPAN = 3;
+
+  /** Where runs were. Each comes here in its own time, and so has a key of its own in each span. */
+  enum Source {
+    HEADER,
+    ARCHIVED_CONFIRMATIONS,
+    ARCHIVED_OTHERS
+  }
+
+  /** Adds one client's runs to the open batch, if there is room. */
+  void keep(Source source, List<VerdictRun> runs) {
+    Budget filters = shard.site().keyFilters();
+    if (filters.usedBytes() > filters.limitBytes() / BUDGET_DIVISOR || shard.batchFull()) {
+      return;
+    }
+    Map<Long, Output> spans = new TreeMap<>();
+    for (VerdictRun run : runs) {
+      if (run.kind() != VerdictRun.Kind.UNKNOWN) {
+        Output page = spans.computeIfAbsent(VerdictRun.spanOf(run.start()), _ -> new Output());
+        boolean fits = page.size() + run.payloads().length <= MOST_PAYLOAD_BYTES;
+        (fits ? run : run.withoutPayloads()).write(page);
+      }
+    }
+    spans.forEach(
+        (span, page) -> {
+          Answer carrier = new Answer.Confirmed(0, page.toBytes());
+          Memory memory = new Memory(shard.clockS(), 0, carrier, 0, Memory.Term.LASTING);
+          shard.memories().keep(key(source, runs.getFirst().first().client(), span), memory);
+        });
+  }
+
+  /** Finds what is kept of the span that holds an id. */
+  void recall(CallId id, Consumer<Runs> then) {
+    List<byte[]> keys = new ArrayList<>();
+    for (Source source : Source.values()) {
+      keys.add(key(source, id.client(), VerdictRun.spanOf(id.sequence())));
+    }
+    List<@Nullable Memory> found = new ArrayList<>();
+    Estate.recallAll(
+        shard,
+        keys,
+        found,
+        () -> {
+          Runs runs = new Runs();
+          for (Memory page : found) {
+            if (page != null) {
+              Archive.readPage(Estate.carriedBy(page), runs);
+            }
+          }
+          then.accept(runs);
+        });
+  }
+
+  private byte[] key(Source source, long client, long span) {
+    int offset =
+        switch (source) {
+          case HEADER -> 0;
+          case ARCHIVED_CONFIRMATIONS -> 1;
+          case ARCHIVED_OTHERS -> 2;
+        };
+    CallId id = CallId.numbered(client, span + FIRST_ID_IN_SPAN + offset);
+    return Keys.memory(actor, shard.site().cluster().region(), id);
+  }
+}

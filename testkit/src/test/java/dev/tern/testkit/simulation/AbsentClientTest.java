@@ -1,0 +1,75 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.world.Links;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A client's updates get their verdicts while it is cut off for longer than outcomes are kept. */
+final class AbsentClientTest {
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+
+  @BeforeEach
+  void theWestHasTheSequencerAndTheEastACopy() {
+    scenario.settled(scenario.inWest, append(0));
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.look("m"));
+    scenario.partition();
+  }
+
+  @Test
+  void aClientThatWasAwayForLongStillHearsItsVerdict() {
+    List<Answer> answers = scenario.call(scenario.inEast, append(1));
+    stayAway();
+
+    assertThat(scenario.latestLog("m")).containsExactly(0L, 1L, 2L);
+    assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void andVerdictsThatWereTooManyForTheHeader() {
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int i = 0; i < 1500; i++) {
+      Request update = append(10 + i);
+      calls.add(scenario.call(scenario.inEast, i % 100 == 7 ? update.withIfVersion(0) : update));
+    }
+    stayAway();
+
+    for (int i = 0; i < calls.size(); i++) {
+      assertThat(calls.get(i).getLast())
+          .isInstanceOf(i % 100 == 7 ? Answer.Rejected.class : Answer.Confirmed.class);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("M20")
+  void andThatOfAnUpdateWithAnIdempotencyKey() {
+    List<Answer> answers = scenario.call(scenario.inEast, append(1).withIdempotencyKey("k"));
+    stayAway();
+
+    assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private void stayAway() {
+    scenario.world.runForMs(100);
+    Links.Cut away =
+        (from, to) -> from == scenario.inEast.process() || to == scenario.inEast.process();
+    scenario.cluster.links().add(away);
+    scenario.heal();
+    scenario.world.runForMs(45 * 60_000);
+    scenario.settled(scenario.inWest, append(2));
+    scenario.cluster.links().remove(away);
+    scenario.world.runForMs(10_000);
+  }
+
+  private static Request append(long tag) {
+    return MultiProbeRef.Requests.append("m", tag, 0);
+  }
+}
