@@ -13,7 +13,7 @@ What is left is a request that a proxy stores and sends later on a new connectio
 which must be applied. So a node can tell them apart only by keeping every key for ever, or by refusing all requests that bear no date, which is every plain HTTP call. Both break the interface, which keeps a key for 15 minutes and asks for no date.
 A node that is suspended, and whose wall clock then jumps, could refuse what lay in its sockets. It does not, for it cannot tell that from a clock that was set.
 
-**Test** `CallerTest#aCallerWhoseMachineWasSuspendedSendsNothingAgain` fails without the fix. `RepeatedKeyTest#anAttemptThatWasHeldUpForLongIsNotAppliedAgain` is expected to fail:
+**Test** `SuspendedCallerTest#aCallerWhoseMachineWasSuspendedSendsNothingAgain` fails without the fix. `RepeatedKeyTest#anAttemptThatWasHeldUpForLongIsNotAppliedAgain` is expected to fail:
 it does what `RetentionTest#anIdempotencyKeyHoldsForFifteenMinutes*` does, and wants the opposite answer.
 
 **Cost** A write that is open while its caller's wall clock is set ahead by over four minutes is not retried, and may end in doubt.

@@ -118,18 +118,6 @@ final class CallerTest {
     assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
   }
 
-  /** Its steady clock has stood still, so only the wall clock shows it. */
-  @Test
-  void aCallerWhoseMachineWasSuspendedSendsNothingAgain() {
-    List<Answer> answers = stage.call(UPDATE);
-    stage.client.stepWallClock(40 * 60_000);
-    stage.moveTo(stage.second);
-    stage.world.runForMs(2000);
-
-    assertThat(stage.second.calls()).isEmpty();
-    assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
-  }
-
   @Test
   void aGatewayThatWakesRefusesTheUpdatesThatMayHaveLainInItsSockets() {
     Loop loop = stage.client.newLoop();
