@@ -22,12 +22,23 @@ public final class Links {
 
   /** Returns false if the message certainly did not leave. */
   public boolean send(int region, int shard, Postmark postmark, ShardMessage body) {
+    if (region != cluster.region()) {
+      return sendToOwner(region, shard, postmark, body);
+    }
+    sent++;
+    Envelope envelope = new Envelope(region, region, shard, body);
+    loop.execute(() -> local.accept(envelope));
+    return true;
+  }
+
+  /** As {@link #send}, for a shard that in this region may be another host's. It bears no mark. */
+  public boolean sendToOwner(int region, int shard, ShardMessage body) {
+    return sendToOwner(region, shard, Postmark.NONE, body);
+  }
+
+  private boolean sendToOwner(int region, int shard, Postmark postmark, ShardMessage body) {
     sent++;
     Envelope envelope = new Envelope(cluster.region(), region, shard, postmark, body);
-    if (region == cluster.region()) {
-      loop.execute(() -> local.accept(envelope));
-      return true;
-    }
     Peer owner = cluster.owner(region, shard);
     return owner != null && !cluster.topology().lost(region) && owner.send(envelope);
   }
