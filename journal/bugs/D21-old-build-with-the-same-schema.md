@@ -1,13 +1,16 @@
-# D21. An old build serves on if the release that moved its value changed no schema
+# D21. An old build served on if the release that moved its value changed no schema
 
-Open. It is what is left of [U4](U4-old-disk-and-old-jar.md).
+It was what was left of [U4](U4-old-disk-and-old-jar.md).
 
 **Showed** An actor has both `gold` and `coins`. One release changes only code, and moves the gold to the coins. The next drops `gold`.
-A node that missed both comes back on its old jar, and turns ready. What it then confirms into `gold` is never read again.
+A node that missed both came back on its old jar, and turned ready. What it then confirmed into `gold` was never read again.
 
-**Cause** The cluster records schemas, and not code. That node's schema is the one just before the latest, which must serve on, or no drop could be rolled out node by node.
+**Cause** The cluster recorded schemas, and not code. That node's schema is the one just before the latest, which must serve on, or no drop could be rolled out node by node.
 
-**Fix** Not tried. The topology could record each build's code beside its schema, so that "just before the latest" means the very build.
-A release that changes only code would then need the directory. Or a drop could take two releases, of which the first marks the field as no longer written.
+**Fix** The topology records each build by its schema and the digest of its files, before it first serves. Of the builds that use a dropped field, only the last one recorded serves on.
 
-**Test** `LongAbsentBuildTest#norOneWhoseValueHasMovedToAFieldThatItHas` is expected to fail. It shows that the node serves; the loss follows as in U4.
+**Test** `LongAbsentBuildTest#norOneWhoseValueHasMovedToAFieldThatItHas` failed before; it now gives the moving release a digest, as a real node does. Two more cases cover an empty disk, and the rollout that must go on.
+
+**Cost** A release that changes only code waits for the directory, so it cannot be started in a region that is cut off. Nor can the first start on this release of Tern.
+A drop stops the hosts whose jars are not the last recorded: after a going back, or if each node's jar was built apart. `tern check` knows only schemas, and does not foresee that.
+The topology has a new part, behind a flag, so older disks and backups are still read.

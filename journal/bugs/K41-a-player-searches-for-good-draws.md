@@ -1,12 +1,13 @@
-# K41. A player can search for call ids that make `Context.random()` draw well
+# K41. A player could search for call ids that made `Context.random()` draw well
 
-**Shows** By reading. A player picks his calls' ids, and can guess the time to within some milliseconds. He can try ids offline, and send one whose draws favour
-him.
+**Showed** A player picks his calls' ids, and can guess the time to within some milliseconds. He rehearsed a call on clusters of his own, and one of 11 guesses gave the real draw.
 
-**Cause** An update's seed is a hash of the actor, the call's id and the time ([D2](D2-actors-drew-the-same-numbers.md)), and none of those is secret.
+**Cause** An update's seed was a hash of the actor, the call's id and the time ([D2](D2-actors-drew-the-same-numbers.md)), and none of those is secret.
 [X5](X5-a-player-foretells-a-tasks-dice.md) mended only tasks and minted keys.
 
-**Fix** Not tried yet. Put a secret of the cluster into that hash.
+**Fix** The hash takes in a secret of 64 bits. It is drawn when the cluster's first build is recorded, and travels with the topology, so all copies still draw alike.
+It is left out of the topology that clients are sent, and out of `/v1/status`.
 
-**Test** `ForetoldDrawsTest` is expected to fail: a player rehearses his call on clusters of his own, at 11 guesses of the time, and one of them gives the real draw.
-[The threat model](../../docs/security.md#threat-model) describes it.
+**Test** `ForetoldDrawsTest`. Its first case failed before the fix. The second shows that a player's client is not told the secret.
+
+**Cost** Disks and backups hold the secret. A cluster that is restored into has its own. An update that is tentative at that restore, or at this upgrade, draws other numbers for its verdict.

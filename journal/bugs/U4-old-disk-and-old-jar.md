@@ -14,6 +14,6 @@ every old node down, and a host already refuses each actor for which the other c
 A region that is cut off during both releases serves on until it hears of them.
 
 **Attacked** A build was stopped only if it also lacked a field of the same class, so one whose value had moved to another actor served on. Now it is enough that it uses a dropped field and is two schemas behind, and going back to such a build is refused.
-`LongAbsentBuildTest#norOneWhoseValueHasLeftItsActor` and a case of `SchemaHistoryTest` failed before that. It costs more hosts their shards when rollouts overlap, or when a drop follows a going back. [D21](D21-old-build-with-the-same-schema.md) is left.
+`LongAbsentBuildTest#norOneWhoseValueHasLeftItsActor` and a case of `SchemaHistoryTest` failed before that. It costs more hosts their shards when rollouts overlap, or when a drop follows a going back. [D21](D21-old-build-with-the-same-schema.md) was left, and has been mended since.
 
 **Attacked again** That mend was read, and nothing was found. `LongAbsentBuildTest` now expects the name of the dropped field in place of the new one, and asserts all else as before.

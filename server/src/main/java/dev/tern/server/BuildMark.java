@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Remembers in the data folder which schema a node last served with. All its hosts share one. */
+/** Remembers in the data folder which build a node last served with. All its hosts share one. */
 final class BuildMark implements NodeBuild {
   private static final Logger LOG = LoggerFactory.getLogger(BuildMark.class);
 
@@ -34,8 +34,8 @@ final class BuildMark implements NodeBuild {
   }
 
   @Override
-  public boolean lastServed(long fingerprint) {
-    return last.equals(Long.toHexString(fingerprint));
+  public boolean lastServed(long build) {
+    return last.equals(Long.toHexString(build));
   }
 
   @Override
@@ -44,9 +44,9 @@ final class BuildMark implements NodeBuild {
   }
 
   @Override
-  public void admitted(long fingerprint) {
+  public void admitted(long build) {
     if (!marked.getAndSet(true)) {
-      Thread.ofPlatform().name("tern-build-mark").start(() -> mark(fingerprint));
+      Thread.ofPlatform().name("tern-build-mark").start(() -> mark(build));
     }
   }
 
@@ -55,9 +55,9 @@ final class BuildMark implements NodeBuild {
     refusal.complete(objection);
   }
 
-  private void mark(long fingerprint) {
+  private void mark(long build) {
     try {
-      folder.markBuild(Long.toHexString(fingerprint));
+      folder.markBuild(Long.toHexString(build));
     } catch (IOException e) {
       LOG.warn(
           "Cannot note the build in the data folder ({}); it is checked again at the next start",

@@ -100,7 +100,7 @@ record NodeStatus(
     public void serialize(SchemaHistory history, JsonGenerator json, SerializerProvider provider)
         throws IOException {
       Output out = new Output();
-      history.write(out);
+      history.withoutSecret().write(out);
       json.writeBinary(out.toBytes());
     }
   }

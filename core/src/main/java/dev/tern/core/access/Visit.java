@@ -281,7 +281,8 @@ public final class Visit implements Peer {
   }
 
   @Override
-  public boolean send(Message message) {
+  public boolean send(Message sent) {
+    Message message = RemoteRoutes.withoutSecret(sent);
     if (scope.isShared()) {
       return client.send(message);
     }

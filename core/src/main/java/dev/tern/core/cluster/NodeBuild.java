@@ -5,8 +5,8 @@ public interface NodeBuild {
   /** For a process that remembers nothing. */
   NodeBuild UNREMEMBERED = new NodeBuild() {};
 
-  /** Whether the node last served with a build of this schema, so that this is only a restart. */
-  default boolean lastServed(long fingerprint) {
+  /** Whether the node last served with the build of this mark, so that this is only a restart. */
+  default boolean lastServed(long mark) {
     return false;
   }
 
@@ -15,7 +15,7 @@ public interface NodeBuild {
     return 0;
   }
 
-  default void admitted(long fingerprint) {}
+  default void admitted(long mark) {}
 
   /** The host will never serve, and the node should stop. */
   default void refused(String objection) {}

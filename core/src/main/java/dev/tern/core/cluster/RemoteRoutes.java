@@ -6,6 +6,7 @@ import dev.tern.core.cluster.ClusterMessage.Report;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import dev.tern.core.port.Message;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
@@ -75,6 +76,25 @@ public final class RemoteRoutes extends ChartedRoutes {
   /** Whether a message of the cluster protocol is the one that routes send, and so harmless. */
   public static boolean isQuestion(Input message) {
     return ClusterMessage.read(message) instanceof Ask;
+  }
+
+  /** A message as a client may be sent it. */
+  public static Message withoutSecret(Message message) {
+    if (!(message instanceof Report it && it.news().topology() instanceof Topology whole)) {
+      return message;
+    }
+    Topology shown =
+        new Topology(whole.version(), whole.regions(), whole.schemas().withoutSecret());
+    return new Report(
+        it.from(),
+        it.office(),
+        it.officeAgeMs(),
+        it.outOfTouchMs(),
+        it.servedMs(),
+        it.topologyVersion(),
+        it.assignmentNumber(),
+        new News(shown, it.news().assignment()),
+        it.abroad());
   }
 
   /** Asks the next node but the suspect, going round them all for as long as doubts keep coming. */

@@ -2,12 +2,11 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
-import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Step;
-import dev.tern.core.state.ActorFailures;
+import dev.tern.core.shard.Site;
 import dev.tern.core.state.Delta;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
@@ -23,8 +22,7 @@ final class Prefix {
 
   private final ActorType<?> type;
   private final ActorId id;
-  private final Output scratch;
-  private final ActorFailures failures;
+  private final Site site;
   private long version;
   private byte[] state = Image.NO_BYTES;
 
@@ -34,11 +32,10 @@ final class Prefix {
   private byte @Nullable [] onlyDelta = Image.NO_BYTES;
   private @Nullable LiveState live;
 
-  Prefix(ActorType<?> type, ActorId id, Output scratch, ActorFailures failures) {
-    this.failures = failures;
+  Prefix(ActorType<?> type, ActorId id, Site site) {
     this.type = type;
     this.id = id;
-    this.scratch = scratch;
+    this.site = site;
   }
 
   void restore(long savedVersion, byte[] savedState) {
@@ -75,7 +72,7 @@ final class Prefix {
 
   /** A new instance, for updates to be applied to. */
   LiveState instantiate() {
-    return new LiveState(type, id, state, version, scratch, failures);
+    return site.instantiate(type, id, state, version);
   }
 
   /** Whether a push carries on from here without a gap. */

@@ -201,9 +201,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         sequencer == null || !sequencer.stateIsLent(),
         "the loop touched a state that another thread is ordering");
     if (live == null) {
-      live =
-          new LiveState(
-              type, id, savedState(), version, shard.site().scratch(), shard.site().failures());
+      live = shard.site().instantiate(type, id, savedState(), version);
     }
     if (affairs == null) {
       live.keepEffects(Affairs.ROOM_BYTES);

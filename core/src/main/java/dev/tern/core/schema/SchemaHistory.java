@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
 import dev.tern.core.schema.SchemaComparison.Conflict;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -14,11 +15,24 @@ import java.util.stream.Stream;
  * @param latest accounts for all that any earlier build may have stored
  * @param deployed the fingerprints of the schemas that have been admitted, the oldest first
  * @param hadEffects whether any of them could set a reminder, which outlives the code that set it
+ * @param builds those that have been admitted, in the order in which each first was
+ * @param secret goes into the random numbers of every update. It is drawn with the first build, and
+ *     only nodes and backups hold it.
  */
-public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffects) {
-  public static final SchemaHistory NONE = new SchemaHistory(Schema.EMPTY, List.of(), false);
+public record SchemaHistory(
+    Schema latest, List<Long> deployed, boolean hadEffects, List<Build> builds, long secret) {
+  public static final SchemaHistory NONE =
+      new SchemaHistory(Schema.EMPTY, List.of(), false, List.of(), 0);
 
-  /** How many changes of the schema a cluster can go back. */
+  /** One build: the fingerprint of its schema, and the digest of its code. */
+  public record Build(long fingerprint, long digest) {}
+
+  private static final int HAD_EFFECTS = 1;
+
+  /** Disks of format 3 and backups of format 2 have neither builds nor a secret. */
+  private static final int HAS_BUILDS = 2;
+
+  /** How many changes of the schema a cluster can go back, and how many builds it remembers. */
   private static final int MOST_REMEMBERED = 256;
 
   /**
@@ -31,6 +45,11 @@ public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffec
     }
     long unmarked = build.unmarkedFingerprint();
     return unmarked != latest.fingerprint() && deployed.contains(unmarked);
+  }
+
+  /** Whether this very build has been admitted before, and not only one that stores the same. */
+  public boolean includes(Schema schema, long digest) {
+    return includes(schema) && builds.contains(new Build(schema.fingerprint(), digest));
   }
 
   /**
@@ -55,11 +74,11 @@ public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffec
    * Why a build that was admitted must serve no longer, or nothing. By itself it refuses the actors
    * that it cannot read or keep, but it cannot tell that a value has left one of its fields. That
    * takes a release that moves the value and another that drops the field, so the build just before
-   * the latest always serves on.
+   * the latest always serves on. The release that moves it may have changed only code.
    */
-  public String objectionToServingOn(Schema build) {
-    return conflicts(build)
-        .filter(it -> leavesBehind(it, build))
+  public String objectionToServingOn(Schema schema, long digest) {
+    return conflicts(schema)
+        .filter(it -> leavesBehind(it, schema) || (it.outdated() && superseded(schema, digest)))
         .map(it -> it.problem() + ". It serves no more; start the node on the latest build.")
         .findFirst()
         .orElse("");
@@ -77,7 +96,27 @@ public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffec
     }
     Check.that(objection(build).isEmpty(), "a schema is recorded only if it keeps the last");
     return new SchemaHistory(
-        build, join(deployed, List.of(build.fingerprint())), hadEffects || build.hasEffects());
+        build,
+        join(deployed, List.of(build.fingerprint())),
+        hadEffects || build.hasEffects(),
+        builds,
+        secret);
+  }
+
+  /** The same, with the build's code on record too, and with a secret if there was none. */
+  public SchemaHistory with(Schema schema, long digest, RandomGenerator random) {
+    SchemaHistory next = with(schema);
+    return new SchemaHistory(
+        next.latest,
+        next.deployed,
+        next.hadEffects,
+        join(builds, List.of(new Build(schema.fingerprint(), digest))),
+        secret == 0 ? random.nextLong() : secret);
+  }
+
+  /** What may be shown to a client or an observer. */
+  public SchemaHistory withoutSecret() {
+    return new SchemaHistory(latest, deployed, hadEffects, builds, 0);
   }
 
   /**
@@ -91,7 +130,17 @@ public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffec
     return new SchemaHistory(
         backup.includes(latest) ? backup.latest : latest,
         join(backup.deployed, deployed),
-        hadEffects || backup.hadEffects);
+        hadEffects || backup.hadEffects,
+        builds,
+        secret);
+  }
+
+  /** Whether another build of the same schema came after this one. */
+  private boolean superseded(Schema schema, long digest) {
+    return builds.reversed().stream()
+        .filter(it -> it.fingerprint() == schema.fingerprint())
+        .limit(1)
+        .anyMatch(it -> it.digest() != digest);
   }
 
   private boolean leavesBehind(Conflict conflict, Schema build) {
@@ -105,18 +154,32 @@ public record SchemaHistory(Schema latest, List<Long> deployed, boolean hadEffec
     return latest.equals(build) ? Stream.of() : SchemaComparison.between(latest, build).stream();
   }
 
-  private static List<Long> join(List<Long> older, List<Long> newer) {
-    List<Long> all = Stream.concat(older.stream(), newer.stream()).distinct().toList();
+  private static <T> List<T> join(List<T> older, List<T> newer) {
+    List<T> all = Stream.concat(older.stream(), newer.stream()).distinct().toList();
     return List.copyOf(all.subList(Math.max(0, all.size() - MOST_REMEMBERED), all.size()));
   }
 
   public static SchemaHistory read(Input in) {
-    return new SchemaHistory(Schema.read(in), in.readList(Input::readLong), in.readBoolean());
+    Schema latest = Schema.read(in);
+    List<Long> deployed = in.readList(Input::readLong);
+    int flags = in.readByte();
+    boolean hasBuilds = (flags & HAS_BUILDS) != 0;
+    return new SchemaHistory(
+        latest,
+        deployed,
+        (flags & HAD_EFFECTS) != 0,
+        hasBuilds ? in.readList(_ -> new Build(in.readLong(), in.readLong())) : List.of(),
+        hasBuilds ? in.readLong() : 0);
   }
 
   public void write(Output out) {
     latest.write(out);
+    boolean hasBuilds = !builds.isEmpty();
     out.writeList(deployed, (fingerprint, _) -> out.writeLong(fingerprint))
-        .writeBoolean(hadEffects);
+        .writeByte((hadEffects ? HAD_EFFECTS : 0) | (hasBuilds ? HAS_BUILDS : 0));
+    if (hasBuilds) {
+      out.writeList(builds, (it, _) -> out.writeLong(it.fingerprint()).writeLong(it.digest()))
+          .writeLong(secret);
+    }
   }
 }

@@ -1,6 +1,8 @@
 package dev.tern.core.shard;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.RegionCheck;
@@ -8,6 +10,7 @@ import dev.tern.core.link.Links;
 import dev.tern.core.port.Loop;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.state.ActorFailures;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.store.Store;
 
 /**
@@ -52,4 +55,10 @@ public record Site(
     Budget tracking,
     Output scratch,
     long leaseMs,
-    Thresholds thresholds) {}
+    Thresholds thresholds) {
+  /** A state as an object that runs on this host. */
+  public LiveState instantiate(ActorType<?> type, ActorId id, byte[] state, long version) {
+    long secret = cluster.topology().schemas().secret();
+    return new LiveState(type, id, state, version, secret, scratch, failures);
+  }
+}

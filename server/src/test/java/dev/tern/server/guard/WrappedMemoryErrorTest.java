@@ -34,7 +34,7 @@ class WrappedMemoryErrorTest {
   void anErrorOutsideTheGuardGetsNoVerdict(String failing) {
     ActorType<?> type = typeThat(method -> method.equals(failing) ? runOut() : usual(method));
     var failures = new ActorFailures(() -> 0);
-    var state = new LiveState(type, ActorId.of(1, "key"), NOTHING, 0, new Output(), failures);
+    var state = new LiveState(type, ActorId.of(1, "key"), NOTHING, 0, 0, new Output(), failures);
     var update = new Update(CallId.NONE, 7, Request.ANY_VERSION, 0, NOTHING, 0, 0);
 
     assertThatThrownBy(() -> state.applyAndEncode(update)).isInstanceOf(OutOfMemoryError.class);

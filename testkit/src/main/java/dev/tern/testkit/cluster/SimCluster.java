@@ -29,6 +29,7 @@ public final class SimCluster {
 
   Catalog catalog;
   boolean checksBuilds = true;
+  long digest;
   List<Rule> rules = List.of();
   Pass pass = Pass.OPEN;
   int formerRegions;
@@ -61,7 +62,13 @@ public final class SimCluster {
 
   /** Gives these actor types to every node that starts from now on. */
   public void deploy(Catalog build) {
+    deploy(build, 0);
+  }
+
+  /** The same, with a digest of its code that tells it from other builds of its schema. */
+  public void deploy(Catalog build, long codeDigest) {
     catalog = build;
+    digest = codeDigest;
     checksBuilds = true;
   }
 

@@ -99,7 +99,10 @@ public final class SimNode {
     loops.clear();
     refusal = "";
     NodeBuild build =
-        new MarkedBuild(cluster.checksBuilds ? lastServed : cluster.catalog.schema().fingerprint());
+        new MarkedBuild(
+            cluster.checksBuilds
+                ? lastServed
+                : cluster.catalog.schema().fingerprint() ^ cluster.digest);
     for (int i = 0; i < region.shape.loops(); i++) {
       Loop loop = process.newLoop();
       Internet.Endpoint network = cluster.internet.bind(process, address(i));
@@ -208,19 +211,25 @@ public final class SimNode {
 
   private final class MarkedBuild implements NodeBuild {
     private final long marked;
+    private final long digest = cluster.digest;
 
     MarkedBuild(long marked) {
       this.marked = marked;
     }
 
     @Override
-    public boolean lastServed(long fingerprint) {
-      return fingerprint == marked;
+    public boolean lastServed(long mark) {
+      return mark == marked;
     }
 
     @Override
-    public void admitted(long fingerprint) {
-      lastServed = fingerprint;
+    public long digest() {
+      return digest;
+    }
+
+    @Override
+    public void admitted(long mark) {
+      lastServed = mark;
     }
 
     @Override

@@ -2,23 +2,45 @@ package dev.tern.testkit.recall;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.Identity;
+import dev.tern.core.Catalog;
+import dev.tern.core.access.Pass;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.junit.SimulatedTern;
+import dev.tern.testkit.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A player picks his call's id and can guess the time, so a draw must depend on more than those.
  */
 final class ForetoldDrawsTest {
   @Test
-  @ExpectedToFail("K41")
   void aPlayerCannotRehearseHisDrawOnClustersOfHisOwn() {
     List<Long> rehearsed = LongStream.rangeClosed(-5, 5).mapToObj(offMs -> draw(2, offMs)).toList();
 
     assertThat(draw(1, 0)).as("the real draw").isNotIn(rehearsed);
+  }
+
+  @Test
+  void norIsHisClientToldTheSecret() {
+    SimCluster cluster =
+        new SimCluster(new World(1), new Catalog(List.of(PunterType.INSTANCE)), Wiring.DIRECT);
+    cluster.secure(List.of(), Pass.until(Long.MAX_VALUE, Identity.of("mallory")));
+    SimClient client =
+        cluster.start(new RegionShape("west", 1, 1, 1, 1 << 20)).connect(CallerSettings.defaults());
+
+    cluster.world().runUntil(client::connected, 20_000);
+
+    assertThat(client.connected()).isTrue();
+    assertThat(cluster.directory().topology().schemas().secret()).isNotZero();
+    assertThat(client.routes().topology().schemas().secret()).isZero();
   }
 
   /** Clusters with different seeds share a clock, and no secret. */

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine that was down for two releases comes back as it was, with its old disk and jar. */
 final class LongAbsentBuildTest {
@@ -37,6 +36,9 @@ final class LongAbsentBuildTest {
 
   private static final ActorType<?> MOVED =
       purse("@Dropped(\"gold\")", "long coins; @Update long earn() { return coins += 100; }");
+
+  private static final ActorType<?> UNMOVED =
+      purse("", "int gold; long coins; @Update long earn() { return coins + (gold += 100); }");
 
   private final World world = new World(1);
   private final SimCluster cluster = new SimCluster(world, build(FIRST), Wiring.DIRECT);
@@ -97,12 +99,31 @@ final class LongAbsentBuildTest {
 
   /** The release that moves the value changes only code, so the schemas show no such release. */
   @Test
-  @ExpectedToFail("D21")
   void norOneWhoseValueHasMovedToAFieldThatItHas() {
-    assertStopsServing(
-        purse("", "int gold; long coins; @Update long earn() { return coins + (gold += 100); }"),
-        MOVING,
-        MOVED);
+    assertStopsServing(UNMOVED, MOVING, MOVED);
+  }
+
+  @Test
+  void thatOneIsRefusedOnAnEmptyDiskToo() {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    List.of(UNMOVED, MOVING, MOVED).forEach(it -> restart(it, west.nodes()));
+    SimNode absent = west.nodes().getLast();
+
+    absent.forgetBuild();
+    restart(UNMOVED, List.of(absent));
+
+    assertThat(absent.refusal()).contains("Purse.gold", "latest build");
+  }
+
+  @Test
+  void theReleaseThatMovedItServesOnWhileTheDropRollsOut() {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    restart(UNMOVED, west.nodes());
+    restart(MOVING, west.nodes());
+
+    restart(MOVED, west.nodes().subList(0, 1));
+
+    assertThat(west.nodes()).allMatch(SimNode::ready);
   }
 
   private static void assertStopsServing(
@@ -133,7 +154,7 @@ final class LongAbsentBuildTest {
   }
 
   private static void restart(SimCluster cluster, ActorType<?> type, List<SimNode> nodes) {
-    cluster.deploy(build(type));
+    cluster.deploy(build(type), type.equals(MOVING) ? 1 : 0);
     for (SimNode node : nodes) {
       node.crash();
       node.start();
