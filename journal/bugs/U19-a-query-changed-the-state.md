@@ -1,7 +1,5 @@
 # U19. A query's change to the state was saved, or made regions differ at one version
 
-Fixed in part.
-
 **Showed** A query sorted a list in place, and the next update saved the sorted list. Two regions gave different confirmed answers at one version.
 
 **Cause** Queries and updates ran on one object, and the compiler sees only the plainest changes.
@@ -9,12 +7,12 @@ Fixed in part.
 **Fix** An owner takes a checkpoint before a query, and no update runs on an object that a query has had. So no change of a query's is ever saved.
 Each query of a state up to 4 KiB gets an object of its own. The test kit compares the state around every query, and fails the test.
 
-**Left** Queries of a larger state still share an object until the next update or load, and so do queries of a tentative view with updates pending. One can see what another has changed.
-The same rule with no bound on size would end that, but a query of a megabyte would then take milliseconds of its loop in every sound application. Comparing bytes costs as much.
-Tracking writes in woven code has not been tried.
+At first, queries of a larger state or of a tentative view still shared an object. Now that is allowed only after a query which `QueryProof` has shown to change nothing.
+It fails whatever it does not know, and nothing that an owner saves rests on it.
 
-**Test** `UnprovedPurityTest`, which failed before the fix, and `SimulatedTernTest`. `norTwoCopiesOfALargeState` is expected to fail.
+**Test** `UnprovedPurityTest`, whose case of a large state failed until the second fix, and which now covers tentative views. `QueryProofTest` and `SimulatedTernTest`.
 
-**Cost** One decoding for each query of a small state, and for each turn from queries to updates. A `transient` cache lasts no longer than that.
+**Cost** One decoding for each query of a small state, for each unproved query of any state, and for each turn from queries to updates. An unproved query of a tentative view also costs an encoding.
+For a megabyte that is milliseconds of a loop. A `transient` cache does not outlive a query that uses it.
 
-**Attacked** By reading. The ballast makes no case easier: the case of two copies runs with none, as it did, and the large state is the harder one for what is saved.
+**Limits** The proof goes by names. It takes `List`, `Math` and the like for the JDK's, and a `get` for harmless, which it is not in a map that an update has just made in order of access.

@@ -130,7 +130,20 @@ final class ActorReader {
     return mistakes.any()
         ? Optional.empty()
         : Optional.of(
-            new ActorModel(actor, instances, methods, alwaysReadsBack, types.structs(), lifecycle));
+            new ActorModel(
+                actor,
+                instances,
+                methods,
+                alwaysReadsBack,
+                onlyReading(methods),
+                types.structs(),
+                lifecycle));
+  }
+
+  private Set<String> onlyReading(List<ActorModel.Method> methods) {
+    return trees()
+        .map(it -> QueryProof.proved(it, environment.getElementUtils(), types.structs(), methods))
+        .orElse(Set.of());
   }
 
   /**

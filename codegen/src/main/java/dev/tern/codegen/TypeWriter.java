@@ -69,6 +69,7 @@ final class TypeWriter {
                 override("alwaysReadsBack", TypeName.BOOLEAN)
                     .addStatement("return $L", model.alwaysReadsBack())
                     .build())
+            .addMethod(onlyReads())
             .addMethod(invoke())
             .addMethod(checkArguments())
             .addMethod(start());
@@ -165,6 +166,18 @@ final class TypeWriter {
         .addParameter(Output.class, "out")
         .addStatement(
             "$L.write(actor, out, 0)", constants.codec(new ValueType.Struct(model.actor())))
+        .build();
+  }
+
+  private MethodSpec onlyReads() {
+    CodeBlock any =
+        model.methods().stream()
+            .filter(it -> model.onlyReading().contains(it.name()))
+            .map(it -> CodeBlock.of("methodId == $L", it.id()))
+            .collect(CodeBlock.joining("$W|| "));
+    return override("onlyReads", TypeName.BOOLEAN)
+        .addParameter(int.class, "methodId")
+        .addStatement("return $L", any.isEmpty() ? CodeBlock.of("false") : any)
         .build();
   }
 

@@ -91,6 +91,11 @@ public interface ActorType<A> {
     return false;
   }
 
+  /** Whether the compiler proved that a query changes nothing that is stored. */
+  default boolean onlyReads(int methodId) {
+    return false;
+  }
+
   /**
    * Runs an update or a query.
    *

@@ -1,6 +1,7 @@
 package dev.tern.core.state;
 
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
 
@@ -28,6 +29,11 @@ public record Update(
         call.arguments(),
         0,
         call.arguments().length);
+  }
+
+  static Update ofQuery(int method, byte[] arguments, long wallMs) {
+    return new Update(
+        CallId.NONE, method, Request.ANY_VERSION, wallMs, arguments, 0, arguments.length);
   }
 
   /**

@@ -212,4 +212,9 @@ public final class GuardedType<A> implements ActorType<A> {
   public boolean alwaysReadsBack() {
     return type.alwaysReadsBack();
   }
+
+  @Override
+  public boolean onlyReads(int methodId) {
+    return type.onlyReads(methodId);
+  }
 }

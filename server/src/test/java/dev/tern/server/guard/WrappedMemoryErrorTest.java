@@ -87,7 +87,7 @@ class WrappedMemoryErrorTest {
   private static @Nullable Object usual(String method) {
     return switch (method) {
       case "create", "readState" -> "an actor";
-      case "alwaysReadsBack" -> false;
+      case "alwaysReadsBack", "onlyReads" -> false;
       default -> null;
     };
   }

@@ -114,6 +114,11 @@ final class StoppableType<A> implements ActorType<A> {
   }
 
   @Override
+  public boolean onlyReads(int methodId) {
+    return plain.onlyReads(methodId);
+  }
+
+  @Override
   public void invoke(A actor, int methodId, Input arguments, Context context, Output result) {
     boolean stopped = stops(methodId, arguments);
     try {

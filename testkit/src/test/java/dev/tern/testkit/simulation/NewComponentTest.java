@@ -189,16 +189,40 @@ final class NewComponentTest {
     assertThat(read("runes")).isEqualTo(7);
   }
 
-  /** The call may be refused, or keep the component. */
+  @ParameterizedTest
+  @EnumSource
+  void anOlderClientThatPassesTheRecordBackDoesNotEraseIt(Instances instances) {
+    kind = instances;
+    deploy(scenario.west, NEWER);
+    deploy(scenario.east, OLDER);
+    call(scenario.inWest, request("ana", "carve"));
+
+    for (SimClient client : List.of(scenario.inWest, scenario.inEast)) {
+      assertThat(call(client, withOlderSword("wield")).getLast())
+          .isInstanceOfSatisfying(
+              Answer.Rejected.class, it -> assertThat(it.reason()).contains("lacks Sword.runes"));
+    }
+    assertThat(read("runes")).isEqualTo(1);
+  }
+
+  @Test
+  void itIsServedForAsLongAsThereIsNothingToErase() {
+    deploy(scenario.west, NEWER);
+    call(scenario.inWest, request("ana", "sharpen"));
+
+    call(scenario.inWest, withOlderSword("wield"));
+
+    assertThat(read("edge")).isEqualTo(5);
+  }
+
+  /** The task cannot tell that its sword never had the component. */
   @Test
   @ExpectedToFail("K11")
-  void anOlderClientThatPassesTheRecordBackDoesNotEraseIt() {
+  void norDoesOneWhoseRecordNewerCodePassesOn() {
     deploy(scenario.west, NEWER);
     call(scenario.inWest, request("ana", "carve"));
-    Output sword = new Output();
-    writeInitialState(CompiledActors.type("Blade", Instances.SINGLE, "long edge = 5;"), sword);
 
-    call(scenario.inWest, CompiledActors.request(type(OLDER), "ana", "wield", sword));
+    call(scenario.inWest, withOlderSword("fetch"));
 
     assertThat(read("runes")).isEqualTo(1);
   }
@@ -272,6 +296,12 @@ final class NewComponentTest {
     writeInitialState(
         CompiledActors.type("Blade", Instances.SINGLE, "long edge = 5; long runes = 7;"), sword);
     return CompiledActors.request(type(NEWER), "ana", method, sword);
+  }
+
+  private Request withOlderSword(String method) {
+    Output sword = new Output();
+    writeInitialState(CompiledActors.type("Blade", Instances.SINGLE, "long edge = 5;"), sword);
+    return CompiledActors.request(type(OLDER), "ana", method, sword);
   }
 
   private static <A> void writeInitialState(ActorType<A> type, Output out) {

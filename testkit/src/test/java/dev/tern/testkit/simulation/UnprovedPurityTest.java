@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Code that the compiler's checks let through, and that changes state outside a good update. */
 final class UnprovedPurityTest {
@@ -79,9 +78,26 @@ final class UnprovedPurityTest {
   }
 
   @Test
-  @ExpectedToFail("U19")
   void norTwoCopiesOfALargeState() {
     assertCopiesAgreeAfterASort(5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5000})
+  void norDoesItChangeATentativeView(int ballastBytes) {
+    ActorType<?> queue = queue(Instances.MULTI, "Collections.sort(arrivals);", ballastBytes);
+    scenario.deploy(new Catalog(List.of(queue)));
+    scenario.settled(scenario.inWest, request(queue, "fill"));
+    scenario.settled(scenario.inEast, request(queue, "first"));
+    scenario.partition();
+    scenario.call(scenario.inEast, request(queue, "visit"));
+
+    scenario.call(scenario.inEast, request(queue, "ranking"));
+    Request first = request(queue, "first");
+    var shown = (Answer.Tentative) scenario.call(scenario.inEast, first).getFirst();
+
+    assertThat(((TypedMethod<?>) first.method()).decode(requireNonNull(shown.result())))
+        .isEqualTo("zoe");
   }
 
   private void assertCopiesAgreeAfterASort(int ballastBytes) {

@@ -1,0 +1,140 @@
+package dev.tern.api.spi.codec;
+
+import dev.tern.api.spi.ActorMethod.Parameter;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of records and classes that a call's arguments leave out, because its caller's build
+ * is older. It goes by shapes alone, and runs none of the application's code.
+ */
+public final class OmittedFields {
+  private record Name(String owner, String field) {
+    static Name of(Field field) {
+      return new Name(field.owner(), field.name());
+    }
+  }
+
+  private interface Visitor {
+    default void present(Field field, boolean zero) {}
+
+    default void absent(Field field, Shape.Struct of) {}
+  }
+
+  /** For each, whether it would be read as zero. That of a class has its initial value. */
+  private final Map<Name, Boolean> omitted = new HashMap<>();
+
+  private OmittedFields() {}
+
+  /** Null if the arguments omit none, or do not fit the parameters at all. */
+  public static @Nullable OmittedFields of(List<Parameter> parameters, Input arguments) {
+    if (!anyHoldsStruct(parameters)) {
+      return null;
+    }
+    OmittedFields found = new OmittedFields();
+    Visitor noting =
+        new Visitor() {
+          @Override
+          public void absent(Field field, Shape.Struct of) {
+            found.omitted.put(Name.of(field), !of.isClass());
+          }
+        };
+    try {
+      parameters.forEach(it -> walk(it.shape(), arguments, 0, noting));
+    } catch (Malformed _) {
+      return null;
+    }
+    return found.omitted.isEmpty() ? null : found;
+  }
+
+  /** One of them of which a state holds a value that the arguments could replace, or null. */
+  public @Nullable Field heldIn(Shape.Struct shape, Input state) {
+    Field[] held = {null};
+    Visitor seeking =
+        new Visitor() {
+          @Override
+          public void present(Field field, boolean zero) {
+            if (omitted.get(Name.of(field)) instanceof Boolean readAsZero
+                && !(zero && readAsZero)) {
+              held[0] = field;
+            }
+          }
+        };
+    walk(shape, state, 0, seeking);
+    return held[0];
+  }
+
+  private static boolean anyHoldsStruct(List<Parameter> parameters) {
+    for (int i = 0; i < parameters.size(); i++) {
+      if (holdsStruct(parameters.get(i).shape())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean holdsStruct(Shape shape) {
+    return shape.bare() instanceof Shape.Struct
+        || (!shape.arguments().isEmpty()
+            && shape.arguments().stream().anyMatch(OmittedFields::holdsStruct));
+  }
+
+  private static void walk(Shape shape, Input in, int depth, Visitor visitor) {
+    switch (shape.bare()) {
+      case Shape.Struct struct -> walkFields(struct, in, depth, visitor);
+      case Shape.ListOf _, Shape.SetOf _, Shape.MapOf _, Shape.OptionalOf _ -> {
+        List<Shape> entry = shape.arguments();
+        for (int left = Sizes.read(in); left > 0; left--) {
+          entry.forEach(part -> walk(part, in, depth, visitor));
+        }
+      }
+      case Shape leaf -> Signatures.skip(leaf, in, depth);
+    }
+  }
+
+  private static void walkFields(Shape.Struct struct, Input in, int depth, Visitor visitor) {
+    int count = Structs.begin(in, depth);
+    if (count == Sizes.NULL) {
+      return;
+    }
+    List<Field> unseen = new ArrayList<>(struct.fields().get());
+    for (; count > 0; count--) {
+      int tag = in.readInt();
+      if (take(tag, unseen) instanceof Field field) {
+        Input value = field.open(tag, in);
+        visitor.present(field, isZero(field.shape(), value));
+        walk(field.shape(), value, depth + 1, visitor);
+      } else {
+        Field.skip(tag, in);
+      }
+    }
+    unseen.forEach(field -> visitor.absent(field, struct));
+  }
+
+  private static @Nullable Field take(int tag, List<Field> fields) {
+    for (int i = 0; i < fields.size(); i++) {
+      if (Field.idIn(fields.get(i).tag()) == Field.idIn(tag)) {
+        return fields.remove(i);
+      }
+    }
+    return null;
+  }
+
+  /** Whether the next value is zero, null or empty. It is left unread. */
+  private static boolean isZero(Shape shape, Input in) {
+    Input value = new Input(in.array(), in.position(), in.remaining());
+    if (!(shape instanceof Shape.Primitive primitive)) {
+      return Sizes.read(value) <= 0;
+    }
+    int bits = 0;
+    for (int i = 0; i < primitive.widthBytes(); i++) {
+      bits |= value.readByte();
+    }
+    return bits == 0;
+  }
+}

@@ -1,0 +1,167 @@
+package dev.tern.codegen;
+
+import com.sun.source.tree.MethodTree;
+import com.sun.source.util.Trees;
+import dev.tern.api.spi.ActorMethod;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.lang.model.element.Element;
+import javax.lang.model.element.ExecutableElement;
+import javax.lang.model.element.Modifier;
+import javax.lang.model.element.TypeElement;
+import javax.lang.model.type.DeclaredType;
+import javax.lang.model.util.ElementFilter;
+import javax.lang.model.util.Elements;
+
+/**
+ * Proves that a query changes nothing that is stored, so that it may share its object with the
+ * next. Bodies have no types yet. But a query that keeps to its arguments and to stored fields
+ * meets only the JDK's values and the classes that Tern encodes, so a name says enough: every
+ * method of that name in those classes must pass {@link ReadingBody}.
+ */
+final class QueryProof {
+  /** What the JDK calls by itself. */
+  private static final List<String> CALLBACKS =
+      List.of("equals", "hashCode", "toString", "compareTo", "compare", "iterator");
+
+  private final Trees trees;
+  private final Elements elements;
+  private final Set<TypeElement> classes = new LinkedHashSet<>();
+  private final Set<String> stored = new HashSet<>();
+
+  private QueryProof(Trees trees, Elements elements) {
+    this.trees = trees;
+    this.elements = elements;
+  }
+
+  /** The names of the queries for which it holds. */
+  static Set<String> proved(
+      Trees trees, Elements elements, List<StructModel> structs, List<ActorModel.Method> methods) {
+    QueryProof proof = new QueryProof(trees, elements);
+    for (StructModel struct : structs) {
+      proof.classes.add(struct.element());
+      for (StructModel.Member member : struct.members()) {
+        proof.stored.add(member.owner().canonicalName() + "." + member.name());
+        proof.addEnums(member.type());
+      }
+    }
+    methods.forEach(method -> method.parameters().forEach(it -> proof.addEnums(it.type())));
+    return methods.stream()
+        .filter(it -> it.kind() == ActorMethod.Kind.QUERY)
+        .map(ActorModel.Method::name)
+        .filter(proof::holds)
+        .collect(Collectors.toSet());
+  }
+
+  private void addEnums(ValueType type) {
+    switch (type) {
+      case ValueType.Enumeration it ->
+          classes.add(elements.getTypeElement(it.type().canonicalName()));
+      case ValueType.Maybe(ValueType value) -> addEnums(value);
+      case ValueType.OrNull(ValueType value) -> addEnums(value);
+      case ValueType.Container it -> it.arguments().forEach(this::addEnums);
+      default -> {}
+    }
+  }
+
+  private boolean holds(String query) {
+    if (classes.stream().anyMatch(this::hidesCode)) {
+      return false;
+    }
+    Deque<String> called = new ArrayDeque<>(CALLBACKS);
+    called.add(query);
+    // Encoding the result calls these.
+    classes.forEach(
+        type ->
+            type.getRecordComponents().forEach(it -> called.add(it.getSimpleName().toString())));
+    Set<String> seen = new HashSet<>();
+    while (!called.isEmpty()) {
+      String name = called.remove();
+      if (seen.add(name) && !methodsNamed(name).allMatch(it -> onlyReads(it, called))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A library's class has no source, and the bodies of an enum's constants are no members. */
+  private boolean hidesCode(TypeElement type) {
+    return !isOfJdk(type)
+        && (trees.getTree(type) == null || type.getModifiers().contains(Modifier.SEALED));
+  }
+
+  private boolean onlyReads(ExecutableElement method, Deque<String> called) {
+    if (trees.getTree(method) instanceof MethodTree tree) {
+      return new ReadingBody(this, tree, called::add).passes();
+    }
+    // What the compiler gives a record or an enum.
+    return trees.getTree(method.getEnclosingElement()) != null;
+  }
+
+  boolean declaresMethod(String name) {
+    return methodsNamed(name).findAny().isPresent();
+  }
+
+  boolean declaresField(String name) {
+    return !fieldsNamed(name).isEmpty();
+  }
+
+  /** Whether all fields of this name are stored or constant, and so hold no unknown object. */
+  boolean isPlainField(String name) {
+    return declaresField(name)
+        && ElementFilter.fieldsIn(fieldsNamed(name)).stream()
+            .allMatch(
+                it ->
+                    it.getConstantValue() != null
+                        || stored.contains(it.getEnclosingElement() + "." + name));
+  }
+
+  boolean isEncoded(String simpleName) {
+    return classes.stream().anyMatch(it -> it.getSimpleName().contentEquals(simpleName));
+  }
+
+  /** Whether to make one runs none of the application's code. */
+  boolean isPlainRecord(String simpleName) {
+    return isEncoded(simpleName)
+        && classes.stream()
+            .filter(it -> it.getSimpleName().contentEquals(simpleName))
+            .allMatch(
+                type ->
+                    !type.getRecordComponents().isEmpty()
+                        && ElementFilter.constructorsIn(type.getEnclosedElements()).stream()
+                            .allMatch(it -> elements.getOrigin(it) == Elements.Origin.MANDATED));
+  }
+
+  private Stream<ExecutableElement> methodsNamed(String name) {
+    return ElementFilter.methodsIn(membersNamed(name).toList()).stream();
+  }
+
+  private List<? extends Element> fieldsNamed(String name) {
+    return ElementFilter.fieldsIn(membersNamed(name).toList());
+  }
+
+  private Stream<? extends Element> membersNamed(String name) {
+    return classes.stream()
+        .flatMap(this::membersOf)
+        .filter(it -> it.getSimpleName().contentEquals(name) && !isOfJdk(it));
+  }
+
+  /** With those of its superclasses that are private or overridden, which their code can reach. */
+  private Stream<? extends Element> membersOf(TypeElement type) {
+    return Stream.concat(
+        elements.getAllMembers(type).stream(),
+        type.getSuperclass() instanceof DeclaredType parent
+            ? membersOf((TypeElement) parent.asElement())
+            : Stream.empty());
+  }
+
+  private boolean isOfJdk(Element element) {
+    return elements.getPackageOf(element).getQualifiedName().toString().startsWith("java.");
+  }
+}

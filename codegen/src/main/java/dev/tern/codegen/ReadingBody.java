@@ -1,0 +1,210 @@
+package dev.tern.codegen;
+
+import com.sun.source.tree.AssignmentTree;
+import com.sun.source.tree.BinaryTree;
+import com.sun.source.tree.ClassTree;
+import com.sun.source.tree.CompoundAssignmentTree;
+import com.sun.source.tree.ConstantCaseLabelTree;
+import com.sun.source.tree.IdentifierTree;
+import com.sun.source.tree.MemberReferenceTree;
+import com.sun.source.tree.MemberSelectTree;
+import com.sun.source.tree.MethodInvocationTree;
+import com.sun.source.tree.MethodTree;
+import com.sun.source.tree.NewClassTree;
+import com.sun.source.tree.Tree;
+import com.sun.source.tree.TryTree;
+import com.sun.source.tree.TypeCastTree;
+import com.sun.source.tree.UnaryTree;
+import com.sun.source.tree.VariableTree;
+import com.sun.source.util.TreeScanner;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedList;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks one method for a {@link QueryProof}. It may assign its own variables, fill collections
+ * that it has made, and call what is known only to read. Whatever is not listed here fails.
+ */
+final class ReadingBody extends TreeScanner<Void, Void> {
+  /** No method of the JDK by one of these names changes its receiver or its arguments. */
+  private static final Set<String> READERS =
+      words(
+          """
+          size isEmpty get getOrDefault getFirst getLast getKey getValue contains containsAll
+          containsKey containsValue indexOf keySet values entrySet subList reversed first last
+          firstKey lastKey firstEntry lastEntry floorEntry ceilingEntry headMap tailMap subMap peek
+          peekFirst peekLast forEach stream filter map flatMap mapToInt mapToLong mapToObj boxed
+          sorted distinct limit skip count sum min max anyMatch allMatch noneMatch findFirst toList
+          collect toSet joining of ofNullable empty copyOf copyOfRange isPresent orElse orElseThrow
+          comparing comparingInt comparingLong comparingByKey comparingByValue thenComparing
+          naturalOrder reverseOrder length charAt substring startsWith endsWith join format
+          formatted valueOf abs clamp floorMod equals hashCode toString compareTo compare name
+          ordinal key now isBefore isAfter toEpochMilli clone""");
+
+  private static final Set<String> COLLECTIONS =
+      words("ArrayList ArrayDeque LinkedHashMap LinkedHashSet TreeMap TreeSet");
+
+  private static final Set<String> JDK_CLASSES =
+      words(
+          "List Set Map Optional Arrays Collectors Comparator Objects Math String Integer Long Double");
+
+  /** What a collection that the method has made may be told. None changes its arguments. */
+  private static final Set<String> FILLERS = words("add addAll addFirst addLast put sort");
+
+  /** A call by one of these names may be the JDK's, even if the application declares one too. */
+  private static final Set<String> JDK_METHODS =
+      Stream.of(
+              ArrayList.class,
+              LinkedList.class,
+              LinkedHashMap.class,
+              TreeMap.class,
+              TreeSet.class,
+              Map.Entry.class,
+              Arrays.class,
+              String.class,
+              Stream.class,
+              Collectors.class)
+          .flatMap(it -> Stream.of(it.getMethods()))
+          .map(Method::getName)
+          .collect(Collectors.toUnmodifiableSet());
+
+  private final QueryProof proof;
+  private final MethodTree method;
+  private final Consumer<String> calls;
+  private final Set<String> variables = new HashSet<>();
+  private final Set<String> filled = new HashSet<>();
+
+  /** The variables that may hold something other than a collection made here. */
+  private final Set<String> borrowed = new HashSet<>();
+
+  private boolean failed;
+
+  /** {@code calls} is told the name of each method that must pass too. */
+  ReadingBody(QueryProof proof, MethodTree method, Consumer<String> calls) {
+    this.proof = proof;
+    this.method = method;
+    this.calls = calls;
+  }
+
+  boolean passes() {
+    scan(method.getParameters(), null);
+    scan(method.getBody(), null);
+    return !failed && Collections.disjoint(filled, borrowed);
+  }
+
+  @Override
+  public Void scan(@Nullable Tree node, Void unused) {
+    switch (node) {
+      case null -> {}
+      case VariableTree it -> declare(it);
+      case IdentifierTree it -> require(isValue(it.toString()));
+      case MemberSelectTree it -> select(it);
+      case MethodInvocationTree it -> invoke(it);
+      case MemberReferenceTree it -> call(it.getQualifierExpression(), it.getName().toString());
+      case NewClassTree it -> create(it);
+      case AssignmentTree it -> assign(it.getVariable(), it.getExpression());
+      case CompoundAssignmentTree it -> assign(it.getVariable(), it.getExpression());
+      case UnaryTree it when it.getKind().name().endsWith("CREMENT") ->
+          assign(it.getExpression(), null);
+      case BinaryTree it ->
+          Stream.of(it.getLeftOperand(), it.getRightOperand()).forEach(this::operand);
+      case TypeCastTree it -> scan(it.getExpression(), null);
+      case ConstantCaseLabelTree _ -> {}
+      case ClassTree _, TryTree _ -> failed = true;
+      default -> super.scan(node, null);
+    }
+    return null;
+  }
+
+  private void declare(VariableTree variable) {
+    String name = variable.getName().toString();
+    scan(variable.getInitializer(), null);
+    variables.add(name);
+    if (!(variable.getInitializer() instanceof NewClassTree)) {
+      borrowed.add(name);
+    }
+  }
+
+  private boolean isValue(String name) {
+    return proof.declaresField(name)
+        ? proof.isPlainField(name)
+        : variables.contains(name) || name.equals("this");
+  }
+
+  /** Whether a name can stand for nothing but one of the method's variables. */
+  private boolean isVariable(@Nullable Tree place) {
+    return place instanceof IdentifierTree it
+        && variables.contains(it.toString())
+        && !proof.declaresField(it.toString());
+  }
+
+  private void select(MemberSelectTree field) {
+    String name = field.getIdentifier().toString();
+    require(proof.declaresField(name) ? proof.isPlainField(name) : name.equals("length"));
+    scan(field.getExpression(), null);
+  }
+
+  /** An enum's constant may be compared. */
+  private void operand(Tree value) {
+    if (!(value instanceof MemberSelectTree it && proof.isEncoded(it.getExpression().toString()))) {
+      scan(value, null);
+    }
+  }
+
+  private void assign(Tree place, @Nullable Tree value) {
+    require(isVariable(place));
+    borrowed.add(place.toString());
+    scan(value, null);
+  }
+
+  private void invoke(MethodInvocationTree invocation) {
+    if (invocation.getMethodSelect() instanceof MemberSelectTree it) {
+      call(it.getExpression(), it.getIdentifier().toString());
+    } else {
+      String name = invocation.getMethodSelect().toString();
+      require(proof.declaresMethod(name));
+      calls.accept(name);
+    }
+    scan(invocation.getArguments(), null);
+  }
+
+  private void call(Tree receiver, String name) {
+    calls.accept(name);
+    if (FILLERS.contains(name) && isVariable(receiver)) {
+      filled.add(receiver.toString());
+      return;
+    }
+    require(READERS.contains(name) || (proof.declaresMethod(name) && !JDK_METHODS.contains(name)));
+    String type = receiver.toString();
+    if (!JDK_CLASSES.contains(type) && !type.equals("Map.Entry") && !proof.isEncoded(type)) {
+      scan(receiver, null);
+    }
+  }
+
+  private void create(NewClassTree creation) {
+    String type = SourceChecks.typeName(creation.getIdentifier());
+    require(creation.getClassBody() == null);
+    require(COLLECTIONS.contains(type) || type.equals("Rejected") || proof.isPlainRecord(type));
+    scan(creation.getArguments(), null);
+  }
+
+  private void require(boolean holds) {
+    failed |= !holds;
+  }
+
+  private static Set<String> words(String text) {
+    return Set.of(text.split("\\s+"));
+  }
+}

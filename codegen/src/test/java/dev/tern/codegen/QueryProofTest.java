@@ -1,0 +1,96 @@
+package dev.tern.codegen;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Which queries may share the object of a large state. */
+class QueryProofTest {
+  private static final String STATE =
+      """
+      static final int MOST = 10;
+      enum Rank { LOW, HIGH; long get(List<String> all) { return all.size(); } }
+      record Pet(int age, Rank rank) { boolean old() { return age > 9; } }
+      static class Bag { long coins; long spend() { return coins--; } void clear() {} }
+      static class Rules { static long get(List<String> all) { all.clear(); return 0; } }
+      final List<String> names = new ArrayList<>();
+      final Map<String, Pet> pets = new LinkedHashMap<>();
+      long[] runes = new long[4];
+      Bag bag = new Bag();
+      transient List<String> cache;
+      private long total() { long sum = 0; for (long each : runes) sum += each; return sum; }
+      private List<String> all() { return names; }
+      """;
+
+  @Test
+  void plainReadingIsProved() {
+    assertThat(
+            proved(
+                false,
+                "return names.size() + runes.length + runes[1] + bag.coins;",
+                "return Math.min(total(), MOST);",
+                "if (!pets.containsKey(\"a\")) throw new Rejected(\"no\"); return pets.get(\"a\").age();",
+                "return pets.values().stream().filter(Pet::old).filter(p -> p.rank() == Rank.LOW).count();",
+                "var copy = new ArrayList<>(names); copy.sort(null); return copy.indexOf(\"a\");"))
+        .as("those that were not proved")
+        .isEmpty();
+  }
+
+  @Test
+  void whatCouldChangeTheStateIsNot() {
+    assertThat(
+            proved(
+                true,
+                "Collections.sort(names); return 0;",
+                "var same = names; same.sort(null); return 0;",
+                "List<String> copy = new ArrayList<>(); copy = names; copy.add(\"a\"); return 0;",
+                "var lists = new ArrayList<>(List.of(names)); lists.get(0).add(\"a\"); return 0;",
+                "names.subList(0, 1).clear(); return 0;",
+                "all().reversed().removeLast(); return 0;",
+                "List.of(names).forEach(List::clear); return 0;",
+                "List.of(\"a\").forEach(names::add); return 0;",
+                "long[] same = runes; same[0]++; return 0;",
+                "Arrays.fill(runes, 1); return 0;",
+                "Bag same = bag; same.coins = 1; return 0;",
+                "return bag.spend();",
+                "return Rules.get(names);",
+                "return cache.size();",
+                "return new Object() { long get() { all().clear(); return 0; } }.get();"))
+        .as("those that were proved")
+        .isEmpty();
+  }
+
+  @Test
+  void norIsAnyQueryIfAMethodThatTheJdkCallsChangesIt() {
+    ActorType<?> type =
+        Compilation.ofHero(
+                """
+                static class Bag { long looks; public String toString() { return "" + looks++; } }
+                Bag bag = new Bag();
+                @Query String show() { return "a " + bag; }""")
+            .load()
+            .type();
+
+    assertThat(type.onlyReads(type.methods().getFirst().id())).isFalse();
+  }
+
+  /** The bodies for which the proof comes out so. */
+  private static List<String> proved(boolean outcome, String... bodies) {
+    String queries =
+        IntStream.range(0, bodies.length)
+            .mapToObj(i -> "@Query long q%d() { %s }".formatted(i, bodies[i]))
+            .collect(Collectors.joining("\n"));
+    ActorType<?> type = Compilation.ofHero(STATE + queries).load().type();
+    assertThat(type.methods()).hasSize(bodies.length);
+    return type.methods().stream()
+        .filter(it -> type.onlyReads(it.id()) == outcome)
+        .map(ActorMethod::name)
+        .map(name -> bodies[Integer.parseInt(name.substring(1))])
+        .toList();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tern.core.state;
+
+import dev.tern.api.Rejected;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Field;
+import dev.tern.core.ActorId;
+import dev.tern.core.Limits;
+import java.util.Arrays;
+
+/** Why a call is declined that would lose some of its actor's state. */
+final class StateLoss {
+  static final Answer TOO_LARGE =
+      new Answer.Invalid(
+          Answer.Flaw.TOO_LARGE,
+          "the state would pass " + Limits.STATE_BYTES + " bytes; split the actor");
+
+  private StateLoss() {}
+
+  static Answer unsavable(boolean wasWritten, String where) {
+    String why =
+        wasWritten
+            ? "read back (%s); have it leave what the constructors and @OnLoad take unchanged"
+                .formatted(where)
+            : "saved (%s); look for half an emoji in a string, a subclass, a comparator or a cycle"
+                .formatted(where);
+    return LiveState.rejection(
+        new Rejected("the update would leave a state that cannot be " + why));
+  }
+
+  static Answer.Refused unreadable(ActorType<?> type, ActorId id, String where) {
+    return new Answer.Refused(
+        Answer.Cause.STORE_UNAVAILABLE,
+        "this build of %s cannot read the state of '%s' (%s); deploy one that can"
+            .formatted(type.name(), id.key(), where));
+  }
+
+  static Answer erasing(Field field) {
+    return new Answer.Rejected(
+        "the caller's build lacks %s.%s, of which this actor holds a value that the update could erase; build the caller again"
+            .formatted(field.owner(), field.name()),
+        false);
+  }
+
+  /** Throws unless loading a state that was written, and saving it again, gives the same bytes. */
+  static void requireReadsBack(ActorType<Object> type, Output state) {
+    Input written = new Input(state.array(), 0, state.size());
+    Object loaded = type.readState(written);
+    Output again = new Output(state.size() + 16);
+    again.setUnknownFields(written.unknownFields());
+    type.writeState(loaded, again);
+    if (!Arrays.equals(state.array(), 0, state.size(), again.array(), 0, again.size())) {
+      throw new Malformed(
+          "loading would change the state; no constructor, accessor or @OnLoad may alter it");
+    }
+  }
+}
