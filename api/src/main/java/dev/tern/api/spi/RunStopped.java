@@ -8,6 +8,8 @@ package dev.tern.api.spi;
  */
 public final class RunStopped extends Error {
   private static final long serialVersionUID = 1;
+  private static final String BEFORE = "the actor's code ";
+  private static final String AFTER = ", and was stopped";
 
   /** What the code was doing. */
   public enum Kind {
@@ -23,11 +25,27 @@ public final class RunStopped extends Error {
   }
 
   private final Kind kind;
+  private final boolean cutShort;
 
   /** The message is fit for a caller: it tells nothing of the code. */
   public RunStopped(Kind kind) {
-    super("the actor's code " + kind.phrase + ", and was stopped");
+    this(kind, false);
+  }
+
+  public RunStopped(Kind kind, boolean cutShort) {
+    super(BEFORE + kind.phrase + AFTER);
     this.kind = kind;
+    this.cutShort = cutShort;
+  }
+
+  /** Whether it had less than its full time, because other runs had just been stopped. */
+  public boolean cutShort() {
+    return cutShort;
+  }
+
+  /** Whether a call that was rejected for this reason was stopped. */
+  public static boolean isReason(String reason) {
+    return reason.startsWith(BEFORE) && reason.endsWith(AFTER);
   }
 
   public Kind kind() {

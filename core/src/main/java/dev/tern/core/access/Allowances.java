@@ -26,6 +26,7 @@ public final class Allowances {
   private final Map<String, Long> bytesOf = new HashMap<>();
 
   final ClientNumbers numbers = new ClientNumbers();
+  final EntryBans bans = new EntryBans();
 
   /** Returns the weight to give back once the call is answered, or 0 if there is no room. */
   int take(String subject, int weightBytes) {

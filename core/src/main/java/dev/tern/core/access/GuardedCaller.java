@@ -131,7 +131,14 @@ public final class GuardedCaller implements Tern {
     if (refund == null) {
       return () -> {};
     }
-    Runnable stop = caller.watch(query, after, listener);
+    Runnable stop =
+        caller.watch(
+            query,
+            after,
+            change -> {
+              allowances.bans.note(pass.identity(), query.method(), change.answer(), loop.millis());
+              listener.accept(change);
+            });
     return () -> {
       refund.run();
       stop.run();
@@ -172,14 +179,14 @@ public final class GuardedCaller implements Tern {
   }
 
   private boolean admits(Request request, Consumer<Answer> listener) {
-    Answer objection =
-        policy.objection(
-            pass,
-            request.method(),
-            request.key(),
-            request.arguments(),
-            request.moveHere(),
-            loop.wallMs());
+    ActorMethod method = request.method();
+    Answer objection = allowances.bans.objection(pass.identity(), method, loop.millis());
+    if (objection == null) {
+      objection =
+          policy.objection(
+              pass, method, request.key(), request.arguments(), request.moveHere(), loop.wallMs());
+      allowances.bans.note(pass.identity(), method, objection, loop.millis());
+    }
     if (objection != null) {
       decline(listener, objection);
     }

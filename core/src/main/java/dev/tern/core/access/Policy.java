@@ -8,6 +8,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Answer.Flaw;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import java.util.List;
@@ -20,6 +21,9 @@ public record Policy(Catalog catalog, List<Rule> rules) {
   public static final Answer.Invalid LAPSED =
       new Answer.Invalid(
           Flaw.UNAUTHENTICATED, "the token has expired, or its key was withdrawn; get a new one");
+
+  static final Answer.Invalid INTERCEPTOR_STOPPED =
+      new Answer.Invalid(Flaw.FORBIDDEN, "an interceptor failed to end; see the node's log");
 
   private static final Logger LOG = LoggerFactory.getLogger(Policy.class);
 
@@ -108,7 +112,9 @@ public record Policy(Catalog catalog, List<Rule> rules) {
           Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
     } catch (RuntimeException | Error e) {
       LOG.error("An interceptor failed on {}.{}, which is stopped", call.actor(), call.method(), e);
-      return new Answer.Invalid(Flaw.FORBIDDEN, "an interceptor failed; see the node's log");
+      return e instanceof RunStopped
+          ? INTERCEPTOR_STOPPED
+          : new Answer.Invalid(Flaw.FORBIDDEN, "an interceptor failed; see the node's log");
     }
   }
 }

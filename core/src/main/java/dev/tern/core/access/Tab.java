@@ -4,6 +4,7 @@ import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.Question;
 import dev.tern.core.port.Loop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -49,6 +50,11 @@ final class Tab {
     }
     charge.heardAtMs = loop.millis();
     return true;
+  }
+
+  /** A client could give one number to several. */
+  List<Question> questionsOf(long watch) {
+    return charges.keySet().stream().filter(it -> it.watch() == watch).map(Key::question).toList();
   }
 
   private void settle() {

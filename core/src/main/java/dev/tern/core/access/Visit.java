@@ -15,6 +15,7 @@ import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Call;
 import dev.tern.core.call.CallMessage.Inquiry;
 import dev.tern.core.call.CallMessage.Track;
+import dev.tern.core.call.Question;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.port.Loop;
@@ -164,9 +165,15 @@ public final class Visit implements Peer {
   }
 
   private @Nullable Answer objection(ActorId actor, int methodId, byte[] arguments, boolean moves) {
-    return policy.catalog().method(actor, methodId) instanceof ActorMethod method
-        ? policy.objection(pass, method, actor.key(), arguments, moves, loop.wallMs())
-        : policy.catalog().lacking(actor);
+    if (!(policy.catalog().method(actor, methodId) instanceof ActorMethod method)) {
+      return policy.catalog().lacking(actor);
+    }
+    Answer objection = allowances.bans.objection(pass.identity(), method, loop.millis());
+    if (objection == null) {
+      objection = policy.objection(pass, method, actor.key(), arguments, moves, loop.wallMs());
+      allowances.bans.note(pass.identity(), method, objection, loop.millis());
+    }
+    return objection;
   }
 
   /** Charges a player for what may go on. */
@@ -291,6 +298,13 @@ public final class Visit implements Peer {
         allowances.giveBack(pass.identity().subject(), weights.remove(reply.ticket()));
       }
       return client.send(reply);
+    }
+    if (message instanceof CallMessage.Change end && EntryBans.isStop(end.answer())) {
+      for (Question it : watches.questionsOf(end.watch())) {
+        if (policy.catalog().method(it.actor(), it.method()) instanceof ActorMethod method) {
+          allowances.bans.note(pass.identity(), method, end.answer(), loop.millis());
+        }
+      }
     }
     // A call that was let in gets its answer, but nothing more is pushed once the token has lapsed.
     return !lapsed()

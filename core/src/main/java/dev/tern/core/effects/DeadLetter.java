@@ -7,7 +7,7 @@ import dev.tern.core.state.Effect.Send;
 
 /**
  * A letter that failed for good and had no fallback. It has not been applied, and stays with its
- * sender until an operator retries or drops it.
+ * sender until an operator retries or drops it. One that a ban holds back is kept in the same way.
  *
  * @param number is never used again by this sender, so an order that is repeated finds nothing
  * @param failedMs on the wall clock of the sender's host
@@ -15,9 +15,10 @@ import dev.tern.core.state.Effect.Send;
 public record DeadLetter(long number, long failedMs, Cause cause, Send letter) {
   /** Why a letter failed, other than by its receiver's own decision. */
   public enum Cause {
-    FAULT("its update threw, was stopped or is quarantined; see the receiver's log"),
+    FAULT("its update threw or was stopped; see the receiver's log"),
     UNFIT("its method was dropped, its arguments do not fit, or it made the state too large"),
-    NO_REGION("its receiver's key names a region that had not joined");
+    NO_REGION("its receiver's key names a region that had not joined"),
+    HELD("letters like it had to be stopped; it runs by itself when their quarantine ends");
 
     private static final Cause[] ALL = values();
     private final String phrase;

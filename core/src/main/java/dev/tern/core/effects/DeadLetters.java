@@ -7,14 +7,19 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.effects.DeadLetterOrder.Action;
 import dev.tern.core.effects.DeadLetterOrder.Report;
+import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.FailedSends;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +35,9 @@ final class DeadLetters {
   /** With the largest letter on top, a report still fits the result of a call. */
   private static final int PAGE_BYTES = 64 << 10;
 
+  /** The ban may be another region's, and then only a delivery tells whether it has ended. */
+  private static final int TRY_HELD_AFTER_MS = 5000;
+
   private record Asked(Attempt attempt, DeadLetterOrder order) {}
 
   private final Post post;
@@ -37,6 +45,9 @@ final class DeadLetters {
   private final List<DeadLetter> letters = new ArrayList<>(0);
   private final List<Asked> orders = new ArrayList<>(0);
   private long weightBytes;
+
+  /** Due reminders that a ban holds back. They are only listed here, and stay in the agenda. */
+  private List<DeadLetter> heldReminders = List.of();
 
   /** Null if it must be worked out again. */
   private @Nullable FailedSends byMethod;
@@ -66,18 +77,58 @@ final class DeadLetters {
 
   /** The header must be saved in the same turn. */
   void add(DeadLetter dead) {
-    if (letters.isEmpty()) {
+    if (letters.isEmpty() && !isHeld(dead)) {
       LOG.warn(
           "a letter from {} for {} failed: {}. It is kept; see 'tern letters list'",
           post.describe(id),
           post.describe(dead.letter()),
           dead.cause().phrase());
     }
-    post.shard().site().stats().add(Stats.Event.LETTER_DEAD);
+    post.shard().site().stats().add(Stats.Event.LETTER_DEAD, isHeld(dead) ? 0 : 1);
     letters.add(dead);
     byMethod = null;
     weightBytes += dead.letter().weightBytes();
-    index(letters.size());
+    index(listed());
+  }
+
+  boolean anyHeld() {
+    return !letters.isEmpty() && letters.stream().anyMatch(DeadLetters::isHeld);
+  }
+
+  boolean anyToRelease() {
+    return !letters.isEmpty() && letters.stream().anyMatch(this::mayBeReleased);
+  }
+
+  /** Sends again what bans have held back. If there was any, the header must be saved. */
+  boolean release(Consumer<Send> resend) {
+    if (!anyToRelease()) {
+      return false;
+    }
+    take(letters.stream().filter(this::mayBeReleased).toList()).forEach(resend);
+    return true;
+  }
+
+  /** Whether one of the actor's own reminders or timers must wait for the end of a ban. */
+  boolean holds(Send own) {
+    return quarantine().active()
+        && own.to().equals(id)
+        && quarantine().holds(callerOf(own), id, own.method());
+  }
+
+  /** Brings the list of held reminders up to date. */
+  void listHeld(Agenda agenda) {
+    if (!quarantine().active() && post.deadLetters().total() == 0) {
+      return;
+    }
+    List<DeadLetter> held = new ArrayList<>(0);
+    long nowMs = post.shard().site().loop().wallMs();
+    for (Reminder it = agenda.dueAfter(null, nowMs); it != null; it = agenda.dueAfter(it, nowMs)) {
+      if (holds(it.letter())) {
+        held.add(new DeadLetter(0, it.dueMs(), DeadLetter.Cause.HELD, it.letter()));
+      }
+    }
+    heldReminders = held;
+    index(listed());
   }
 
   void ask(Attempt attempt) {
@@ -104,14 +155,14 @@ final class DeadLetters {
   /** Has the shard count these letters, because the actor has come to it. */
   void enter() {
     if (!letters.isEmpty()) {
-      index(letters.size());
+      index(listed());
     }
   }
 
   void leave(Answer.Refused moving) {
     orders.forEach(asked -> asked.attempt().answer(moving));
     orders.clear();
-    if (!letters.isEmpty()) {
+    if (listed() > 0 || post.deadLetters().total() > 0) {
       index(0);
     }
   }
@@ -128,25 +179,55 @@ final class DeadLetters {
   private Report obey(DeadLetterOrder order, Consumer<Send> resend) {
     List<DeadLetter> matched = letters.stream().filter(order::covers).toList();
     if (order.action() == Action.LIST) {
+      matched =
+          Stream.concat(heldReminders.stream().filter(order::covers), matched.stream()).toList();
       int shown = 0;
       for (long bytes = 0; shown < matched.size() && bytes < PAGE_BYTES; shown++) {
         bytes += matched.get(shown).letter().weightBytes();
       }
       return new Report(matched.size(), matched.subList(0, shown));
     }
-    letters.removeIf(order::covers);
-    byMethod = null;
-    index(letters.size());
-    for (DeadLetter dead : matched) {
-      weightBytes -= dead.letter().weightBytes();
+    for (Send letter : take(matched)) {
       if (order.action() == Action.RETRY) {
         post.shard().site().stats().add(Stats.Event.DEAD_LETTER_RETRIED);
-        resend.accept(dead.letter());
+        resend.accept(letter);
       } else {
         post.shard().site().stats().add(Stats.Event.DEAD_LETTER_DROPPED);
       }
     }
     return new Report(matched.size(), List.of());
+  }
+
+  private List<Send> take(List<DeadLetter> taken) {
+    Set<Long> numbers = taken.stream().map(DeadLetter::number).collect(Collectors.toSet());
+    letters.removeIf(it -> numbers.contains(it.number()));
+    taken.forEach(it -> weightBytes -= it.letter().weightBytes());
+    byMethod = null;
+    index(listed());
+    return taken.stream().map(DeadLetter::letter).toList();
+  }
+
+  private static boolean isHeld(DeadLetter dead) {
+    return dead.cause() == DeadLetter.Cause.HELD;
+  }
+
+  private boolean mayBeReleased(DeadLetter dead) {
+    Send letter = dead.letter();
+    return isHeld(dead)
+        && Math.abs(post.shard().site().loop().wallMs() - dead.failedMs()) >= TRY_HELD_AFTER_MS
+        && !quarantine().setsAside(callerOf(letter), letter.to(), letter.method());
+  }
+
+  private String callerOf(Send letter) {
+    return quarantine().callerOf(letter.player(), id, letter.to());
+  }
+
+  private Quarantine quarantine() {
+    return post.shard().site().quarantine();
+  }
+
+  private int listed() {
+    return letters.size() + heldReminders.size();
   }
 
   private void index(int count) {

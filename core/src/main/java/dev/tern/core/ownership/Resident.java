@@ -17,7 +17,6 @@ import dev.tern.core.effects.Delivery;
 import dev.tern.core.effects.Departures;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Conviction;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Passes;
@@ -308,12 +307,8 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       if (live().stop() instanceof Stop stop) {
         revert();
         shard.stoppedRuns().pause(id, false, true);
-        shard
-            .stoppedRuns()
-            .convicted(
-                new Conviction(
-                    id, call.method(), stop.error().kind(), call.id(), attempt.caller()));
-        attempt.answerAfterCommit(answer);
+        boolean guilty = shard.stoppedRuns().convicts(stop.error(), attempt);
+        attempt.answerAfterCommit(guilty ? answer : Stop.REFUSAL);
       } else if (!home.settled()) {
         attempt.answerAfterCommit(answer);
       } else if (shard.tenure().leased()) {
@@ -384,7 +379,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     if (attempts.size() > 1) {
       nanosACall = (shard.site().loop().nanos() - beganNanos) / attempts.size();
     }
-    while (passes.again(live())) {
+    while (passes.again(live(), i -> attempts.get(i).caller())) {
       revert();
       run = new Run(attempts, passes);
     }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Ban(
     long build, String caller, int type, int method, @Nullable String key, long sinceMs) {
+  /** Whose fault a stop was cannot be told for sure, so a ban ends this long after the last. */
+  public static final long LASTS_MS = 10 * 60_000;
 
   /** What an operator releases it by. It is the same on every host, and in every region. */
   public String id() {
@@ -29,6 +31,17 @@ public record Ban(
         && method == offence.method()
         && (key == null || key.equals(offence.actor().key()))
         && (caller.equals(offence.caller()) || caller.equals(Callers.groupOf(offence.caller())));
+  }
+
+  /** Whether it names many callers on many actors, which one player could bring about. */
+  boolean isWide() {
+    return key == null && !Callers.isOne(caller);
+  }
+
+  /** One that guards a node against its end stays, unless it is wide. */
+  boolean lapsedAt(long wallMs) {
+    boolean guardsNode = caller.equals(Callers.ANYONE) || Callers.isLetters(caller);
+    return wallMs - sinceMs > LASTS_MS && (!guardsNode || isWide());
   }
 
   /** Equal for two bans of the same runs. */

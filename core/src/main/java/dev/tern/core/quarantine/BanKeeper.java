@@ -86,6 +86,10 @@ final class BanKeeper {
   }
 
   private void announce() {
+    long nowMs = shard.site().loop().wallMs();
+    if (log.release(it -> it.lapsedAt(nowMs))) {
+      shard.putQuarantine(log.toBytes());
+    }
     announcing = !log.bans().isEmpty();
     if (!announcing) {
       return;

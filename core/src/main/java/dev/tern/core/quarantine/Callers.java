@@ -22,10 +22,34 @@ public final class Callers {
   private static final String ACTOR = "actor ";
 
   private static final String LETTERS_OF = "the letters of ";
+  private static final String SENDING_BY = "new letters of ";
+  private static final String SERVICE = "service ";
 
   private Callers() {}
 
-  /** In a ban, the letters, reminders and timers that a caller has caused. */
+  /** In a ban, a caller whose letters were stopped, and who may cause no more. */
+  static String sendingBy(String caller) {
+    return SENDING_BY + caller;
+  }
+
+  static boolean isSending(String caller) {
+    return caller.startsWith(SENDING_BY);
+  }
+
+  static boolean isLetters(String caller) {
+    return caller.startsWith(LETTERS_OF);
+  }
+
+  static boolean isService(String caller) {
+    return caller.startsWith(SERVICE);
+  }
+
+  /** Whether it is one player, one client or one sending actor, and speaks for nobody else. */
+  static boolean isOne(String caller) {
+    return isSending(caller) || !groupOf(caller).equals(caller);
+  }
+
+  /** In a ban, a caller who has filled the heap, with all that he has caused. */
   static String lettersOf(String caller) {
     return LETTERS_OF + caller;
   }
@@ -34,7 +58,7 @@ public final class Callers {
   public static String of(Identity identity) {
     return identity.subject().isEmpty()
         ? ""
-        : (Role.SERVICE.isHeldBy(identity) ? "service " : PLAYER) + identity.subject();
+        : (Role.SERVICE.isHeldBy(identity) ? SERVICE : PLAYER) + identity.subject();
   }
 
   /** All who watch one question share its runs, so a ban takes in only those who ask the same. */

@@ -18,10 +18,9 @@ final class OffenceLog {
   /** So many different callers close a method of one actor to their group. */
   private static final int CALLERS_OF_ACTOR = 5;
 
-  /** So many different actors, and as many callers, close a method of a whole type to a group. */
+  /** So many different actors, and as many callers, slow a group's calls of a whole type. */
   private static final int ACTORS_OF_TYPE = 16;
 
-  private static final long COUNTED_FOR_MS = 10 * 60_000;
   static final int MOST_OFFENCES = 256;
   private static final int MOST_BANS = 1024;
 
@@ -34,12 +33,18 @@ final class OffenceLog {
     return List.copyOf(bans.values());
   }
 
+  /** Whether a recent offence or a ban is this very caller's. */
+  boolean names(String caller) {
+    return offences.stream().anyMatch(it -> it.caller().equals(caller))
+        || bans.keySet().stream().anyMatch(it -> it.caller().equals(caller));
+  }
+
   /** Counts an offence, unless it has been counted. */
   void add(Offence latest) {
     if (offences.stream().anyMatch(it -> it.id() == latest.id())) {
       return;
     }
-    offences.removeIf(it -> latest.wallMs() - it.wallMs() > COUNTED_FOR_MS);
+    offences.removeIf(it -> latest.wallMs() - it.wallMs() > Ban.LASTS_MS);
     if (offences.size() == MOST_OFFENCES) {
       offences.removeFirst();
     }
@@ -50,6 +55,8 @@ final class OffenceLog {
     Ban ofType = ban(latest, group, null);
     if (caller.equals(Callers.ANYONE)) {
       put(ban(latest, caller, key));
+    } else if (Callers.isSending(caller)) {
+      banIf(ban(latest, caller, null), Offence::id, OFFENCES);
     } else if (caller.equals(group)) {
       banIf(ban(latest, caller, key), Offence::id, OFFENCES);
       banIf(ofType, Offence::actor, ACTORS_OF_TYPE);
@@ -62,11 +69,12 @@ final class OffenceLog {
     }
   }
 
-  /** Lifts bans, and forgets the offences that led to them. */
-  void release(Predicate<Ban> which) {
+  /** Lifts bans, and forgets the offences that led to them. Returns whether there were any. */
+  boolean release(Predicate<Ban> which) {
     List<Ban> lifted = bans.values().stream().filter(which).toList();
     bans.values().removeAll(lifted);
     offences.removeIf(offence -> lifted.stream().anyMatch(it -> it.covers(offence)));
+    return !lifted.isEmpty();
   }
 
   /** Takes the region's bans in place of its own. */

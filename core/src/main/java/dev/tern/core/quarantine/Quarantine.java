@@ -4,6 +4,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
@@ -16,11 +17,9 @@ import dev.tern.core.port.Protocol;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Stop;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,11 +57,7 @@ public final class Quarantine {
   private long restUntilMs = Long.MIN_VALUE;
   private boolean reporting;
   private @Nullable BanKeeper keeper;
-
-  /**
-   * This build's bans, by {@link Ban#undated}. Null if there is none, which is all a call tests.
-   */
-  private volatile @Nullable Map<Ban, Ban> inForce;
+  private volatile BansInForce inForce = BansInForce.NONE;
 
   public Quarantine(Loop loop, Network network, Routes routes, Catalog catalog, Stats stats) {
     this.loop = loop;
@@ -88,18 +83,55 @@ public final class Quarantine {
 
   /** Whether any run may be declined. Test it before working out who a caller is. */
   public boolean active() {
-    return inForce != null;
+    return !inForce.isEmpty();
   }
 
-  /** Null if a new call may run. */
+  /**
+   * Null if a new call may run. A wide ban closes nothing, unless it is for memory: it only makes
+   * calls leave the loop to others after each stop.
+   */
   public @Nullable Answer objection(Attempt attempt) {
     if (!active()) {
       return null;
     }
-    Ban ban = covering(attempt.caller(), attempt.call().actor(), attempt.call().method());
-    if (ban == null) {
+    String caller = attempt.caller();
+    ActorId actor = attempt.call().actor();
+    if (covering(Callers.lettersOf(caller), actor, attempt.call().method()) instanceof Ban it) {
+      return refusal(it);
+    }
+    Ban ban = covering(caller, actor, attempt.call().method());
+    if (ban == null || ban.isWide()) {
+      return ban != null && resting() ? Stop.REFUSAL : null;
+    }
+    return refusal(ban);
+  }
+
+  /**
+   * Null if a new call may leave letters, reminders or timers. They would have to be run, so this
+   * is where one whose letters keep being stopped is held back. A service's count as the actor's.
+   */
+  public @Nullable Answer objectionToEffects(Attempt attempt) {
+    if (!active()) {
       return null;
     }
+    String caller = attempt.caller();
+    String sender = Callers.isService(caller) ? nameOf(attempt.call().actor()) : caller;
+    return inForce.naming(Callers.sendingBy(sender)) instanceof Ban ban ? refusal(ban) : null;
+  }
+
+  /**
+   * Whether a stop is no verdict. A limit that was cut by others' stops convicts only a player who
+   * has been stopped before, or one rogue could have every slower call rejected.
+   */
+  public boolean excuses(RunStopped stop, String caller) {
+    return stop.cutShort() && Callers.isOne(caller) && !log.names(caller);
+  }
+
+  private boolean resting() {
+    return loop.millis() < restUntilMs;
+  }
+
+  private Answer refusal(Ban ban) {
     stats.add(Stats.Event.RUN_QUARANTINED);
     return new Answer.Invalid(
         Answer.Flaw.FORBIDDEN,
@@ -112,16 +144,23 @@ public final class Quarantine {
    * it leave the loop to others after each stop.
    */
   public boolean delays(String caller, ActorId actor, int method) {
-    return condemns(actor, method)
-        || (covering(caller, actor, method) != null && loop.millis() < restUntilMs);
+    return condemns(actor, method) || (covering(caller, actor, method) != null && resting());
   }
 
   /**
-   * Whether it must fail unrun, because its caller keeps filling the heap. To run it might cost the
-   * node, and to have it wait would let him hold up all the letters behind it.
+   * Whether a letter must wait out of line, because its caller keeps filling the heap. To run it
+   * might cost the node, and to wait in line would let him hold up all the letters behind it.
    */
   public boolean setsAside(String caller, ActorId actor, int method) {
-    return covering(Callers.lettersOf(caller), actor, method) != null;
+    return covering(Callers.lettersOf(caller), actor, method) instanceof Ban ban
+        && !ban.caller().equals(Callers.ANYONE);
+  }
+
+  /** Whether a reminder or a timer must wait for the end of a ban. It holds up no other. */
+  public boolean holds(String caller, ActorId actor, int method) {
+    return active()
+        && (setsAside(caller, actor, method)
+            || covering(Callers.sendingBy(caller), actor, method) != null);
   }
 
   /** Whether a run of the method has cost a node, so that all accepted work of it must wait. */
@@ -131,36 +170,30 @@ public final class Quarantine {
 
   /** The same, of any method of the actor. */
   public boolean condemnsAnyOf(ActorId actor) {
-    Map<Ban, Ban> bans = inForce;
-    return bans != null
-        && bans.keySet().stream()
-            .anyMatch(
-                it ->
-                    it.caller().equals(Callers.ANYONE)
-                        && it.type() == actor.type()
-                        && actor.key().equals(it.key()));
+    return inForce.condemnsAnyOf(actor);
   }
 
   private @Nullable Ban covering(String caller, ActorId actor, int method) {
-    Map<Ban, Ban> bans = inForce;
-    if (bans == null) {
-      return null;
-    }
-    for (String who : List.of(caller, Callers.groupOf(caller), Callers.ANYONE)) {
-      for (String key : new String[] {actor.key(), null}) {
-        if (bans.get(new Ban(build, who, actor.type(), method, key, 0)) instanceof Ban ban) {
-          return ban;
-        }
-      }
-    }
-    return null;
+    return inForce.covering(caller, actor, method);
   }
 
-  /** Whom a letter, a reminder or a timer is held against, if no player caused it. */
-  public String callerOf(ActorId sender, ActorId receiver) {
-    return sender.equals(receiver)
-        ? Callers.SCHEDULE
-        : Callers.ofActor(nameOfType(sender.type()), sender.key());
+  /** Whom a letter, a reminder or a timer is held against. Its player may be empty. */
+  public String callerOf(String player, ActorId sender, ActorId receiver) {
+    if (!player.isEmpty()) {
+      return player;
+    }
+    return sender.equals(receiver) ? Callers.SCHEDULE : nameOf(sender);
+  }
+
+  private String nameOf(ActorId sender) {
+    return Callers.ofActor(nameOfType(sender.type()), sender.key());
+  }
+
+  /** Call it besides {@link #stopped}, if the run was that of a letter, a reminder or a timer. */
+  public void letterStopped(String caller, ActorId actor, int method) {
+    if (Callers.isOne(caller)) {
+      stopped(Callers.sendingBy(caller), actor, method);
+    }
   }
 
   public void stopped(Attempt attempt) {
@@ -237,12 +270,7 @@ public final class Quarantine {
 
   /** The bans that this host enforces, oldest first. Any thread may ask. */
   public List<Ban> bans() {
-    Map<Ban, Ban> bans = inForce;
-    return bans == null
-        ? List.of()
-        : bans.values().stream()
-            .sorted(Comparator.comparingLong(Ban::sinceMs).thenComparing(Ban::id))
-            .toList();
+    return inForce.oldestFirst();
   }
 
   /**
@@ -298,17 +326,11 @@ public final class Quarantine {
   }
 
   private void enforce() {
-    Map<Ban, Ban> before = inForce;
-    Map<Ban, Ban> bans = new HashMap<>();
-    for (Ban ban : log.bans()) {
-      if (ban.build() == build) {
-        bans.put(ban.undated(), ban);
-        if (before == null || !before.containsKey(ban.undated())) {
-          LOG.warn("Quarantined {}; see 'tern quarantine list'", describe(ban));
-        }
-      }
-    }
-    inForce = bans.isEmpty() ? null : bans;
+    BansInForce before = inForce;
+    inForce = new BansInForce(build, log.bans());
+    bans().stream()
+        .filter(it -> !before.has(it))
+        .forEach(it -> LOG.warn("Quarantined {}; see 'tern quarantine list'", describe(it)));
   }
 
   private void startReporting() {

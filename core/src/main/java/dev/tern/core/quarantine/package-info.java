@@ -1,8 +1,8 @@
 /**
  * Keeps calls from running whose like has been stopped again and again.
  *
- * <p>Invariant: a ban declines a new call, and only delays work that was accepted, except that it
- * sets aside a letter whose like has filled the heap. It changes no state and no earlier outcome.
+ * <p>Invariant: a ban declines a new call, and only delays work that was accepted. It changes no
+ * state and no earlier outcome.
  */
 @NullMarked
 package dev.tern.core.quarantine;

@@ -113,6 +113,11 @@ public final class Attempt implements Runnable, Origin {
     return Callers.isPlayer(caller) ? caller : "";
   }
 
+  @Override
+  public @Nullable Answer objectionToEffects() {
+    return Objects.requireNonNull(shard).site().quarantine().objectionToEffects(this);
+  }
+
   public boolean isQuery() {
     return method.kind() == ActorMethod.Kind.QUERY;
   }

@@ -90,7 +90,6 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E13")
   void aPlayerWhoIsGivenGoldCannotHaveItsGiversBanned() {
     Town town = new Town(1);
     SimClient rogue = town.player(0, "rogue");
@@ -142,7 +141,6 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E22")
   void aPlayerWhoVariesAPoisonedWatchIsBanned() {
     Town town = new Town(1);
     SimClient rogue = town.player(0, "rogue");
@@ -150,6 +148,18 @@ final class AftermathTest {
       var _ = rogue.caller().watch(PouchRef.Requests.peek("own", i, true), _ -> {});
       town.world.runForMs(1000);
     }
+
+    assertThat(Stall.STOPS.get()[0]).as("stops, under %s", town.bans()).isLessThan(10);
+  }
+
+  /** A sequencer does not know whose update sent a letter. */
+  @Test
+  @ExpectedToFail("E36")
+  void aPlayerCannotGoOnCausingStopsThroughTheLettersOfAMultiInstanceActor() {
+    Town town = new Town(1);
+    SimClient rogue = town.player(0, "rogue");
+
+    IntStream.range(0, 20).forEach(_ -> town.call(rogue, PlazaRef.Requests.reward("p", "x", true)));
 
     assertThat(Stall.STOPS.get()[0]).as("stops, under %s", town.bans()).isLessThan(10);
   }

@@ -11,12 +11,15 @@ final class Fouls {
   static final ThreadLocal<RunStopped.Kind> KIND =
       ThreadLocal.withInitial(() -> RunStopped.Kind.SPINNING);
 
+  /** Whether stops come under a limit that a burst has cut. */
+  static final ThreadLocal<Boolean> CUT_SHORT = ThreadLocal.withInitial(() -> false);
+
   private Fouls() {}
 
   static void stopIf(boolean foul) {
     if (foul) {
       STOPS.get()[0]++;
-      throw new RunStopped(KIND.get());
+      throw new RunStopped(KIND.get(), CUT_SHORT.get());
     }
   }
 }

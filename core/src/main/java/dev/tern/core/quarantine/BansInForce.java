@@ -1,0 +1,72 @@
+package dev.tern.core.quarantine;
+
+import dev.tern.core.ActorId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The bans of one build, ready to be looked up. It never changes, so any thread may use it. */
+final class BansInForce {
+  static final BansInForce NONE = new BansInForce(0, List.of());
+
+  private final long build;
+  private final List<Ban> oldestFirst;
+  private final Map<Ban, Ban> byUndated;
+  private final Map<String, Ban> oldestByCaller;
+
+  BansInForce(long build, List<Ban> ofAllBuilds) {
+    this.build = build;
+    this.oldestFirst =
+        ofAllBuilds.stream()
+            .filter(it -> it.build() == build)
+            .sorted(Comparator.comparingLong(Ban::sinceMs).thenComparing(Ban::id))
+            .toList();
+    this.byUndated = oldestFirst.stream().collect(Collectors.toMap(Ban::undated, it -> it));
+    this.oldestByCaller =
+        oldestFirst.stream().collect(Collectors.toMap(Ban::caller, it -> it, (older, _) -> older));
+  }
+
+  List<Ban> oldestFirst() {
+    return oldestFirst;
+  }
+
+  boolean isEmpty() {
+    return oldestFirst.isEmpty();
+  }
+
+  boolean has(Ban ban) {
+    return byUndated.containsKey(ban.undated());
+  }
+
+  /** One that names this very caller, of any method. */
+  @Nullable Ban naming(String caller) {
+    return oldestByCaller.get(caller);
+  }
+
+  boolean condemnsAnyOf(ActorId actor) {
+    return naming(Callers.ANYONE) != null
+        && oldestFirst.stream()
+            .anyMatch(
+                it ->
+                    it.caller().equals(Callers.ANYONE)
+                        && it.type() == actor.type()
+                        && actor.key().equals(it.key()));
+  }
+
+  /** The narrowest that takes in a run. */
+  @Nullable Ban covering(String caller, ActorId actor, int method) {
+    if (isEmpty()) {
+      return null;
+    }
+    for (String who : List.of(caller, Callers.groupOf(caller), Callers.ANYONE)) {
+      for (String key : new String[] {actor.key(), null}) {
+        if (byUndated.get(new Ban(build, who, actor.type(), method, key, 0)) instanceof Ban ban) {
+          return ban;
+        }
+      }
+    }
+    return null;
+  }
+}
