@@ -22,6 +22,12 @@ An actor's own reminders do not pass it on, or banning a player would slow the r
 The same name divides the room for dead letters. Refusing a player at 64 KiB is not enough, since a burst of 1 MiB gets in before its first letter fails. So only
 64 KiB of his count against the others. A letter's turn is never refused for its player's share, because the honest letters behind it would wait too.
 
+## One rule
+
+A ban refuses an offender's new calls, and never destroys work that was accepted. Accepted work has to be run, so the way to bound its stops is to accept no more of it:
+a player whose letters are stopped may cause no new ones. What must not run meanwhile waits where it holds up nobody, and is listed.
+A ban that one player can bring on others either only paces them, or lapses.
+
 ## Where bans are kept
 
 A record in each actor would not see a caller who walks over many. A record in each shard would need gossip, and tombstones for releases. Instead the owner of shard 0 is the region's `BanKeeper`. It
@@ -42,6 +48,5 @@ That also showed that a ban which stops at copies had earned could make a sequen
 ## What is left
 
 - Players behind a service, or behind a multi-instance actor that sends letters, cannot be told apart. One who controls 5 actors that send letters can slow the letters of one method of an actor.
-- A watch is not held against a player, since its runs are shared. One who varies a poisoned query's arguments in each watch is never banned.
-- A player whose letters are poison is slowed, and never shut out, for the call that sends them is sound.
+- A stop cannot be traced to its arguments or to the state. So a player who calls another's spoiled actor three times is banned too, for ten minutes.
 - A run that costs the only host of a region is not recorded, because the keeper is on that host.

@@ -1,11 +1,13 @@
-# E18. Letters to nowhere close a hub to everybody
+# E18. Letters to nowhere closed a hub to everybody
 
-**Shows** A player names a receiver such as `~57~x`, whose region does not exist. With 14 dead letters, a multi-instance hub rejects an honest player's update.
-Two players with one burst each close a single-instance hub. That lasts until an operator comes.
+**Showed** A player named a receiver such as `~57~x`, whose region does not exist. With 14 dead letters, a multi-instance hub rejected an honest player's update.
+Two players with one burst each closed a single-instance hub. That lasted until an operator came.
 
-**Cause** Dead letters take up the room for effects that all callers share, and in these cases `FailedSends` knows no player to charge.
+**Cause** Dead letters took up the room for effects that all callers share, and in these cases `FailedSends` knows no player to charge.
 
-**Fix** Not tried yet. Store dead letters under keys of their own, so that they take none of that room.
+**Fix** Misaddressed dead letters have a room of their own, which needs no player. Once they fill 64 KiB, only an update whose letter would end the same way is refused.
 
-**Test** `CloggedSenderTest#onePlayerCannotFillAMultiInstanceHubWithDeadLetters`, `#onePlayerCannotFillAHubThroughAnotherActorsLetters` and
-`#twoPlayersCannotFillAHubWithOneBurstEach` are expected to fail.
+**Test** The three first cases of `CloggedSenderTest` failed before. A fourth shows that the room is bounded.
+
+**Cost** A sender's header can be larger by the one burst that gets in before its first letter fails. While that room is full, a letter to a region that has just joined is refused until the host has heard of it.
+Letters that die of a bug in their receiver still share one room for each method, as [the guide](../../docs/effects.md#dead-letters) says.

@@ -5,8 +5,7 @@ same. Letters that multiply between two actors stall for good. None of these is 
 
 **Cause** `Affairs.limitEffects` has one room for all receivers, and the sequencer makes a rejection of the lack of room.
 
-**Fix** Not tried yet. Give failing channels a room of their own, and list each letter that has waited for a minute. The third case also needs the fix of
-[E18](E18-dead-letters-close-a-hub.md).
+**Fix** Not tried yet. Give failing channels a room of their own, and list each letter that has waited for a minute. The third case also needs dead letters that take no room.
 
 **Test** `CloggedSenderTest#lettersForACutOffRegionDoNotGetALobbysOtherUpdatesRejected`, `#lettersForATypeThatTheBuildLacksDoNotCloseTheirSender` and
 `#lettersThatMultiplyForAWhileDoNotStallForGood` are expected to fail.

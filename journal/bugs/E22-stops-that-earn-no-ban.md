@@ -1,10 +1,11 @@
-# E22. Stops in watches and interceptors earn no ban
+# E22. Stops in watches and interceptors earned no ban
 
-**Shows** 100 poisoned watches that differ in one argument cost 100 stops. A call on which an interceptor spins was stopped 803 times in 20 s, and bystanders
-waited up to 512 ms. Nobody was banned.
+**Showed** 100 poisoned watches that differed in one argument cost 100 stops. A call on which an interceptor spins was stopped 803 times in 20 s, and bystanders waited up to 512 ms. Nobody was banned.
 
-**Cause** A watch's caller is named by the digest of its arguments, and a stopped interceptor is not reported to the quarantine.
+**Cause** A watch's caller is named by the digest of its arguments, and a stopped interceptor was not reported to the quarantine.
 
-**Fix** Not tried yet. Count both where the player enters, for he is known there, and test his ban before the interceptors run.
+**Fix** `EntryBans` counts both on the loop where the player enters, which knows him and may have no host. After three, his calls and watches of that method are declined before the interceptors run.
 
-**Test** `AftermathTest#aPlayerWhoVariesAPoisonedWatchIsBanned` is expected to fail. `./tern bugs E22` shows it with real processes.
+**Test** `AftermathTest#aPlayerWhoVariesAPoisonedWatchIsBanned` failed before, and `#soIsOneOnWhoseCallsAnInterceptorIsStopped` is new. The first case, on a real node, now passes.
+
+**Cost** Such a ban holds on one loop for ten minutes, so a player has three stops on each. It is logged, but not listed, and an operator cannot release it.

@@ -1,12 +1,13 @@
-# E32. A ban for filling the heap sets its player's sound letters aside
+# E32. A ban for filling the heap set its player's sound letters aside
 
-**Showed** After three runs of one method were stopped for memory, their player's sound letters of that method go to their fallbacks, or become dead letters. None is lost, but an operator must retry it.
+**Showed** After three runs of one method were stopped for memory, their player's sound letters of that method went to their fallbacks, or became dead letters that an operator had to retry.
 
-**Cause** This is what is left of [E12](E12-a-ban-throws-away-accepted-work.md). A stop does not free what a run has put in a static field, so only running such a letter tells whether it is sound, and that may cost a node.
+**Cause** This was left of [E12](E12-a-ban-throws-away-accepted-work.md). A stop does not free what a run has put in a static field, so only running such a letter tells whether it is sound, and that may cost a node.
 
-**Fix** None. We ran them, and the audit's `bad-code` lost two nodes. We then had them wait for the release. That let one player hold up a hub's letters to an actor, and the audit found two reminders that nothing accounted for.
-Waiting would do if such a letter could step out of its channel, and were listed.
+**Fix** Running them had cost the audit two nodes. Having them wait in line had let one player hold up a hub, and left reminders that nothing accounted for.
+Now such a letter steps out of its channel, is listed as `held`, and is sent again by its sender when the ban ends. Its fallback is not used. A reminder waits under its name, where it can still be cancelled, and is listed too.
 
-**Test** `QuarantineTest#aSoundLetterOfAPlayerWhoHasFilledTheHeapArrivesAfterTheRelease` is expected to fail.
+**Test** `BannedLettersTest#aSoundLetterOfAPlayerWhoHasFilledTheHeapArrivesAfterTheRelease` failed before. Its neighbours cover the list, a restart, the fallback and a reminder that is replaced.
 
-**Cost** Nothing was changed.
+**Cost** Later letters overtake one that is held, as they do a dead letter. Its sender stays in memory, and if the ban is another region's, tries it every five seconds.
+Disk format 4 has one more cause of a dead letter.

@@ -1,12 +1,18 @@
-# E36. A banned player can go on causing stops through new letters
+# E36. A banned player could go on causing stops through new letters
 
-**Showed** A ban names the method that was stopped, so its player can still call another that sends it a letter. Each such letter is run and stopped, up to ten a second on each loop, without end.
-By reading, that also keeps the method's [limit cut](../runaway-code.md#bursts) to 10 ms nearly all the time. An honest run is then stopped and rejected if it takes longer, and over twice as long as any of the last ten seconds.
+Fixed in part.
 
-**Cause** [E12](E12-a-ban-throws-away-accepted-work.md)'s fix. Before it his fourth letter was thrown away, with the sound ones. That was worse, so the fix stays.
+**Showed** A ban named the method that was stopped, so its player could still call another that sent it a letter. Each such letter was run and stopped, up to ten a second on each loop, without end.
 
-**Fix** None was tried. His new calls could be declined once he keeps causing stops under a ban, and the short limit could hold only for banned callers.
+**Cause** [E12](E12-a-ban-throws-away-accepted-work.md)'s fix, which runs all accepted work.
 
-**Test** `QuarantineTest#aBannedPlayerCannotGoOnCausingStopsThroughNewLetters` is expected to fail.
+**Fix** Three stopped letters or reminders earn a ban of their own. Under it, an update of that player which asks for any effect is undone and declined, and his reminders of the method wait.
+If a service caused the letters, that holds for its calls of the sending actor.
 
-**Cost** Nothing was changed.
+**Left** A sequencer does not know whose update sent a letter, and to decline all would close a shared actor to everybody. Its batches would have to name each update's player.
+Updates that a copy has accepted are each still run and stopped once, since the only other verdict is a rejection unrun.
+
+**Test** `BannedLettersTest#aBannedPlayerCannotGoOnCausingStopsThroughNewLetters` failed before. Five of the six cases that lost their bound with E12 demand exactly three stops again. The sixth is that of accepted updates.
+`AftermathTest#aPlayerCannotGoOnCausingStopsThroughTheLettersOfAMultiInstanceActor` is expected to fail.
+
+**Cost** For ten minutes such a player can send nothing, by any method. That can befall one whose three gifts went to another's spoiled actor.

@@ -61,16 +61,21 @@ final class DeadLetters {
     return letters.isEmpty();
   }
 
-  long weightBytes() {
-    return weightBytes;
+  /** What they take of the room that all the actor's effects share. */
+  long sharedBytes() {
+    return weightBytes - byMethod().misaddressedBytes();
   }
 
   FailedSends byMethod() {
     if (letters.isEmpty()) {
       return FailedSends.NONE;
     }
-    if (byMethod == null) {
-      byMethod = FailedSends.of(letters.stream().map(DeadLetter::letter));
+    int regions = post.shard().site().cluster().topology().regions().size();
+    if (byMethod == null || byMethod.regions() != regions) {
+      byMethod = new FailedSends(regions);
+      for (DeadLetter dead : letters) {
+        byMethod.add(dead.letter(), dead.cause() == DeadLetter.Cause.NO_REGION);
+      }
     }
     return byMethod;
   }

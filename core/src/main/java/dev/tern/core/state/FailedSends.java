@@ -5,15 +5,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an actor's dead letters weigh, by the method that they were for. It comes off the room of an
  * update that sends more of the same, so one method that keeps failing leaves room for the others.
+ * Any player can name a region that has not joined, so letters to those have a room of their own.
  */
 public final class FailedSends {
-  public static final FailedSends NONE = new FailedSends();
+  public static final FailedSends NONE = new FailedSends(0);
 
   /** A player with so much dead of one method may cause no more letters of it. */
   private static final int SHARE_BYTES = 64 << 10;
@@ -35,24 +35,33 @@ public final class FailedSends {
   private final Map<Share, Long> shares = new HashMap<>();
   private final Map<String, Long> byPlayer = new HashMap<>();
 
-  private FailedSends() {}
+  private final int regions;
+  private long misaddressedBytes;
 
-  public static FailedSends of(Stream<Send> dead) {
-    FailedSends failed = new FailedSends();
-    dead.forEach(failed::add);
-    return failed;
+  /** With none yet, in a cluster that so many regions have joined. */
+  public FailedSends(int regions) {
+    this.regions = regions;
   }
 
-  private void add(Send letter) {
+  public int regions() {
+    return regions;
+  }
+
+  public long misaddressedBytes() {
+    return misaddressedBytes;
+  }
+
+  public void add(Send letter, boolean misaddressed) {
     Target target = Target.of(letter);
     long bytes = letter.weightBytes();
-    weights.merge(target, bytes, Long::sum);
+    misaddressedBytes += misaddressed ? bytes : 0;
+    weights.merge(target, misaddressed ? 0 : bytes, Long::sum);
     if (!letter.player().isEmpty()) {
       byPlayer.merge(letter.player(), bytes, Long::sum);
       long before = shares.merge(new Share(letter.player(), target), bytes, Long::sum) - bytes;
       bytes = Math.clamp(SHARE_BYTES - before, 0, bytes);
     }
-    common.merge(target, bytes, Long::sum);
+    common.merge(target, misaddressed ? 0 : bytes, Long::sum);
   }
 
   /** For a letter's turn. It is no one player's, since refusing it holds up those behind it. */
@@ -76,6 +85,11 @@ public final class FailedSends {
     for (int i = 0; i < asked.size() && !weights.isEmpty(); i++) {
       for (Send link = letterOf(asked.get(i)); link != null; link = link.otherwise()) {
         most = Math.max(most, weight.applyAsLong(Target.of(link)));
+        if (misaddressedBytes >= SHARE_BYTES
+            && link.otherwise() == null
+            && link.to().birthRegion() > regions) {
+          return Integer.MAX_VALUE;
+        }
       }
     }
     return most;

@@ -152,6 +152,17 @@ final class AftermathTest {
     assertThat(Stall.STOPS.get()[0]).as("stops, under %s", town.bans()).isLessThan(10);
   }
 
+  @Test
+  void soIsOneOnWhoseCallsAnInterceptorIsStopped() {
+    Town town = new Town(1, call -> Stall.stopIf(call.key().equals("baffling")));
+    SimClient rogue = town.player(0, "rogue");
+
+    IntStream.range(0, 10).forEach(_ -> town.call(rogue, PouchRef.Requests.gold("baffling")));
+
+    assertThat(Stall.STOPS.get()[0]).isEqualTo(3);
+    assertThat(town.gold("other")).isEqualTo(100);
+  }
+
   /** A sequencer does not know whose update sent a letter. */
   @Test
   @ExpectedToFail("E36")

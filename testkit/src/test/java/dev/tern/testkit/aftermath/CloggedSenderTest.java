@@ -16,7 +16,6 @@ final class CloggedSenderTest {
   private static final String NOWHERE = "~57~x";
 
   @Test
-  @ExpectedToFail("E18")
   void onePlayerCannotFillAMultiInstanceHubWithDeadLetters() {
     Town town = new Town(1);
     SimClient rogue = town.player(0, "rogue");
@@ -29,7 +28,6 @@ final class CloggedSenderTest {
   }
 
   @Test
-  @ExpectedToFail("E18")
   void onePlayerCannotFillAHubThroughAnotherActorsLetters() {
     Town town = new Town(1);
     SimClient rogue = town.player(0, "rogue");
@@ -48,7 +46,6 @@ final class CloggedSenderTest {
   }
 
   @Test
-  @ExpectedToFail("E18")
   void twoPlayersCannotFillAHubWithOneBurstEach() {
     Town town = new Town(1);
     for (int player = 0; player < 2; player++) {
@@ -62,6 +59,18 @@ final class CloggedSenderTest {
     assertThat(town.call(town.player(0, "ana"), PouchRef.Requests.tell("hub", "ben", 100)))
         .as("a minute later, with %d dead letters", town.deadLetters())
         .isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void lettersToNowhereAreBoundedWhateverRegionTheyName() {
+    Town town = new Town(1);
+    SimClient rogue = town.player(0, "rogue");
+
+    for (int region = 60; region > 40; region--) {
+      town.call(rogue, PlazaRef.Requests.tell("hub", "~" + region + "~x", 40_000));
+    }
+
+    assertThat(town.deadLetters()).isEqualTo(2);
   }
 
   @Test
