@@ -1,5 +1,7 @@
 package dev.tern.testkit.quarantine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
@@ -167,12 +169,13 @@ final class BannedLettersTest extends Casino {
     assertThat(moves("t")).as("the reminder and the letter").isEqualTo(2);
   }
 
-  @Test
-  void aPlayerWhoFillsAHubWithDeadLettersIsRefusedAlone() {
+  @ParameterizedTest
+  @ValueSource(strings = {"~57~x", "deaf"})
+  void aPlayerWhoFillsAHubWithDeadLettersIsRefusedAlone(String receiver) {
     // A burst gets in before the first of its letters has failed.
     for (int bytes = 1 << 17; bytes > 0; bytes /= 2) {
       for (int i = 0; i < 8; i++) {
-        rogue.caller().call(TableRef.Requests.chat("hub", "~57~x", bytes), _ -> {});
+        rogue.caller().call(TableRef.Requests.chat("hub", receiver, bytes), _ -> {});
       }
       world.runForMs(5000);
     }
@@ -185,9 +188,10 @@ final class BannedLettersTest extends Casino {
     assertThat(moves("t")).isEqualTo(1);
   }
 
-  @Test
-  void aPlayerHasOnlyAShareOfTheRoomForDeadLetters() {
-    Request nowhere = TableRef.Requests.chat("hub", "~57~x", 40_000);
+  @ParameterizedTest
+  @ValueSource(strings = {"~57~x", "deaf"})
+  void aPlayerHasOnlyAShareOfTheRoomForDeadLetters(String receiver) {
+    Request nowhere = TableRef.Requests.chat("hub", receiver, 40_000);
     assertThat(call(rogue, nowhere)).isInstanceOf(Answer.Confirmed.class);
     assertThat(call(rogue, nowhere)).isInstanceOf(Answer.Confirmed.class);
 

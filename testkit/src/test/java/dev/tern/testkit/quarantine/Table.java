@@ -1,5 +1,6 @@
 package dev.tern.testkit.quarantine;
 
+import dev.tern.api.Context;
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
@@ -47,7 +48,10 @@ public class Table {
   }
 
   @Update
-  public void hear(byte[] words) {
+  public void hear(Context context, byte[] words) {
+    if (context.key().equals("deaf")) {
+ throw new IllegalStateException("a bug");
+ }
     moves++;
   }
 

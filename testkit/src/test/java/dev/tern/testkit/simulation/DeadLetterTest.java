@@ -121,9 +121,9 @@ final class DeadLetterTest {
   @Test
   void aFullListHoldsBackOnlyLettersOfTheMethodThatFilledIt() {
     for (int bytes = 1 << 18; bytes > 0; bytes /= 2) {
-      Request nowhere = MailerRef.Requests.send(ana, "~57~nobody", "take", bytes);
+      Request failing = MailerRef.Requests.send(ana, bo, "throw", bytes);
       for (int i = 0; i < 4; i++) {
-        scenario.settled(scenario.inWest, nowhere);
+        scenario.settled(scenario.inWest, failing);
       }
     }
     assertThat(scenario.settled(scenario.inWest, MailerRef.Requests.send(ana, bo, "take", 0)))
