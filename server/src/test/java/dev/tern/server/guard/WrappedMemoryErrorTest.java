@@ -1,5 +1,6 @@
 package dev.tern.server.guard;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -102,7 +103,7 @@ class WrappedMemoryErrorTest {
               case "id" -> 1;
               case "method" ->
                   fake(
-                      ActorMethod.class, it -> it.equals("kind") ? ActorMethod.Kind.UPDATE : "eat");
+                      ActorMethod.class, it -> switch (it) { case "kind" -> ActorMethod.Kind.UPDATE; case "parameters" -> List.of(); default -> "eat"; });
               default -> does.apply(method);
             });
   }
