@@ -1,6 +1,5 @@
 package dev.tern.server.guard;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import dev.tern.core.state.ActorFailures;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +103,13 @@ class WrappedMemoryErrorTest {
               case "id" -> 1;
               case "method" ->
                   fake(
-                      ActorMethod.class, it -> switch (it) { case "kind" -> ActorMethod.Kind.UPDATE; case "parameters" -> List.of(); default -> "eat"; });
+                      ActorMethod.class,
+                      it ->
+                          switch (it) {
+                            case "kind" -> ActorMethod.Kind.UPDATE;
+                            case "parameters" -> List.of();
+                            default -> "eat";
+                          });
               default -> does.apply(method);
             });
   }

@@ -1,7 +1,5 @@
 package dev.tern.testkit.quarantine;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
@@ -17,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a ban does to letters and reminders. */
 final class BannedLettersTest extends Casino {
@@ -96,7 +96,7 @@ final class BannedLettersTest extends Casino {
             i ->
                 rogue
                     .caller()
-                    .call(TableRef.Requests.moveLater("t" + i, 2500 * (i + 1), true), _ -> {}));
+                    .call(TableRef.Requests.moveLater("t" + i, 2500L * (i + 1), true), _ -> {}));
     world.runForMs(12_500);
     call(honest, TableRef.Requests.moveLater("t", 100, false));
     world.runForMs(10_000);

@@ -1,7 +1,7 @@
 package dev.tern.testkit.quarantine;
 
-import dev.tern.api.Context;
 import dev.tern.api.Actor;
+import dev.tern.api.Context;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
 import dev.tern.api.Task;
@@ -50,8 +50,8 @@ public class Table {
   @Update
   public void hear(Context context, byte[] words) {
     if (context.key().equals("deaf")) {
- throw new IllegalStateException("a bug");
- }
+      throw new IllegalStateException("a bug");
+    }
     moves++;
   }
 

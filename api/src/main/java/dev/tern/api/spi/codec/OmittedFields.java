@@ -20,10 +20,14 @@ public final class OmittedFields {
     }
   }
 
-  private interface Visitor {
-    default void present(Field field, boolean zero) {}
+  private enum Content {
+    ABSENT,
+    ZERO,
+    VALUE
+  }
 
-    default void absent(Field field, Shape.Struct of) {}
+  private interface Visitor {
+    void visit(Field field, Shape.Struct of, Content content);
   }
 
   /** For each, whether it would be read as zero. That of a class has its initial value. */
@@ -38,9 +42,8 @@ public final class OmittedFields {
     }
     OmittedFields found = new OmittedFields();
     Visitor noting =
-        new Visitor() {
-          @Override
-          public void absent(Field field, Shape.Struct of) {
+        (field, of, content) -> {
+          if (content == Content.ABSENT) {
             found.omitted.put(Name.of(field), !of.isClass());
           }
         };
@@ -56,13 +59,10 @@ public final class OmittedFields {
   public @Nullable Field heldIn(Shape.Struct shape, Input state) {
     Field[] held = {null};
     Visitor seeking =
-        new Visitor() {
-          @Override
-          public void present(Field field, boolean zero) {
-            if (omitted.get(Name.of(field)) instanceof Boolean readAsZero
-                && !(zero && readAsZero)) {
-              held[0] = field;
-            }
+        (field, _, content) -> {
+          if (omitted.get(Name.of(field)) instanceof Boolean readAsZero
+              && (content == Content.VALUE || (content == Content.ZERO && !readAsZero))) {
+            held[0] = field;
           }
         };
     walk(shape, state, 0, seeking);
@@ -107,13 +107,13 @@ public final class OmittedFields {
       int tag = in.readInt();
       if (take(tag, unseen) instanceof Field field) {
         Input value = field.open(tag, in);
-        visitor.present(field, isZero(field.shape(), value));
+        visitor.visit(field, struct, isZero(field.shape(), value) ? Content.ZERO : Content.VALUE);
         walk(field.shape(), value, depth + 1, visitor);
       } else {
         Field.skip(tag, in);
       }
     }
-    unseen.forEach(field -> visitor.absent(field, struct));
+    unseen.forEach(field -> visitor.visit(field, struct, Content.ABSENT));
   }
 
   private static @Nullable Field take(int tag, List<Field> fields) {
