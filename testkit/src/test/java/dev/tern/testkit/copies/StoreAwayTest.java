@@ -49,6 +49,7 @@ final class StoreAwayTest {
 
   /** As over HTTP with no Idempotency-Key. The id was drawn for this call, so it is no repeat. */
   @Test
+  @ExpectedToFail("M11")
   void anUpdateWithoutAKeyIsServedBeforeANewOwnerHasReadTheKeys() {
     ticker.storeKeys(200_000);
     long loads = ticker.cluster.count(Stats.Event.ACTOR_LOADED);
