@@ -141,8 +141,9 @@ final class FollowerFeed {
   }
 
   void sendEntries() {
-    int window = node.options.getRaftOptions().getMaxReplicatorInflightMsgs();
-    while (sendIndex != 0 && sendIndex <= node.log.lastIndex() && inFlight.size() < window) {
+    while (sendIndex != 0
+        && sendIndex <= node.log.lastIndex()
+        && inFlight.size() < node.options.getRaftOptions().getMaxReplicatorInflightMsgs()) {
       if (sendIndex < node.log.firstIndex() || !isLogged(sendIndex - 1)) {
         sendSnapshot();
         return;

@@ -47,7 +47,12 @@ final class Engine {
   /** Blocks while the machine loads a snapshot, if it must. */
   void start(Verdict.Admit verdict, Calls calls, Patience patience) throws IOException {
     disk.ballot.resume(Math.max(verdict.term(), disk.term()), self);
-    NodeOptions options = new CourierOptions(calls, patience::leaseMs);
+    AppendWindow window = new AppendWindow();
+    NodeOptions options =
+        new CourierOptions(
+            (to, request, callback) -> calls.call(to, request, window.enter(request, callback)),
+            patience::leaseMs);
+    options.setRaftOptions(window);
     options.setFsm(applier);
     options.setElectionTimeoutMs(wire.timeoutMs());
     options.setSnapshotUri(disk.snapshots.toString());
@@ -57,7 +62,7 @@ final class Engine {
     if (verdict.mark().equals(Position.NONE)) {
       options.setInitialConf(Names.configuration(verdict.roster().members()));
     }
-    tune(options.getRaftOptions());
+    tune(window);
     if (!node.init(options)) {
       throw new IOException("JRaft did not start on " + wire.settings().folder());
     }
@@ -74,7 +79,7 @@ final class Engine {
     options.setMaxAppendBufferSize(32 << 20);
     options.setMaxLogsInMemoryBytes(2 * Proposals.MAX_PENDING_BYTES);
     // A window of 10 MiB in a region fits the transport's queue; distant members need a wider one.
-    options.setMaxBodySize(256 << 10);
+    options.setMaxBodySize(AppendWindow.BODY_BYTES);
     options.setMaxReplicatorInflightMsgs(Math.clamp(wire.timeoutMs() / 10, 40, 100));
   }
 
