@@ -76,6 +76,7 @@ public final class Host implements Tenant {
     exodus = new Exodus(loop, 1000 * settings.leaveS());
     long memory = settings.memoryBytes();
     long working = Math.max(memory / 8, LEAST_WORKING_BYTES);
+    Budget work = new Budget(Math.max(memory / 4, LEAST_WORKING_BYTES));
     Stats stats = new Stats();
     Links links = new Links(loop, cluster, this::receiveOwn);
     Chores chores = new Chores(loop, () -> links.sent() + stats.count(Stats.Event.ACTOR_LOADED));
@@ -102,10 +103,13 @@ public final class Host implements Tenant {
             // A quarter for the filters in use, and as much for those that sweeps are building.
             new Budget(memory / 2),
             new CopyMemory(loop, chores, memory / 4),
-            new Budget(Math.min(memory / 16, MOST_LINGERING_BYTES)),
-            new Budget(memory / 16),
-            new Budget(working),
-            new Budget(LEAST_WORKING_BYTES),
+            work,
+            work.part(Math.min(memory / 16, MOST_LINGERING_BYTES)),
+            work.part(2 * working),
+            work.part(memory / 16),
+            work.part(working),
+            work.part(working),
+            work.part(LEAST_WORKING_BYTES),
             new Output(4096),
             settings.leaseMs(),
             settings.thresholds());
@@ -114,8 +118,9 @@ public final class Host implements Tenant {
     Slumber slumber = new Slumber(loop);
     caller = new Caller(loop, network, cluster, CallerSettings.withinHost(), slumber);
     slots = new Slots(site, settings, new Landlord());
-    Budget unanswered = new Budget(LEAST_WORKING_BYTES);
-    Budget watched = new Budget(Math.max(memory / 16, LEAST_WORKING_BYTES));
+    site.reads().afterEach(slots::makeRoom);
+    Budget unanswered = work.part(LEAST_WORKING_BYTES);
+    Budget watched = work.part(Math.max(memory / 16, LEAST_WORKING_BYTES));
     door = new Door(site, catalog, slots, caller, meters, slumber, unanswered, watched);
     CallPrefetch calls = new CallPrefetch(loop, slots, site.resting(), door::receive);
     network.listen(
@@ -173,7 +178,7 @@ public final class Host implements Tenant {
 
   /** The bytes of tentative updates that wait in memory for their sequencers. */
   public long queuedBytes() {
-    return site.queued().usedBytes();
+    return site.queued().usedBytes() + site.inboxes().usedBytes();
   }
 
   /** How many actors, copies and pointers are at rest in memory. */

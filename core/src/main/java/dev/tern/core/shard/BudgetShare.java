@@ -1,14 +1,12 @@
 package dev.tern.core.shard;
 
-/**
- * What one epoch of a shard has taken from a {@link Budget}. All of it goes back with the epoch.
- */
+/** What one holder, such as an epoch, has taken from a {@link Budget}. All goes back at its end. */
 public final class BudgetShare {
   private final Budget budget;
   private long takenBytes;
   private boolean ended;
 
-  BudgetShare(Budget budget) {
+  public BudgetShare(Budget budget) {
     this.budget = budget;
   }
 
@@ -20,7 +18,7 @@ public final class BudgetShare {
     }
   }
 
-  void end() {
+  public void end() {
     take(-takenBytes);
     ended = true;
   }

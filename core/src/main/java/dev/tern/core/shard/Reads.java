@@ -22,6 +22,7 @@ public final class Reads {
   private static final long LONGEST_TURN_NANOS = 20_000_000;
 
   private final Loop loop;
+  private Runnable afterEach = () -> {};
   private long outstanding;
   private long windowBeganNanos;
   private long busyNanos;
@@ -58,6 +59,11 @@ public final class Reads {
     takeoverEndsNanos = loop.nanos() + TAKEOVER_NANOS;
   }
 
+  /** Sets what makes room for whatever a read has brought. */
+  public void afterEach(Runnable makeRoom) {
+    afterEach = makeRoom;
+  }
+
   void began() {
     outstanding++;
   }
@@ -67,6 +73,7 @@ public final class Reads {
     outstanding--;
     long beganNanos = loop.nanos();
     turn.run();
+    afterEach.run();
     long nowNanos = loop.nanos();
     busyNanos += Math.min(nowNanos - beganNanos, LONGEST_TURN_NANOS);
     resumed++;

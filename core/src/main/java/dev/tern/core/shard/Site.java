@@ -17,8 +17,12 @@ import dev.tern.core.store.Store;
  * @param resting holds the actors that are idle in memory
  * @param keyFilters bounds the filters of stored keys, which take their room from the idle actors
  * @param copyMemory bounds the copies that cannot rest, which take their room from them too
+ * @param work is all the budgets below, and those of calls and watches. What they take beyond its
+ *     limit they take from the idle actors, so that the host as a whole keeps to its memory.
  * @param lingering bounds the large actors that stay decoded between calls
+ * @param updating bounds the large actors whose updates await the store; beyond it more are refused
  * @param queued bounds the tentative updates held in memory; beyond it they spill to the journal
+ * @param inboxes bounds the batches that sequencers have yet to save; beyond it more are dropped
  * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
  * @param tracking bounds the tracks that wait, and the verdicts on their way to clients; beyond it
  *     tracks are dropped
@@ -46,8 +50,11 @@ public record Site(
     Shelf resting,
     Budget keyFilters,
     CopyMemory copyMemory,
+    Budget work,
     Budget lingering,
+    Budget updating,
     Budget queued,
+    Budget inboxes,
     Budget unconfirmed,
     Budget tracking,
     Output scratch,

@@ -31,11 +31,29 @@ class ShelfTest {
   }
 
   @Test
-  void anItemOfAnySizeTakesAtMostASixteenthMoreAndAFewBytes() {
+  void anItemOfUpToAQuarterMegabyteTakesAtMostASixteenthMoreAndAFewBytes() {
     Output bytes = new Output();
-    for (int item = Shelf.NONE; bytes.size() < 9 << 20; bytes.extend(1 + bytes.size() / 300)) {
+    for (int item = Shelf.NONE; bytes.size() < 240 << 10; bytes.extend(1 + bytes.size() / 300)) {
       item = shelf.write(item, bytes);
       assertThat(shelf.usedBytes()).isBetween((long) bytes.size(), bytes.size() * 17L / 16 + 52);
     }
+  }
+
+  @Test
+  void aLargerItemIsCountedWithThePartOfItsRegionsThatNoOtherCanUse() {
+    assertThat(countedMib(1_000_000)).isEqualTo(1);
+    assertThat(countedMib(1_500_000)).isEqualTo(2);
+    assertThat(countedMib(2_200_000)).isEqualTo(4);
+    assertThat(countedMib(3_900_000)).isEqualTo(4);
+    assertThat(countedMib(4_200_000)).isEqualTo(8);
+    assertThat(countedMib(8 << 20)).isEqualTo(12);
+    assertThat(shelf.usedBytes()).isZero();
+  }
+
+  private long countedMib(int bytes) {
+    int item = shelf.write(Shelf.NONE, new Output().writeRaw(new byte[bytes]));
+    long mib = shelf.usedBytes() >> 20;
+    shelf.remove(item);
+    return mib;
   }
 }

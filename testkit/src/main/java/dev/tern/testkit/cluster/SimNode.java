@@ -184,6 +184,14 @@ public final class SimNode {
     return process.alive() ? loops.stream().mapToLong(it -> it.host().deadLetters()).sum() : 0;
   }
 
+  public long queuedBytes() {
+    return process.alive() ? loops.stream().mapToLong(it -> it.host().queuedBytes()).sum() : 0;
+  }
+
+  public long restingBytes() {
+    return process.alive() ? loops.stream().mapToLong(it -> it.host().restingBytes()).sum() : 0;
+  }
+
   /** The actors that hold them, each as {@code Type/key}. */
   public List<String> deadLetterSenders() {
     return loops.stream()

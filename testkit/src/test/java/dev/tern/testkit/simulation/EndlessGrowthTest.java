@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a host keeps for single-instance calls must have a bound. */
 final class EndlessGrowthTest {
@@ -89,7 +88,6 @@ final class EndlessGrowthTest {
   }
 
   @Test
-  @ExpectedToFail("G7")
   void callsThatHaveTimedOutAreNotHeldUntilTheStoreReturns() {
     scenario.settled(scenario.inEast, SingleProbeRef.Requests.append("s", 1, 0));
     assertThat(scenario.settled(scenario.inWest, SingleProbeRef.Requests.look("s")))

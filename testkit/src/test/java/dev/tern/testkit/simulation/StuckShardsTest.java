@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that leave the store and most hosts well, and so must not keep any shard from serving. */
 final class StuckShardsTest {
@@ -44,7 +43,6 @@ final class StuckShardsTest {
   private int mostKeyBytes = 64 << 10;
 
   @Test
-  @ExpectedToFail("G4")
   void aNodeThatStartsWithoutItsStoreLosesItsShardsLikeOneThatLosesItLater() {
     awaitHealth();
     SimNode node =

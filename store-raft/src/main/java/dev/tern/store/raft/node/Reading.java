@@ -16,16 +16,19 @@ import dev.tern.store.raft.wire.StoreMessage.Questions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one message of questions, on a worker thread. Answers leave in slices, and the next slice
  * is read only once the last has left, so a reading holds little memory however large the values
- * are.
+ * are. Nor do all of a caller's readings together: they wait while too much is unsent.
  */
 final class Reading {
   private static final int SLICE_BYTES = 1 << 20;
 
+  private static final int MOST_UNSENT_BYTES = 8 << 20;
+  private static final int MAX_WAITS = 100;
   private static final long CONGESTED_MS = 10;
   private static final int MAX_SENDS = 20;
 
@@ -36,8 +39,19 @@ final class Reading {
   private final int number;
 
   private List<Question> unread;
+  private int waits;
 
-  Reading(Loop loop, Workers workers, @Nullable HeldGroup group, Peer caller, Questions questions) {
+  /** What all of this caller's readings have read, and not yet sent. */
+  private final AtomicLong unsentBytes;
+
+  Reading(
+      Loop loop,
+      Workers workers,
+      @Nullable HeldGroup group,
+      Peer caller,
+      AtomicLong unsentBytes,
+      Questions questions) {
+    this.unsentBytes = unsentBytes;
     this.loop = loop;
     this.workers = workers;
     this.group = group;
@@ -63,6 +77,10 @@ final class Reading {
   }
 
   private void readSlice(HeldGroup held, TableMachine machine) {
+    if (unsentBytes.get() > MOST_UNSENT_BYTES) {
+      loop.execute(this::awaitRoom);
+      return;
+    }
     List<Reply> replies = new ArrayList<>();
     Output answer = new Output(2048);
     int read = 0;
@@ -70,7 +88,24 @@ final class Reading {
       replies.add(answer(held, machine, unread.get(read++), answer.truncate(0)));
     }
     unread = unread.subList(read, unread.size());
+    unsentBytes.addAndGet(sizeBytes(replies));
     loop.execute(() -> send(replies, 1));
+  }
+
+  private void awaitRoom() {
+    if (++waits < MAX_WAITS) {
+      loop.scheduleMs(CONGESTED_MS, this::start);
+    } else {
+      refuse(Verdict.LATER, "too many answers are waiting for this caller");
+    }
+  }
+
+  private static long sizeBytes(List<Reply> replies) {
+    long bytes = 0;
+    for (Reply reply : replies) {
+      bytes += reply.body().length;
+    }
+    return bytes;
   }
 
   private Reply answer(HeldGroup held, TableMachine machine, Question question, Output answer) {
@@ -102,11 +137,13 @@ final class Reading {
   }
 
   private void send(List<Reply> replies, int attempt) {
-    if (!caller.send(new Answers(number, replies))) {
-      if (attempt < MAX_SENDS) {
-        loop.scheduleMs(CONGESTED_MS, () -> send(replies, attempt + 1));
-      }
-    } else if (!unread.isEmpty()) {
+    boolean sent = caller.send(new Answers(number, replies));
+    if (!sent && attempt < MAX_SENDS) {
+      loop.scheduleMs(CONGESTED_MS, () -> send(replies, attempt + 1));
+      return;
+    }
+    unsentBytes.addAndGet(-sizeBytes(replies));
+    if (sent && !unread.isEmpty()) {
       start();
     }
   }

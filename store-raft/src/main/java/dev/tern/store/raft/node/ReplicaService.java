@@ -17,7 +17,10 @@ import dev.tern.store.raft.wire.StoreMessage.Response;
 import dev.tern.store.raft.wire.StoreMessage.Status;
 import dev.tern.store.raft.wire.StoreMessage.Where;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -29,6 +32,7 @@ public final class ReplicaService {
   private final Address self;
   private final Holdings holdings;
   private final Workers workers;
+  private final Map<Peer, AtomicLong> unsentBytes = new WeakHashMap<>();
 
   public ReplicaService(Loop loop, Address self, Holdings holdings, Workers workers) {
     this.loop = loop;
@@ -61,7 +65,8 @@ public final class ReplicaService {
   }
 
   public void answer(Peer from, Questions questions) {
-    new Reading(loop, workers, holdings.get(questions.group()), from, questions).start();
+    AtomicLong unsent = unsentBytes.computeIfAbsent(from, _ -> new AtomicLong());
+    new Reading(loop, workers, holdings.get(questions.group()), from, unsent, questions).start();
   }
 
   public void serve(Peer from, Request request) {

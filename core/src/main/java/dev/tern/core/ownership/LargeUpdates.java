@@ -1,0 +1,56 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Budget;
+import dev.tern.core.shard.Shard;
+
+/**
+ * Counts a large single-instance actor while an update keeps it decoded, which is until the store
+ * answers. However little the update writes, a slow store would let any number of them wake.
+ */
+final class LargeUpdates {
+  /** As it is stored, and as it runs. */
+  private static final int HEAP_BYTES_A_STATE_BYTE = 2;
+
+  private final Home home;
+  private final Shard shard;
+  private long heldBytes;
+  private int awaitedCommits;
+
+  LargeUpdates(Home home, Shard shard) {
+    this.home = home;
+    this.shard = shard;
+  }
+
+  /** If not, the call has been refused. */
+  boolean admits(Attempt attempt) {
+    if (attempt.isQuery() || !home.large() || shard.storeTrouble() != null) {
+      return true;
+    }
+    Budget budget = shard.site().updating();
+    if (heldBytes == 0) {
+      if (budget.exceeded()) {
+        attempt.refuse(
+            Answer.Cause.OVERLOADED, "too many large actors await the store at once; slow down");
+        return false;
+      }
+      heldBytes = (long) HEAP_BYTES_A_STATE_BYTE * home.state().length;
+      budget.take(heldBytes);
+    }
+    awaitedCommits++;
+    shard.afterCommit(this::committed);
+    return true;
+  }
+
+  void end() {
+    shard.site().updating().take(-heldBytes);
+    heldBytes = 0;
+  }
+
+  private void committed() {
+    if (--awaitedCommits == 0) {
+      end();
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.backlog.ArenaRef;
+import dev.tern.testkit.backlog.ArenaType;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Neither a stopped store nor a burst makes a host hold more than its budgets. */
+final class HostMemoryTest {
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final SimNode west = scenario.west.nodes().getFirst();
+  private final SimNode east = scenario.east.nodes().getFirst();
+  private final SimProcess store = scenario.west.store().process();
+  private final Links.Cut stopped = (from, to) -> from == store || to == store;
+  private final List<Answer> answers = new ArrayList<>();
+
+  @Test
+  void updatesThatWaitForAStoppedStoreStayInTheirJournalsAndAreAllConfirmedLater() {
+    scenario.deploy(new Catalog(List.of(ArenaType.INSTANCE)));
+    for (int arena = 0; arena < 10; arena++) {
+      scenario.settled(scenario.inWest, ArenaRef.Requests.rank("a" + arena));
+      scenario.settled(scenario.inEast, ArenaRef.Requests.rank("a" + arena));
+    }
+    scenario.cluster.links().add(stopped);
+    long mostInWest = 0;
+    long mostInEast = 0;
+    for (int i = 0; i < 1000; i++) {
+      var update = ArenaRef.Requests.note("a" + i % 10, new byte[100_000]);
+      scenario.inEast.caller().call(update, answers::add);
+      scenario.world.runForMs(10);
+      mostInWest = Math.max(mostInWest, west.queuedBytes());
+      mostInEast = Math.max(mostInEast, east.queuedBytes());
+    }
+    assertThat(answers).hasSizeGreaterThan(990).hasOnlyElementsOfType(Answer.Tentative.class);
+    assertThat(mostInWest >> 20).as("MiB at the sequencers").isLessThanOrEqualTo(33);
+    assertThat(mostInEast >> 20).as("MiB at the copies").isLessThan(16);
+
+    scenario.cluster.links().remove(stopped);
+    scenario.world.runForMs(60_000);
+    assertThat(answers).filteredOn(Answer.Confirmed.class::isInstance).hasSize(1000);
+    assertThat(west.queuedBytes() + east.queuedBytes()).isZero();
+  }
+
+  @Test
+  void largeActorsThatAreLoadedAtOnceMakeRoomForEachOther() {
+    storeLargeActors(30);
+    long[] mostBytes = {0};
+    for (int i = 0; i < 30; i++) {
+      scenario.inWest.caller().call(SingleProbeRef.Requests.look("s" + i), answers::add);
+    }
+    scenario.world.runUntil(
+        () -> (mostBytes[0] = Math.max(mostBytes[0], west.restingBytes())) < 0, 2000);
+
+    assertThat(answers).hasSize(30).hasOnlyElementsOfType(Answer.Confirmed.class);
+    assertThat(mostBytes[0] >> 20).as("MiB of idle actors").isLessThan(16);
+  }
+
+  @Test
+  void smallUpdatesWakeOnlySoManyLargeActorsAtATime() {
+    storeLargeActors(30);
+    for (int i = 0; i < 30; i++) {
+      scenario.inWest.caller().call(SingleProbeRef.Requests.append("s" + i, 2, 0), answers::add);
+    }
+    scenario.world.runForMs(2000);
+
+    assertThat(scenario.cluster.count(Stats.Event.CALL_REFUSED)).isPositive();
+    assertThat(answers).hasSize(30).hasOnlyElementsOfType(Answer.Confirmed.class);
+  }
+
+  @Test
+  void callsOfAnActorWhoseLoadIsStuckAreNotHeldUntilTheStoreReturns() {
+    scenario.cluster.links().add(stopped);
+    scenario.settled(scenario.inWest, SingleProbeRef.Requests.look("s"));
+    scenario.world.runForMs(10_000);
+    long beforeMib = EndlessGrowthTest.heapMib();
+    Request large = Request.of(SingleProbeType.APPEND, "s", new byte[256 << 10]);
+    for (int i = 0; i < 400; i++) {
+      scenario.inWest.caller().call(large, _ -> {});
+      scenario.world.runForMs(100);
+    }
+    scenario.world.runForMs(60_000);
+
+    assertThat(EndlessGrowthTest.heapMib() - beforeMib).isLessThan(32);
+  }
+
+  private void storeLargeActors(int count) {
+    for (int i = 0; i < count; i++) {
+      scenario.settled(scenario.inWest, SingleProbeRef.Requests.append("s" + i, 1, 2_000_000));
+    }
+  }
+}
