@@ -63,6 +63,9 @@ public final class TernNode implements AutoCloseable {
   private TernNode(NodeConfig config, Catalog catalog) {
     this.config = config;
     try {
+      if (config.is(NodeConfig.Role.HOST)) {
+        config.host().requireFit(Runtime.getRuntime().maxMemory());
+      }
       DataFolder folder = DataFolder.open(config);
       stops.push(folder::close);
       Access access = new Access(config, catalog);

@@ -20,18 +20,43 @@ public record HostConfig(
     long leaseMs,
     long leaveS,
     long runLimitMs) {
+  /** For the node's classes, its replicas' logs and its connections. */
+  private static final int NODE_MIB = 64;
+
+  /** For each loop's messages on their way. */
+  private static final int LOOP_MIB = 32;
+
+  private static final int LEAST_MEMORY_MIB = 16;
+
   static HostConfig read(Settings settings, Path base) {
     // Half of the cores, up to a point: the store needs some, and fewer loops make fuller batches.
-    int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-    int mostOfHeapMib = (int) Math.min((Runtime.getRuntime().maxMemory() >> 20) * 3 / 5, 1 << 24);
+    int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    int loops = settings.number("host.loops", byCores, 1, 256);
+    long heapMib = Runtime.getRuntime().maxMemory() >> 20;
+    long fittingMib = Math.min(heapMib * 3 / 5, heapMib - besideMib(loops));
+    int memoryMib = Math.clamp(fittingMib, LEAST_MEMORY_MIB, 1 << 24);
     return new HostConfig(
-        settings.number("host.loops", loops, 1, 256),
-        (long) settings.number("host.memory_mib", mostOfHeapMib, 16, 1 << 24) << 20,
+        loops,
+        (long) settings.number("host.memory_mib", memoryMib, LEAST_MEMORY_MIB, 1 << 24) << 20,
         settings.list("host.apps", List.of(), path -> base.resolve(Values.text(path))),
         settings.number("host.commit_interval_us", 4000, 0, 1_000_000) * 1000L,
         settings.number("host.linger_us", 0, 0, 100_000) * 1000L,
         settings.number("host.lease_ms", 0, 0, 1000),
         settings.number("host.leave_s", 30, 1, 86_400),
         settings.number("host.run_limit_ms", 400, 10, 3_600_000));
+  }
+
+  /** Refuses a heap that the budgets would overrun before they refused anything. */
+  public void requireFit(long heapBytes) {
+    long neededMib = (memoryBytes >> 20) + besideMib(loops);
+    if (neededMib > heapBytes >> 20) {
+      throw new BadConfig(
+          "a heap of %d MiB is too small for host.memory_mib = %d and host.loops = %d; give it at least %d MiB, or lower those"
+              .formatted(heapBytes >> 20, memoryBytes >> 20, loops, neededMib));
+    }
+  }
+
+  private static long besideMib(int loops) {
+    return NODE_MIB + (long) LOOP_MIB * loops;
   }
 }

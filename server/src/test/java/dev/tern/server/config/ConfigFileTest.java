@@ -93,4 +93,14 @@ class ConfigFileTest {
   void aMissingSettingIsNamed() {
     assertThatThrownBy(() -> read("name = 'a'")).hasMessageContaining("region is missing");
   }
+
+  @Test
+  void aHeapThatIsTooSmallForTheBudgetsIsRefused() throws IOException {
+    HostConfig host = read(LEAST + "host.loops = 2\nhost.memory_mib = 400").host();
+
+    host.requireFit(528L << 20);
+    assertThatThrownBy(() -> host.requireFit(512L << 20))
+        .isInstanceOf(BadConfig.class)
+        .hasMessageContaining("at least 528 MiB");
+  }
 }
