@@ -15,10 +15,15 @@ import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -133,6 +138,44 @@ class PostgresStoreIT extends StoreContract {
         .isNotEqualTo(Database.provision(url, "tern_west", 1).identity());
     assertThatThrownBy(() -> Database.provision(server.url(), cluster + "east", 1))
         .hasMessageContaining("too long");
+  }
+
+  @Test
+  void aSmallReadDoesNotWaitForAllTheLargeOnesBeforeIt() throws SQLException {
+    try (PostgresStore store = open(server, "burst")) {
+      fence(store).join();
+      server.execute(
+          "INSERT INTO burst.entries (shard, key, value) SELECT 0, int4send(n),"
+              + " repeat('x', 1000000)::bytea FROM generate_series(0, 99) n");
+      List<Integer> sizes = new ArrayList<>();
+      CompletableFuture<Void> all = new CompletableFuture<>();
+      Consumer<Optional<byte[]>> note =
+          value -> {
+            sizes.add(value.map(it -> it.length).orElse(0));
+            if (sizes.size() == 101) {
+              all.complete(null);
+            }
+          };
+      // The loop takes no answer until it has asked for all.
+      loop.execute(() -> IntStream.rangeClosed(0, 100).forEach(n -> read(store, n, note)));
+      all.orTimeout(120, SECONDS).join();
+
+      assertThat(sizes).filteredOn(it -> it == 1_000_000).hasSize(100);
+      assertThat(sizes.indexOf(0)).as("large answers before the small one").isLessThan(50);
+    }
+  }
+
+  /** Tries again after a failure, as a shard does. */
+  private static void read(Store store, int key, Consumer<Optional<byte[]>> then) {
+    store.read(
+        new Store.Mark(0, 1, 0),
+        ByteBuffer.allocate(Integer.BYTES).putInt(key).array(),
+        result -> {
+          switch (result) {
+            case Result.Ok<Optional<byte[]>> ok -> then.accept(ok.value());
+            case Result.Failed<Optional<byte[]>> _ -> read(store, key, then);
+          }
+        });
   }
 
   private static PostgresStore open(PostgresServer at, String schema) throws SQLException {

@@ -2,7 +2,9 @@ package dev.tern.store.postgres;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -19,6 +21,7 @@ final class Line<Q, A> implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Line.class);
   private static final int MOST_QUEUED = 1 << 16;
   private static final int MOST_A_ROUND = 256;
+  private static final int PUT_OFF_A_ROUND = 128;
   private static final int REDIAL_MS = 100;
 
   /** Carries out a round. Requests that it leaves unanswered by throwing are failed. */
@@ -29,6 +32,10 @@ final class Line<Q, A> implements AutoCloseable {
   private final Supplier<@Nullable Database> database;
   private final Work<Q, A> work;
   private final BlockingQueue<Request<Q, A>> queue = new LinkedBlockingQueue<>(MOST_QUEUED);
+
+  /** Those for which a round had no room. They wait here, so that newer ones need not. */
+  private final Deque<Request<Q, A>> putOff = new ArrayDeque<>();
+
   private final Thread thread;
   private @Nullable Connection connection;
   private String lastTrouble = "";
@@ -53,15 +60,43 @@ final class Line<Q, A> implements AutoCloseable {
   private void run() {
     try {
       while (true) {
-        List<Request<Q, A>> round = new ArrayList<>(List.of(queue.take()));
-        queue.drainTo(round, MOST_A_ROUND);
+        List<Request<Q, A>> round = new ArrayList<>();
+        while (!putOff.isEmpty() && round.size() < PUT_OFF_A_ROUND) {
+          round.add(putOff.remove());
+        }
+        if (round.isEmpty()) {
+          round.add(queue.take());
+        }
         round.removeIf(Request::answered);
+        int oldest = round.size();
+        queue.drainTo(round, MOST_A_ROUND);
+        round.subList(oldest, round.size()).removeIf(Request::answered);
         if (!round.isEmpty() && !serve(round)) {
           Thread.sleep(REDIAL_MS);
+        } else {
+          keepPutOff(round, oldest);
         }
       }
     } catch (InterruptedException _) {
       hangUp();
+    }
+  }
+
+  /** They stay in the order of their coming, so the first so many of a round go back in front. */
+  private void keepPutOff(List<Request<Q, A>> round, int oldest) throws InterruptedException {
+    for (Request<Q, A> request : round.subList(0, oldest).reversed()) {
+      if (request.takePutOff()) {
+        putOff.addFirst(request);
+      }
+    }
+    for (Request<Q, A> request : round.subList(oldest, round.size())) {
+      if (request.takePutOff() && putOff.size() < MOST_QUEUED) {
+        putOff.addLast(request);
+      }
+    }
+    if (!putOff.isEmpty()) {
+      putOff.forEach(Request::movedUp);
+      putOff.element().awaitLoop();
     }
   }
 
