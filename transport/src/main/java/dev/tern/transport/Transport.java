@@ -26,6 +26,8 @@ public final class Transport implements AutoCloseable {
   private static final String PLAIN_TEXT =
       "this cluster speaks only TLS; give the caller the cluster's authority (ca.pem)";
 
+  final NameLookups names = new NameLookups();
+
   private final TransportSettings settings;
   private final Sockets sockets;
   private final Traffic traffic = new Traffic();
