@@ -15,7 +15,6 @@ import org.slf4j.LoggerFactory;
 final class Admission {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
   private static final long REPORT_EVERY_NANOS = 1_000_000_000;
-  private static final int MOST_CONNECTIONS = 16_384;
 
   /** A client has a connection to each loop, so this is a few devices on a large node. */
   private static final int MOST_OF_A_PLAYER = 256;
@@ -23,7 +22,7 @@ final class Admission {
   private final TransportSettings settings;
   private final @Nullable Doorman doorman;
   private final @Nullable RateLimiter limiter;
-  private final Crowd crowd = Crowd.ofAtMost(MOST_CONNECTIONS);
+  private final Crowd crowd = Crowd.ofAtMost(OpenFiles.HERE.ternPort());
 
   private long reportedNanos = System.nanoTime() - REPORT_EVERY_NANOS;
 

@@ -67,7 +67,7 @@ public final class Crowd {
   /** A crowd that cannot take more than about a quarter of the heap. */
   public static Crowd ofAtMost(int connections) {
     long affordable = Runtime.getRuntime().maxMemory() / 4 / CONNECTION_BYTES;
-    return new Crowd(Math.clamp(affordable, 2048, connections));
+    return new Crowd((int) Math.min(Math.max(affordable, 2048), connections));
   }
 
   /** Counts a channel that belongs to a loop, until it closes. */

@@ -42,7 +42,6 @@ public final class RateLimiter {
   /** They end before a dialler gives up. */
   private static final int MOST_TRIES = 40;
 
-  private static final int MOST_WAITING = 2048;
   private static final int MOST_NODE_ADDRESSES = 4096;
 
   final RateTable subjects;
@@ -86,7 +85,7 @@ public final class RateLimiter {
   }
 
   private void waitForTurn(Channel channel, int bucket, int tries, Consumer<Channel> arrivals) {
-    if (tries == 0 || waiting == MOST_WAITING) {
+    if (tries == 0 || waiting >= OpenFiles.HERE.waiting()) {
       report(Limit.STRANGER_CONNECTIONS, Crowd.Client.strangerAt(channel).name());
       channel.unsafe().closeForcibly();
       return;

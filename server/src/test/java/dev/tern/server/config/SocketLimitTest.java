@@ -2,6 +2,7 @@ package dev.tern.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.transport.OpenFiles;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -16,6 +17,6 @@ class SocketLimitTest {
     " 256, 1048576, false,   4096"
   })
   void theScarcerOfHeapAndFilesDecides(long heapMib, long files, boolean secured, int sockets) {
-    assertThat(SocketLimit.of(heapMib << 20, files, secured)).isEqualTo(sockets);
+    assertThat(SocketLimit.of(heapMib << 20, OpenFiles.within(files), secured)).isEqualTo(sockets);
   }
 }

@@ -175,6 +175,7 @@ final class Database implements AutoCloseable {
     return e.getStatus() != null
             && e.getStatus().getCode() == Status.Code.IOError
             && e.getStatus().getSubCode() != Status.SubCode.NoSpace
+            && !String.valueOf(e.getMessage()).contains("Too many open files")
         ? new Corrupt("RocksDB could not read its files: " + e.getMessage(), e)
         : failure(e);
   }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -24,24 +25,23 @@ final class SyncMark {
 
   private SyncMark() {}
 
-  static Position read(Path folder) {
-    ByteBuffer bytes;
-    try {
-      bytes = ByteBuffer.wrap(UncachedFile.readAll(folder.resolve(FILE)));
-    } catch (IOException missingOrUnreadable) {
-      return Position.NONE;
-    }
+  static Position read(Path folder) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(contents(folder));
     return isSound(bytes) ? new Position(bytes.getLong(), bytes.getLong()) : Position.NONE;
   }
 
   /** Whether a mark was written and no longer reads. A power cut may leave one blank, no worse. */
-  static boolean isDamaged(Path folder) {
-    Path file = folder.resolve(FILE);
+  static boolean isDamaged(Path folder) throws IOException {
+    byte[] bytes = contents(folder);
+    return !Arrays.equals(bytes, new byte[bytes.length]) && !isSound(ByteBuffer.wrap(bytes));
+  }
+
+  /** A file that cannot be opened, as when too many are open, may be sound. So that throws. */
+  private static byte[] contents(Path folder) throws IOException {
     try {
-      byte[] bytes = Files.exists(file) ? UncachedFile.readAll(file) : new byte[0];
-      return !Arrays.equals(bytes, new byte[bytes.length]) && !isSound(ByteBuffer.wrap(bytes));
-    } catch (IOException unreadable) {
-      return true;
+      return UncachedFile.readAll(folder.resolve(FILE));
+    } catch (NoSuchFileException _) {
+      return new byte[0];
     }
   }
 

@@ -1,0 +1,42 @@
+package dev.tern.transport;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/**
+ * How many connections of each kind the process's limit on open files has room for. Together they
+ * leave the store its part, whatever strangers do.
+ *
+ * @param waiting those that are past their address's rate, and wait for their turn
+ */
+public record OpenFiles(long sockets, int http, int ternPort, int waiting) {
+  public static final OpenFiles HERE = within(limit());
+
+  private static final int MOST_HTTP = 8192;
+  private static final int MOST_AT_TERN_PORT = 16_384;
+  private static final int MOST_WAITING = 2048;
+
+  /** For the store's files, and the connections that the node makes itself. */
+  private static final int MOST_RESERVED = 4096;
+
+  /** All but WebSockets fit in this many. */
+  private static final int OTHER_FILES = 32_768;
+
+  private static final int SOCKETS_WITH_FEW_FILES = 8192;
+
+  public static OpenFiles within(long files) {
+    long sockets = Math.max(files - OTHER_FILES, Math.min(files / 2, SOCKETS_WITH_FEW_FILES));
+    int spare = (int) (files - sockets - Math.min(files / 4, MOST_RESERVED));
+    int http = Math.min(spare / 9 * 5, MOST_HTTP);
+    int waiting = Math.min(spare / 9, MOST_WAITING);
+    return new OpenFiles(
+        sockets, http, Math.min(spare - http - waiting, MOST_AT_TERN_PORT), waiting);
+  }
+
+  private static long limit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            && unix.getMaxFileDescriptorCount() > 0
+        ? unix.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
+  }
+}
