@@ -1,5 +1,7 @@
 package dev.tern.core.caller;
 
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +119,10 @@ final class NumberedUpdates {
     Update update = new Update(lane, request, CallId.numbered(client, number), listener);
     update.place = place;
     lane.window.add(update);
+    if (request.method().kind() == ActorMethod.Kind.TASK
+        && request.method().type().instances() == Instances.MULTI) {
+      lane.tasks.add(number);
+    }
     courier.open(update);
     return true;
   }
@@ -209,6 +216,10 @@ final class NumberedUpdates {
   private final class Lane {
     final ActorId actor;
     final Window<Consumer<Answer>> window;
+
+    /** A shared actor's tasks have a floor of their own, which no tentative update holds down. */
+    final TreeSet<Long> tasks = new TreeSet<>();
+
     int tentative;
     long highestTentative;
 
@@ -301,6 +312,7 @@ final class NumberedUpdates {
 
     void close(long number) {
       window.remove(number);
+      tasks.remove(number);
       if (window.span() == 0) {
         lanes.remove(actor);
         if (highestTentative > 0) {
@@ -354,6 +366,9 @@ final class NumberedUpdates {
 
     @Override
     long floor() {
+      if (lane.tasks.contains(id.sequence())) {
+        return lane.tasks.first();
+      }
       lane.verdictsSinceFloor = 0;
       return lane.window.first();
     }

@@ -9,6 +9,7 @@ import dev.tern.core.call.Question;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import dev.tern.core.watch.LargeValues;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +39,7 @@ final class Watches {
   private final Courier courier;
   private final Map<Question, Shared> byQuestion = new LinkedHashMap<>();
   private final Map<Long, Shared> byId = new LinkedHashMap<>();
+  private final LargeValues<Shared> large = new LargeValues<>(shared -> shared.end(NO_ROOM));
   private int listeners;
   private long valueBytes;
   private long mostValueBytes = Long.MAX_VALUE;
@@ -169,12 +171,14 @@ final class Watches {
     }
 
     private void spread(Change change) {
-      int growthBytes = Answers.payloadBytes(change.answer()) - latestBytes();
-      if (growthBytes > 0 && valueBytes > mostValueBytes) {
+      int bytes = Answers.payloadBytes(change.answer());
+      int growthBytes = bytes - latestBytes();
+      if (growthBytes > 0 && !large.makeRoom(bytes, () -> valueBytes > mostValueBytes)) {
         end(NO_ROOM);
         return;
       }
       valueBytes += growthBytes;
+      large.note(this, bytes);
       latest = change;
       seen = change.mark();
       for (Listener listener : List.copyOf(audience)) {
@@ -231,6 +235,7 @@ final class Watches {
           byQuestion.remove(question);
           byId.remove(id);
           valueBytes -= latestBytes();
+          large.note(this, 0);
         }
       }
     }

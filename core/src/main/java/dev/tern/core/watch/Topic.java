@@ -180,7 +180,7 @@ final class Topic {
     shard.site().stats().add(Stats.Event.WATCH_EVALUATED);
     Evaluation evaluation = new Evaluation(then);
     long beganNanos = loop.nanos();
-    topics.desk.door().accept(evaluation, asked.call());
+    topics.desk.door.accept(evaluation, asked.call());
     evaluation.spentNanos = loop.nanos() - beganNanos;
   }
 
@@ -304,7 +304,7 @@ final class Topic {
   private boolean fits(Answer answer) {
     return !(answer instanceof Answer.Confirmed || answer instanceof Answer.Tentative)
         || Answers.payloadBytes(answer) <= valueBytes()
-        || !topics.overdrawn();
+        || topics.desk.large.makeRoom(Answers.payloadBytes(answer), topics::overdrawn);
   }
 
   private int valueBytes() {
@@ -320,8 +320,9 @@ final class Topic {
                 + (long) WATCHER_BYTES * watchers.size()
                 + valueBytes()
                 + arrivingBytes;
-    topics.desk.budget().take(bytes - chargedBytes);
+    topics.desk.budget.take(bytes - chargedBytes);
     chargedBytes = bytes;
+    topics.desk.large.note(this, ended ? 0 : valueBytes() + arrivingBytes);
   }
 
   private void later(long delayMs, Runnable turn) {

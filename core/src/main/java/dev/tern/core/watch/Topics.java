@@ -43,13 +43,23 @@ public final class Topics {
           Answer.Flaw.NOT_FOUND,
           "this cluster hosts no such query; only a method marked @Query can be watched");
 
-  /**
-   * What all the topics of one host share.
-   *
-   * @param door takes a call as if it had come from the peer, and answers that peer exactly once
-   * @param budget bounds the topics, their values and their waiters
-   */
-  public record Desk(Catalog catalog, BiConsumer<Peer, CallMessage.Call> door, Budget budget) {}
+  /** What all the topics of one host share. */
+  public static final class Desk {
+    final Catalog catalog;
+    final BiConsumer<Peer, CallMessage.Call> door;
+    final Budget budget;
+    final LargeValues<Topic> large = new LargeValues<>(topic -> topic.end(NO_ROOM));
+
+    /**
+     * @param door takes a call as if it had come from the peer, and answers that peer exactly once
+     * @param budget bounds the topics, their values and their waiters
+     */
+    public Desk(Catalog catalog, BiConsumer<Peer, CallMessage.Call> door, Budget budget) {
+      this.catalog = catalog;
+      this.door = door;
+      this.budget = budget;
+    }
+  }
 
   final Shard shard;
   final Desk desk;
@@ -73,14 +83,16 @@ public final class Topics {
     // A query with no arguments always has room, so nobody can crowd out what most players watch.
     boolean crowded =
         topic == null && question.arguments().length > 0 && ofActor.size() >= MOST_FOR_AN_ACTOR;
-    if (crowded || (!known && desk.budget().exceeded())) {
+    // Large values do not count here, for they give way if this one turns out to be small.
+    boolean full = desk.budget.usedBytes() - desk.large.totalBytes() > desk.budget.limitBytes();
+    if (crowded || (!known && full)) {
       watcher.accept(Change.ending(await.watch(), NO_ROOM));
       return;
     }
     if (topic == null) {
-      ActorMethod method = desk.catalog().method(question.actor(), question.method());
+      ActorMethod method = desk.catalog.method(question.actor(), question.method());
       if (method == null || method.kind() != ActorMethod.Kind.QUERY) {
-        Answer failure = method == null ? desk.catalog().lacking(question.actor()) : NOT_A_QUERY;
+        Answer failure = method == null ? desk.catalog.lacking(question.actor()) : NOT_A_QUERY;
         watcher.accept(Change.ending(await.watch(), failure));
         return;
       }
@@ -133,7 +145,7 @@ public final class Topics {
    * Whether no value may grow. Those that were let in have a quarter more room than new watches.
    */
   boolean overdrawn() {
-    return desk.budget().usedBytes() > desk.budget().limitBytes() / 4 * 5;
+    return desk.budget.usedBytes() > desk.budget.limitBytes() / 4 * 5;
   }
 
   void remove(Question question) {

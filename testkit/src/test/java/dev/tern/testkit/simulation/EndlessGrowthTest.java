@@ -15,6 +15,7 @@ import dev.tern.core.access.Rule;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.state.Image;
+import dev.tern.testkit.backlog.ForgeType;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -85,6 +86,28 @@ final class EndlessGrowthTest {
 
     assertThat(answers).hasSize(2000).hasOnlyElementsOfType(Answer.Confirmed.class);
     assertThat(headerBytes[1]).isLessThan(headerBytes[0] * 5 / 4);
+  }
+
+  @Test
+  void aTentativeUpdateDoesNotHoldDownTheFloorOfItsClientsTasks() {
+    scenario.deploy(new Catalog(List.of(ForgeType.INSTANCE, TillType.INSTANCE)));
+    scenario.settled(scenario.inEast, TillRef.Requests.ring("shop"));
+    scenario.settled(scenario.inWest, TillRef.Requests.bill("shop", "forge"));
+    scenario.settled(scenario.inWest, TillRef.Requests.ring("shop"));
+    scenario.partition();
+    assertThat(scenario.settled(scenario.inWest, TillRef.Requests.ring("shop")))
+        .isInstanceOf(Answer.Tentative.class);
+
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 1; i <= 34_000; i++) {
+      scenario.inWest.caller().call(TillRef.Requests.bill("shop", "forge"), answers::add);
+      scenario.world.runForMs(i % 200 == 0 ? 100 : 0);
+    }
+    scenario.world.runForMs(5000);
+
+    assertThat(answers.stream().filter(Answer.Confirmed.class::isInstance).count())
+        .as("the last was %s", answers.getLast())
+        .isEqualTo(34_000);
   }
 
   @Test

@@ -16,6 +16,8 @@ import dev.tern.testkit.wayward.AtlasType;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What watches with large arguments or large values can make a host, or a gateway, hold. */
 final class GreedyWatchesTest {
@@ -76,6 +78,24 @@ final class GreedyWatchesTest {
     scenario.inEast.caller().limitWatchedValues(10 << 20);
 
     assertThat(valuesKeptOf(20)).isBetween(10L, 11L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeValuesGiveWayToSmallOnesAtAHostAndAtACaller(boolean atCaller) {
+    scenario.inEast.caller().limitWatchedValues(atCaller ? 10 << 20 : Long.MAX_VALUE);
+    List<Answer> open = new ArrayList<>();
+    scenario.inEast.caller().watch(AtlasRef.Requests.border("world"), open::add);
+    scenario.world.runForMs(1000);
+    valuesKeptOf(atCaller ? 20 : 60);
+
+    scenario.settled(scenario.inEast, AtlasRef.Requests.widen("world"));
+    List<Answer> late = new ArrayList<>();
+    scenario.inEast.caller().watch(AtlasRef.Requests.tile("world", 10), late::add);
+    scenario.world.runForMs(3000);
+
+    assertThat(open).hasSizeGreaterThan(1).doesNotHaveAnyElementsOfTypes(Answer.Refused.class);
+    assertThat(late).isNotEmpty().doesNotHaveAnyElementsOfTypes(Answer.Refused.class);
   }
 
   /** Watches so many values of 1 MiB. Those that are not kept must be refused. */
