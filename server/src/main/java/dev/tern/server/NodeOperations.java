@@ -42,6 +42,7 @@ final class NodeOperations implements Operations {
   private final Subject subject;
   private final Lookout lookout;
   private final Map<Integer, LongAdder> responses = new ConcurrentHashMap<>();
+  private final WarmUp warmUp;
   private @Nullable CompletableFuture<Void> hostsDrained;
   private @Nullable CompletableFuture<Void> replicasDrained;
 
@@ -64,7 +65,15 @@ final class NodeOperations implements Operations {
             parts::disk,
             this::waitingFor,
             responses);
+    this.warmUp =
+        new WarmUp(first.endpoint(), () -> first.routes().region() != 0, this::waitingFor);
     this.lookout = Lookout.start(transport, subject);
+    first.endpoint().execute(warmUp::begin);
+  }
+
+  @Override
+  public boolean warm() {
+    return warmUp.over();
   }
 
   @Override
@@ -125,6 +134,9 @@ final class NodeOperations implements Operations {
                 + " run, but came back empty: put their disks back, or run 'tern accept-loss' to go on without what only they held");
       }
       parts.replicas().forEach((group, it) -> waits.add(describe(group, it)));
+    }
+    if (waits.isEmpty()) {
+      warmUp.end();
     }
     return waits.stream().distinct().toList();
   }

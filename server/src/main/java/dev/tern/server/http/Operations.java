@@ -63,4 +63,7 @@ public interface Operations {
 
   /** Has this node's groups go on without what only emptied or damaged disks held. */
   CompletableFuture<Progress> acceptLoss();
+
+  /** False from the node's start until it is fit to answer calls in time. */
+  boolean warm();
 }

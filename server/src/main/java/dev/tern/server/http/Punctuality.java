@@ -1,11 +1,11 @@
 package dev.tern.server.http;
 
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Loop;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ final class Punctuality {
 
   private static final long NEGLIGIBLE_MS = 2 * LOOK_EVERY_MS;
   private static final long DEADLINE_MS = CallerSettings.withinHost().deadlineMs() + NEGLIGIBLE_MS;
-  private static final long REFUSE_FROM_MS = 750;
+  static final long REFUSE_FROM_MS = 750;
 
   /** How long a loop that was behind is expected to fall as far behind again. */
   private static final long REMEMBER_LAG_MS = 2000;
@@ -56,9 +56,9 @@ final class Punctuality {
     }
   }
 
-  private static final Response STARTING =
-      Response.unavailable("this node does not know its region yet; wait for /readyz");
-  private static final Response BEHIND =
+  static final Response STARTING =
+      Response.unavailable("this node is starting; wait for /readyz, or call another");
+  static final Response BEHIND =
       Response.overloaded("this node is too far behind to answer in time; retry shortly");
   private static final Response OUT_OF_TIME =
       Response.failure(
@@ -67,7 +67,7 @@ final class Punctuality {
           "this node is behind, and time ran out; retry with the same Idempotency-Key");
 
   private final Loop loop;
-  private final Routes routes;
+  private final BooleanSupplier started;
   private boolean looking;
   private long wantedAtMs;
 
@@ -85,9 +85,9 @@ final class Punctuality {
 
   private long lagAtMs;
 
-  Punctuality(Loop loop, Routes routes) {
+  Punctuality(Loop loop, BooleanSupplier started) {
     this.loop = loop;
-    this.routes = routes;
+    this.started = started;
   }
 
   /**
@@ -96,6 +96,11 @@ final class Punctuality {
    */
   long firstWaitMs(long acceptedAtMs, long adoptedAtMs) {
     return caughtUpToMs <= adoptedAtMs ? loop.millis() - acceptedAtMs : 0;
+  }
+
+  /** Whether the node knows its region, and is past its first and slowest moments. */
+  boolean started() {
+    return started.getAsBoolean();
   }
 
   /** Says that requests are coming. */
@@ -121,8 +126,8 @@ final class Punctuality {
       giveUpOldCalls(wantedAtMs, Math.max(lagMs, unlookedMs - LOOK_EVERY_MS));
     }
     long behindMs = Math.max(waitedMs, unlookedMs);
-    if (routes.region() == 0 || behindMs >= REFUSE_FROM_MS) {
-      respond.accept(routes.region() == 0 ? STARTING : BEHIND);
+    if (!started() || behindMs >= REFUSE_FROM_MS) {
+      respond.accept(started() ? BEHIND : STARTING);
       return null;
     }
     if (behindMs > NEGLIGIBLE_MS || lagMs > 0 || coldCalls > 0) {

@@ -36,7 +36,7 @@ final class Router {
     this.operator = operator;
     this.origins = origins;
     this.clearance = clearance;
-    this.punctuality = new Punctuality(gateway.endpoint(), gateway.routes());
+    this.punctuality = sockets.punctuality();
   }
 
   void responded(int code) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns connections into WebSockets on one loop, and holds what those share. */
 record SocketDoor(
     Gateway gateway,
+    Punctuality punctuality,
     ActorRoutes actors,
     Doorman doorman,
     Budget budget,

@@ -2,9 +2,7 @@ package dev.tern.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Loop;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -13,12 +11,7 @@ import org.junit.jupiter.api.Test;
 class PunctualityTest {
   private final SlowLoop loop = new SlowLoop();
   private final List<Response> responses = new ArrayList<>();
-  private final Punctuality punctuality =
-      new Punctuality(
-          loop,
-          (Routes)
-              Proxy.newProxyInstance(
-                  Routes.class.getClassLoader(), new Class<?>[] {Routes.class}, (_, _, _) -> 1));
+  private final Punctuality punctuality = new Punctuality(loop, () -> true);
 
   @Test
   void theWaitOfAConnectionToBeAdoptedIsTakenOffItsFirstCall() {

@@ -38,6 +38,7 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   volatile Answer answer = new Answer.Rejected("as scripted", false);
 
   volatile int region = 1;
+  volatile boolean warm = true;
   final Endpoint loop;
 
   private final Transport transport =
@@ -198,6 +199,11 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   @Override
   public CompletableFuture<Progress> acceptLoss() {
     return CompletableFuture.completedFuture(new Progress(true, "accepted"));
+  }
+
+  @Override
+  public boolean warm() {
+    return warm;
   }
 
   @Override

@@ -19,7 +19,7 @@ class LargeEntriesTest {
   void aLeaderHoldsFewOfThemForAFollowerThatDoesNotAnswer() {
     Set<Long> sentAfter = ConcurrentHashMap.newKeySet();
     try (LocalGroup group = new LocalGroup(root, 3)) {
-      group.tuning = settings -> settings.withElectionTimeoutMs(5000);
+      group.tuning = GroupSettings::wideArea;
       Node leader = group.start();
       Node follower = group.others(leader).getFirst();
       group.assertNothingLost(group.nodes);
@@ -32,7 +32,7 @@ class LargeEntriesTest {
             if (append.getData().size() >= ENTRY_BYTES) {
               sentAfter.add(append.getPrevLogIndex());
             }
-            return false;
+            return append.getEntriesCount() == 0;
           };
       for (int i = 0; i < 24; i++) {
         leader.propose(group.freshNumber(), ENTRY_BYTES).join();

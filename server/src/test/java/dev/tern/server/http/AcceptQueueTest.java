@@ -1,0 +1,50 @@
+package dev.tern.server.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class AcceptQueueTest {
+  @Test
+  void whileALoopIsHeldUpANewCallIsRefusedWithoutItAndAProbeWaitsForIt() throws IOException {
+    CompletableFuture<Void> held = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    try (ScriptedNode node = new ScriptedNode()) {
+      node.loop.execute(
+          () -> {
+            held.complete(null);
+            released.join();
+          });
+      held.join();
+      try (Socket probe = send(node, "GET /healthz");
+          Socket call = send(node, "POST /v1/actors/SingleLog/a/entries")) {
+        assertThat(responseOn(call)).startsWith("HTTP/1.1 429 ").contains("too far behind");
+        released.complete(null);
+        assertThat(responseOn(probe)).startsWith("HTTP/1.1 200 ");
+        assertThat(node.calls).isEmpty();
+      } finally {
+        released.complete(null);
+      }
+    }
+  }
+
+  private static Socket send(ScriptedNode node, String request) throws IOException {
+    byte[] bytes =
+        (request + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").getBytes(US_ASCII);
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), node.port);
+    socket.getOutputStream().write(bytes);
+    socket.setSoTimeout(30_000);
+    return socket;
+  }
+
+  private static String responseOn(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), US_ASCII);
+  }
+}

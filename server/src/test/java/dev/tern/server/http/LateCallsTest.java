@@ -1,0 +1,77 @@
+package dev.tern.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.caller.CallerSettings;
+import java.io.IOException;
+import java.net.Socket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The caller is patient here, so only the gateway can end a call in time. */
+@Timeout(120)
+class LateCallsTest {
+  private static final String HELLO = "{'id':0,'op':'hello'}";
+
+  private final ScriptedNode node =
+      new ScriptedNode(CallerSettings.withinHost().withDeadlineMs(600_000));
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void aNodeThatIsStartingTakesNeitherACallNorAHello() throws IOException {
+    node.warm = false;
+    try (Socket http = connect("POST /v1/actors/SingleLog/a/entries HTTP/1.1\r\nHost: a\r\n\r\n");
+        Socket socket = knock()) {
+      assertThat(readTo(http, "}\n")).contains("refused");
+      assertThat(ask(socket, HELLO)).contains("is starting");
+      assertThat(node.calls).isEmpty();
+
+      node.warm = true;
+      assertThat(ask(socket, HELLO)).contains("\"ok\"");
+    }
+  }
+
+  @Test
+  void aCallOverASocketIsGivenUpInTimeLikeAnyOther() throws IOException {
+    try (Socket socket = knock()) {
+      ask(socket, HELLO);
+
+      String call = "{'id':1,'op':'call','actor':'SingleLog/silent','method':'entries'}";
+      assertThat(ask(socket, call)).contains("this node is").contains("behind");
+    }
+  }
+
+  private Socket knock() throws IOException {
+    Socket socket = connect(Frames.KNOCK);
+    readTo(socket, "\r\n\r\n");
+    return socket;
+  }
+
+  private Socket connect(String request) throws IOException {
+    Socket socket = new Socket("127.0.0.1", node.port);
+    socket.setSoTimeout(30_000);
+    socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+    return socket;
+  }
+
+  private static String ask(Socket socket, String message) throws IOException {
+    socket.getOutputStream().write(Frames.text(message.replace('\'', '"').getBytes(ISO_8859_1)));
+    return readTo(socket, "}\n");
+  }
+
+  private static String readTo(Socket socket, String end) throws IOException {
+    StringBuilder text = new StringBuilder();
+    while (!text.toString().endsWith(end)) {
+      int next = socket.getInputStream().read();
+      assertThat(next).as("the byte after %s", text).isNotNegative();
+      text.append((char) next);
+    }
+    return text.toString();
+  }
+}
