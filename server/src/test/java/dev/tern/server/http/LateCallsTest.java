@@ -42,7 +42,7 @@ class LateCallsTest {
     try (Socket socket = knock()) {
       ask(socket, HELLO);
 
-      String call = "{'id':1,'op':'call','actor':'SingleLog/silent','method':'entries'}";
+      String call = "{'id':1,'op':'call','actor':'SingleLog','key':'silent','method':'entries'}";
       assertThat(ask(socket, call)).contains("this node is").contains("behind");
     }
   }
