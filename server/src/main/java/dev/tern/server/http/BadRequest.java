@@ -1,6 +1,7 @@
 package dev.tern.server.http;
 
 import dev.tern.api.spi.Answer;
+import io.netty.handler.codec.TooLongFrameException;
 
 /** A request that is wrong. The message says how to mend it. */
 final class BadRequest extends RuntimeException {
@@ -43,5 +44,11 @@ final class BadRequest extends RuntimeException {
 
   Response response() {
     return Response.failure(code, "invalid", String.valueOf(getMessage()));
+  }
+
+  static BadRequest unreadable(Throwable cause) {
+    return cause instanceof TooLongFrameException
+        ? tooLarge("the path or the headers are too long; a key has at most 1024 bytes")
+        : malformed("this is not HTTP/1.1: " + cause.getMessage());
   }
 }
