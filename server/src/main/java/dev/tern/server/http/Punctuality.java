@@ -103,6 +103,11 @@ final class Punctuality {
     return started.getAsBoolean();
   }
 
+  /** Whether a task that is queued now may wait long for its turn. */
+  boolean lagging() {
+    return looking && (lagMs > 0 || loop.millis() - caughtUpToMs > NEGLIGIBLE_MS);
+  }
+
   /** Says that requests are coming. */
   void expect() {
     wantedAtMs = loop.millis();
