@@ -12,4 +12,4 @@ The first case, rerun: 32,965 of his 400,000 calls are confirmed, and the median
 **Cost.** A client that has more updates of one actor open than that has the rest refused as overloaded. A player with 128 clients can still hold 65,536 outcomes, about 700 KB, in one header; we did not measure what that costs.
 
 **Attacked.** A player got past the 511 through the tasks of a multi-instance actor: [X22](X22-tasks-carry-an-unraised-floor.md).
-By reading, and not tested: while a client has a tentative update open on a multi-instance actor, its tasks there keep that low floor. A `service` whose tasks update one single-instance actor 32,768 times in one partition then has further such updates refused.
+[L31](L31-a-tentative-update-stops-its-clients-tasks.md) came of this fix: while a client has a tentative update open on a multi-instance actor, its tasks there keep that low floor. A `service` whose tasks update one single-instance actor 32,768 times in one partition then had further such updates refused.

@@ -1,10 +1,12 @@
 # U10. A slow name lookup stops a loop for 5 s
 
-**Shows** One seed is given by name and is down, and the name server takes 5 s. Of 740 calls, 60 took over 2 s and 99 failed (promise 2). It recurs whenever the
+**Showed** One seed is given by name and is down, and the name server takes 5 s. Of 740 calls, 60 took over 2 s and 99 failed (promise 2). It recurs whenever the
 JVM's cache of names runs out.
 
 **Cause** `Dial` lets Netty resolve the name, which it does on the loop.
 
-**Fix** Not tried yet. Resolve names on another thread, and then connect on the loop.
+**Fix** `NameLookups` resolves a name on a thread of its own, one at a time for each name, and the dial then goes on in its loop. The proxy's name goes the same way, and so do the dials of the store and of the Java client.
 
-**Test** `./tern bugs U10`.
+**Test** `NameLookupsTest`, which needs the new seam, and so cannot be run on the old code. The first case, rerun: none of 735 calls failed, and the worst took 67 ms.
+
+**Cost** A thread is started for each dial of a name.

@@ -1,10 +1,15 @@
 # X15. With few file descriptors, a stranger's connections make replicas fail
 
-**Shows** The nodes may open only 2,048 files, and a stranger opens connections and sends nothing. Replicas fail with "Too many open files", and rebuild their
+**Showed** The nodes may open only 2,048 files, and a stranger opens connections and sends nothing. Replicas fail with "Too many open files", and rebuild their
 tables. No confirmed update was missing afterwards. Once, a sound replica set its data aside as damaged.
 
 **Cause** `RateLimiter` lets 2,048 connections wait, whatever the limit on files. By reading, a file that cannot be opened is also taken for a damaged one.
 
-**Fix** Not tried yet. Size those rooms from the limit, less a reserve for the store. Try again when a file cannot be opened.
+**Fix** `OpenFiles` sizes every room for connections from the limit, and leaves a quarter of it, up to 4,096, to the store. A sync mark that cannot be opened fails the start of the replica, which is tried again,
+and is taken neither for damaged nor for missing. Nor is RocksDB's "Too many open files" taken for damage.
 
-**Test** `./tern bugs X15`.
+**Test** `OpenFilesTest` and `SyncMarkTest`. The second fails without the fix; the first tests new code.
+The first case, rerun: after 224,400 connections no replica had failed, and no update was missing.
+
+**Cost** Under 40,960 files a node holds fewer connections: with 20,000, about 4,300 over HTTP and 2,600 at Tern's port. A `network.max_sockets` above its default can still use up the files.
+A sync mark that can never be opened keeps its replica down until it is removed. A `NoteFile` or an identity file that cannot be opened still counts as missing.

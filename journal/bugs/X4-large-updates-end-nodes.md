@@ -1,17 +1,19 @@
 # X4. Large updates stalled a region and ended its nodes
 
-Mended for players, and **still open for a `service`** and for the clients of an open cluster.
+**Showed** A player sent three nodes updates of 1 MB, which were journaled and replicated before they were rejected. Others were refused, and nodes ended on `OutOfMemoryError`.
+Once players were limited, a `service` still ended a node in three of three runs, after 1.4 to 4.3 GB.
 
-**Showed.** A player sent three nodes updates of 1 MB, which were journaled and replicated before they were rejected. Others were refused, and nodes ended on `OutOfMemoryError`.
+**Cause** [X3](X3-past-the-rate-limit.md) let a player's bytes in. Behind it, Raft's window of `AppendEntries` counted messages, though one entry may have megabytes.
+And a host's budgets were each bounded, but took no account of each other or of the heap.
 
-**Cause.** [X3](X3-past-the-rate-limit.md) let the bytes in. Behind it, the bounds on a node's writes add up to more than a heap of 512 MiB holds. The largest part is Raft's
-`AppendEntries` in flight, whose window counts messages, though one entry may have megabytes.
+**Fix** X3 holds a player to 240 KiB a second. `AppendWindow` narrows the window to two messages while 12 MiB of large ones are unanswered.
+A host's budgets for work in flight are parts of one, and what they take beyond a quarter of `host.memory_mib` they take from the idle actors.
+A node does not start unless its heap has room for `host.memory_mib`, 32 MiB for each loop, and 64 MiB more.
 
-**Fix.** X3 holds a player to his 240 KiB a second. Bounding that window by bytes has not been tried.
+**Test** `LargeEntriesTest` and `ConfigFileTest.aHeapThatIsTooSmallForTheBudgetsIsRefused`. The first fails without the fix.
+The service's flood, rerun with heaps of 512 MiB: he sent 14 GB, 2.1 GB were accepted, and no node ended. On a busy machine only 38 of 800 bystanders' calls were confirmed meanwhile, and all afterwards.
 
-**Test.** Those of X3. The first case, rerun: 18 of his updates are accepted, and 400 of 400 others are confirmed, the worst after 22 ms.
-For what is left, `tests/bugs/X4-flood-of-large-updates-ends-a-node.mjs` sends the same as a service. With 5 GB it ended two nodes in one of two runs, and with 2.5 GB none in one.
+**Cost** While one follower is slow with large entries, the others have the narrow window too. Idle actors are evicted sooner under load. A small heap with many loops gets a lower default for `host.memory_mib`.
 
-**Cost.** None beyond X3's.
-
-**Attacked.** The script now sends to four guilds on each node, until one node ends. One did in each of three runs, after 1.4, 1.9 and 4.3 GB. No fix was tried.
+**Not shown** The check at the start is a floor, and no proof that all bounds fit together. With a heap of under a few GiB, the bounds of HTTP, of connections and of JRaft's log in memory (252 MiB)
+still add up to more than it holds. No case that we have fills them at once, and we did not try to build one.

@@ -10,6 +10,8 @@ import dev.tern.core.shard.BudgetShare;
 final class InboxRoom {
   private static final int BATCH_OVERHEAD_BYTES = 100;
 
+  private static final int MODEST_BYTES = 512 << 10;
+
   private final Budget budget;
   private final BudgetShare held;
 
@@ -19,11 +21,14 @@ final class InboxRoom {
   }
 
   /**
-   * A queue grows only into the first half, and the rest is for each region's next batch. So
-   * sequencers that are stuck leave the others room to go on.
+   * A queue grows only into the first half, and the rest is for short ones that move. So sequencers
+   * that are stuck leave the others room to go on.
    */
   boolean admits(Follower from, Batch batch) {
-    if (from.inbox.isEmpty() ? budget.exceeded() : budget.halfUsed()) {
+    boolean modest =
+        from.received == from.position
+            || (held.takenBytes() < MODEST_BYTES && from.awaitsBuildAt == Long.MAX_VALUE);
+    if (modest ? budget.exceeded() : budget.halfUsed()) {
       return false;
     }
     held.take(weightBytes(batch));

@@ -18,6 +18,10 @@ public final class BudgetShare {
     }
   }
 
+  public long takenBytes() {
+    return takenBytes;
+  }
+
   public void end() {
     take(-takenBytes);
     ended = true;

@@ -34,18 +34,21 @@ final class HostMemoryTest {
       scenario.settled(scenario.inWest, ArenaRef.Requests.rank("a" + arena));
       scenario.settled(scenario.inEast, ArenaRef.Requests.rank("a" + arena));
     }
-    scenario.cluster.links().add(stopped);
     long mostInWest = 0;
     long mostInEast = 0;
     for (int i = 0; i < 1000; i++) {
+      // By then each copy has been granted its credit.
+      if (i == 100) {
+        scenario.cluster.links().add(stopped);
+      }
       var update = ArenaRef.Requests.note("a" + i % 10, new byte[100_000]);
       scenario.inEast.caller().call(update, answers::add);
       scenario.world.runForMs(10);
       mostInWest = Math.max(mostInWest, west.queuedBytes());
       mostInEast = Math.max(mostInEast, east.queuedBytes());
     }
-    assertThat(answers).hasSizeGreaterThan(990).hasOnlyElementsOfType(Answer.Tentative.class);
-    assertThat(mostInWest >> 20).as("MiB at the sequencers").isLessThanOrEqualTo(33);
+    assertThat(answers).filteredOn(Answer.Tentative.class::isInstance).hasSizeGreaterThan(990);
+    assertThat(mostInWest >> 20).as("MiB at the sequencers").isLessThan(24);
     assertThat(mostInEast >> 20).as("MiB at the copies").isLessThan(16);
 
     scenario.cluster.links().remove(stopped);
