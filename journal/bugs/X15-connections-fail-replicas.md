@@ -5,11 +5,11 @@ tables. No confirmed update was missing afterwards. Once, a sound replica set it
 
 **Cause** `RateLimiter` lets 2,048 connections wait, whatever the limit on files. By reading, a file that cannot be opened is also taken for a damaged one.
 
-**Fix** `OpenFiles` sizes every room for connections from the limit, and leaves a quarter of it, up to 4,096, to the store. A sync mark that cannot be opened fails the start of the replica, which is tried again,
+**Fix** `OpenFiles` sizes every room for connections from the limit, and leaves a quarter of it, up to 4,096, to the store. A sync mark that cannot be opened for lack of descriptors fails the start of the replica, which is tried again,
 and is taken neither for damaged nor for missing. Nor is RocksDB's "Too many open files" taken for damage.
 
-**Test** `OpenFilesTest` and `SyncMarkTest`. The second fails without the fix; the first tests new code.
+**Test** `OpenFilesTest` and `SyncMarkTest`. The second failed without the fix in an earlier form; the first tests new code.
 The first case, rerun: after 224,400 connections no replica had failed, and no update was missing.
 
 **Cost** Under 40,960 files a node holds fewer connections: with 20,000, about 4,300 over HTTP and 2,600 at Tern's port. A `network.max_sockets` above its default can still use up the files.
-A sync mark that can never be opened keeps its replica down until it is removed. A `NoteFile` or an identity file that cannot be opened still counts as missing.
+A `NoteFile` or an identity file that cannot be opened still counts as missing.

@@ -36,12 +36,19 @@ final class SyncMark {
     return !Arrays.equals(bytes, new byte[bytes.length]) && !isSound(ByteBuffer.wrap(bytes));
   }
 
-  /** A file that cannot be opened, as when too many are open, may be sound. So that throws. */
+  /** A file that will not open reads as damaged, unless no other would open just now either. */
   private static byte[] contents(Path folder) throws IOException {
     try {
       return UncachedFile.readAll(folder.resolve(FILE));
     } catch (NoSuchFileException _) {
       return new byte[0];
+    } catch (IOException e) {
+      if (String.valueOf(e.getMessage()).contains("Too many open files")) {
+        throw e;
+      }
+      // The system may say that in another language.
+      FileChannel.open(folder).close();
+      return new byte[] {1};
     }
   }
 

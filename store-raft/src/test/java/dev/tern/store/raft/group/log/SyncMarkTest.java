@@ -9,13 +9,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SyncMarkTest {
-  @TempDir Path folder;
+  @TempDir Path root;
 
-  /** A link to itself stands for any reason, such as a lack of file descriptors. */
+  /** A folder that is a link to itself stands for a lack of file descriptors. */
   @Test
-  void aMarkThatCannotBeOpenedIsTakenNeitherForDamagedNorForMissing() throws IOException {
-    Path mark = folder.resolve("synced");
-    Files.createSymbolicLink(mark, mark);
+  void whileNothingCanBeOpenedAMarkIsTakenNeitherForDamagedNorForMissing() throws IOException {
+    Path folder = root.resolve("log");
+    Files.createSymbolicLink(folder, folder);
 
     assertThatThrownBy(() -> SyncMark.isDamaged(folder)).isInstanceOf(IOException.class);
     assertThatThrownBy(() -> SyncMark.read(folder)).isInstanceOf(IOException.class);
