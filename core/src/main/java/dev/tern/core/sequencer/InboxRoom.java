@@ -45,6 +45,6 @@ final class InboxRoom {
   }
 
   private static long weightBytes(Batch batch) {
-    return BATCH_OVERHEAD_BYTES + batch.bytes().length;
+    return (long) BATCH_OVERHEAD_BYTES + batch.bytes().length;
   }
 }
