@@ -16,6 +16,7 @@ import dev.tern.core.state.ActorFailures;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ class WrappedMemoryErrorTest {
   void anErrorOutsideTheGuardGetsNoVerdict(String failing) {
     ActorType<?> type = typeThat(method -> method.equals(failing) ? runOut() : usual(method));
     var failures = new ActorFailures(() -> 0);
-    var state = new LiveState(type, ActorId.of(1, "key"), NOTHING, 0, new Output(), failures);
+    var state = new LiveState(type, ActorId.of(1, "key"), NOTHING, 0, 0, new Output(), failures);
     var update = new Update(CallId.NONE, 7, Request.ANY_VERSION, 0, NOTHING, 0, 0);
 
     assertThatThrownBy(() -> state.applyAndEncode(update)).isInstanceOf(OutOfMemoryError.class);
@@ -87,7 +88,7 @@ class WrappedMemoryErrorTest {
   private static @Nullable Object usual(String method) {
     return switch (method) {
       case "create", "readState" -> "an actor";
-      case "alwaysReadsBack" -> false;
+      case "alwaysReadsBack", "onlyReads" -> false;
       default -> null;
     };
   }
@@ -102,7 +103,13 @@ class WrappedMemoryErrorTest {
               case "id" -> 1;
               case "method" ->
                   fake(
-                      ActorMethod.class, it -> it.equals("kind") ? ActorMethod.Kind.UPDATE : "eat");
+                      ActorMethod.class,
+                      it ->
+                          switch (it) {
+                            case "kind" -> ActorMethod.Kind.UPDATE;
+                            case "parameters" -> List.of();
+                            default -> "eat";
+                          });
               default -> does.apply(method);
             });
   }
