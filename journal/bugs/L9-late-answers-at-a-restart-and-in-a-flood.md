@@ -1,13 +1,25 @@
 # L9. Answers take over 2 s at a restarted node, and in a flood
 
-**Shows** A node that shares one core restarts under 4,000 players, and 6,443 answers take over 2 s, up to 7.4 s (promise 2). At a warm node, 4,000 busy
+Mended in part, and **still open** for connections that a starved loop has already taken.
+
+**Showed** A node that shares one core restarts under 4,000 players, and 6,443 answers take over 2 s, up to 7.4 s (promise 2). At a warm node, 4,000 busy
 connections made 40 of 1,589 other answers late. None was wrong. P-8 is the same bug.
 
-**Cause** Every connection goes to a host loop at once, and only that loop can refuse. When it is behind, its refusals are as late as its answers.
+**Cause** Every connection went to a host loop at once, and only that loop could refuse. A node took calls while it opened its shards with cold code.
+And calls over a WebSocket took no account of the time that they had lain unread: they were 82% of the late answers in the check's `restarts`.
 
-**Fix** Not tried yet. Refuse on the accepting thread while a loop is behind, and give HTTP a loop of its own. In a trial, closing new connections alone left
-324 answers late.
+**Fix** Socket calls pass `Punctuality`, as others do. `WarmUp` refuses calls and hellos until the node is ready, or has kept up for 3 s, or 20 s have passed since it learned its region.
+A loop takes 16 new connections a turn from its `AcceptQueue`, and the accepting thread refuses a call that has waited there for 750 ms.
+A loop that is behind writes a lone answer at once, and ends connections that have eight requests open.
 
-**Test** `./tern bugs L9`.
+**Test** `LateCallsTest` and `AcceptQueueTest`, which fail without the fix. The rules by which a warm-up ends, and those of a loop that is behind, have no test of their own. The reruns were all on a busy machine.
 
-**Seen again** [The check of the promises](../../audit/promises/RESULTS.md) on `20f2f3b0` had 3,410 late answers at restarted nodes, against 641 in the run before the fixes. One run cannot tell a regression from chance.
+- The flood: 3 late answers before the last rule, and none in one run with it. Its flooder does not reconnect.
+- The restart under 4,000 players: none in 7 of 9 restarts. The others had 108, up to 2.1 s, and 1,390, up to 2.4 s.
+- The check's `restarts`: none in one run. In another, whose cores were saturated even before any fault, 401 were late, and R6.b broke too. Before the fix it had 641, 3,410 and 1,052,
+  which followed the time that the nodes took to become ready, and so show no regression.
+
+**Left** A request on a connection that a loop has taken is late if that loop gets no turn for 2 s. `./tern bugs L9` shows that in about one restart in five, so it may pass by chance.
+Answering from another thread is not safe, since the loop may close the descriptor meanwhile. A loop for HTTP alone has not been tried. Under TLS the accepting thread refuses nothing.
+
+**Cost** A restarted node passes on no calls over HTTP for its first seconds. Socket calls are refused or given up by a node that is behind. A proxy that pipelines loses its connections to such a node.
