@@ -25,7 +25,7 @@ public record Mark(long version, int region, long epoch, long serial, int restor
   public static final Answer UNDONE =
       new Answer.Invalid(
           Answer.Flaw.NOT_FOUND,
-          "the actor was restored from a backup, and is older than it was; start a new watch");
+          "the actor is older than it was, after a restore or an accepted loss; start a new watch");
 
   /** Whether a value with this mark is news to a watcher that has seen the other. */
   public boolean follows(Mark seen) {
@@ -37,6 +37,14 @@ public record Mark(long version, int region, long epoch, long serial, int restor
   /** Whether the actor has gone back since the other mark, so that waiting would not help. */
   public boolean undoes(Mark seen) {
     return version < seen.version && restores > seen.restores;
+  }
+
+  /**
+   * Whether a later owner of the shard has less than the other mark. A copy may only have to catch
+   * up, but data may also have been lost, so the watcher's caller is told.
+   */
+  public boolean fallsShortOf(Mark seen) {
+    return version < seen.version && region == seen.region && epoch > seen.epoch;
   }
 
   /** The same place, after which even an equal value is news. */

@@ -11,7 +11,6 @@ import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.Mark;
-import dev.tern.core.call.Question;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.SendOrder.Place;
@@ -67,7 +66,7 @@ public final class Caller implements Tern {
     this.watched = new WatchedUpdates(loop, routes, courier, settings.deadlineMs());
     this.numbered = new NumberedUpdates(loop, routes, courier, watched, settings.maxTentative());
     this.ownStream = new UpdateStream(loop, numbered.client(), false);
-    this.watches = new Watches(loop, routes, courier);
+    this.watches = new Watches(loop, routes, courier, (query, then) -> query(query, 0, then));
     // In a turn of its own, because a doubt voiced in the middle of a call may change the routes.
     routes.onChange(() -> loop.execute(this::routesChanged));
     network.onDisconnect(
@@ -222,7 +221,7 @@ public final class Caller implements Tern {
     if (watches.count() >= MOST_WATCHES) {
       decline(ending, TOO_MANY_WATCHES);
     } else if (admits(actorOf(query), query, ending)) {
-      return watches.add(Question.of(query), after, listener);
+      return watches.add(query, after, listener);
     }
     return () -> {};
   }

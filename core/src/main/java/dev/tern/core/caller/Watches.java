@@ -1,6 +1,8 @@
 package dev.tern.core.caller;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Change;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,16 +39,19 @@ final class Watches {
   private final Loop loop;
   private final Routes routes;
   private final Courier courier;
+  private final BiConsumer<Request, Consumer<Answer>> queries;
   private final Map<Question, Shared> byQuestion = new LinkedHashMap<>();
   private final Map<Long, Shared> byId = new LinkedHashMap<>();
   private int listeners;
   private long valueBytes;
   private long mostValueBytes = Long.MAX_VALUE;
 
-  Watches(Loop loop, Routes routes, Courier courier) {
+  Watches(
+      Loop loop, Routes routes, Courier courier, BiConsumer<Request, Consumer<Answer>> queries) {
     this.loop = loop;
     this.routes = routes;
     this.courier = courier;
+    this.queries = queries;
   }
 
   int count() {
@@ -57,8 +63,9 @@ final class Watches {
   }
 
   /** Returns the way to stop. */
-  Runnable add(Question question, Mark after, Consumer<Change> tell) {
-    Shared shared = byQuestion.computeIfAbsent(question, Shared::new);
+  Runnable add(Request query, Mark after, Consumer<Change> tell) {
+    Shared shared =
+        byQuestion.computeIfAbsent(Question.of(query), question -> new Shared(question, query));
     Listener listener = new Listener(after, tell);
     shared.audience.add(listener);
     listeners++;
@@ -96,6 +103,9 @@ final class Watches {
     final Consumer<Change> tell;
     Mark seen;
 
+    /** A mark of its own that was ahead of the host, and that the actor proved to have reached. */
+    Mark checked = Mark.START;
+
     Listener(Mark seen, Consumer<Change> tell) {
       this.seen = seen;
       this.tell = tell;
@@ -114,13 +124,18 @@ final class Watches {
   private final class Shared {
     final long id = loop.random().nextLong();
     final Question question;
+    final Request query;
     final Set<Listener> audience = new LinkedHashSet<>();
     @Nullable Address host;
     private @Nullable Change latest;
     private Mark seen = Mark.START;
     private Loop.@Nullable Timer renewal;
 
-    Shared(Question question) {
+    private boolean someAhead;
+    private boolean checking;
+
+    Shared(Question question, Request query) {
+      this.query = query;
       this.question = question;
       byId.put(id, this);
       awaitAfterMs(0);
@@ -140,7 +155,7 @@ final class Watches {
     void receive(Change change) {
       switch (change.answer()) {
         case Answer.Confirmed _, Answer.Tentative _ -> {
-          if (change.mark().follows(seen)) {
+          if (change.mark().follows(seen) || change.mark().fallsShortOf(seen)) {
             spread(change);
           }
           await();
@@ -186,6 +201,7 @@ final class Watches {
 
     /** Returns whether the listener needs no later value to be up to date. */
     private boolean offer(Listener listener, Change change) {
+      someAhead |= listener.seen.version() > change.mark().version();
       if (!change.mark().undoes(listener.seen)) {
         return listener.offer(change);
       }
@@ -205,6 +221,42 @@ final class Watches {
       if (!audience.isEmpty()) {
         host = courier.send(shard(), new Await(id, question, seen));
         awaitAfterMs(host == null ? RETRY_MS : Await.RENEW_MS);
+        checkThoseAhead();
+      }
+    }
+
+    /**
+     * A listener that has seen a later version than the host's waits for it. That is in vain if a
+     * linearizable query, begun since, does not find it either.
+     */
+    private void checkThoseAhead() {
+      if (checking || !someAhead) {
+        return;
+      }
+      Map<Listener, Mark> ahead = new LinkedHashMap<>();
+      for (Listener listener : audience) {
+        if (listener.seen.version() > seen.version() && !listener.seen.equals(listener.checked)) {
+          ahead.put(listener, listener.seen);
+        }
+      }
+      someAhead = !ahead.isEmpty();
+      checking = someAhead;
+      if (checking) {
+        queries.accept(query.withView(View.LATEST), answer -> checked(ahead, answer));
+      }
+    }
+
+    private void checked(Map<Listener, Mark> ahead, Answer answer) {
+      checking = false;
+      if (answer instanceof Answer.Confirmed now) {
+        ahead.forEach(
+            (listener, mark) -> {
+              if (mark.version() <= now.version()) {
+                listener.checked = mark;
+              } else if (audience.contains(listener)) {
+                end(listener, Mark.UNDONE);
+              }
+            });
       }
     }
 

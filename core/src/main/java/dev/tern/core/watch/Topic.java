@@ -257,7 +257,8 @@ final class Topic {
   private void offer(long watch, Watcher watcher) {
     Consumer<Change> tell = watcher.waiting;
     boolean undone = mark.undoes(watcher.seen);
-    if (tell != null && value != null && (undone || mark.follows(watcher.seen))) {
+    boolean news = mark.follows(watcher.seen) || mark.fallsShortOf(watcher.seen);
+    if (tell != null && value != null && (undone || news)) {
       watcher.waiting = null;
       waiting--;
       shard.site().stats().add(Stats.Event.WATCH_PUSHED);
