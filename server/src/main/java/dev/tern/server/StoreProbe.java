@@ -10,8 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether the region's store answers, by a check of each group that writes nothing. It
- * asks only when it is asked, and those who ask together share one round. Use it only on its loop.
+ * Finds out whether the region's store can save, by a commit to each group that changes nothing and
+ * must still reach the disks. It asks only when it is asked, and those who ask together share one
+ * round. Use it only on its loop.
  */
 final class StoreProbe {
   /** An election fits in, and so does the answer in the time that an operator's request has. */
@@ -46,12 +47,12 @@ final class StoreProbe {
     return fresh;
   }
 
-  /** That the epoch is stale is as good an answer as any. */
+  /** No shard has the epoch of this batch, so the store answers that it is stale. */
   private void check(int group, CompletableFuture<Boolean> outcome) {
     Output batch = new Output(16);
     int shard = Math.ceilDiv(group * Limits.SHARDS, store.groups());
-    Commit.addBatch(batch, shard, 1, 0, new Output(0));
-    store.check(
+    Commit.addBatch(batch, shard, Store.DECLINED, 0, new Output(0));
+    store.commit(
         group,
         new Commit(batch.toBytes()),
         result -> {
