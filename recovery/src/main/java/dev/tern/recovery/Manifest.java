@@ -18,6 +18,8 @@ import java.util.List;
  * @param regions the ids of those that were read
  * @param inTransit how many actors were found in no region, because they kept moving
  * @param digests the SHA-256 of each shard's file
+ * @param stopped whether it was read from what was left of a stopped region. Then it may lack any
+ *     update, whenever it was started, and its topology is the last that the region had saved.
  */
 public record Manifest(
     String cluster,
@@ -26,7 +28,8 @@ public record Manifest(
     List<Integer> regions,
     long actors,
     long inTransit,
-    List<String> digests) {
+    List<String> digests,
+    boolean stopped) {
 
   public List<String> regionNames() {
     return regions.stream().map(id -> region(id).name()).toList();
@@ -42,7 +45,8 @@ public record Manifest(
 
   /** Whether it has every actor of a region, from that region or from its heir. */
   boolean holds(int region) {
-    return inTransit == 0
+    return !stopped
+        && inTransit == 0
         && (regions.contains(region) || regions.contains(topology.successor(region)));
   }
 
@@ -70,7 +74,8 @@ public record Manifest(
         in.readList(Input::readVarInt),
         in.readVarLong(),
         in.readVarLong(),
-        in.readList(Input::readString));
+        in.readList(Input::readString),
+        in.remaining() > 0 && in.readBoolean()); // Backup format 2 has no such field.
   }
 
   void write(Output out) {
@@ -78,6 +83,6 @@ public record Manifest(
     out.writeList(regions, (id, to) -> to.writeVarLong(id))
         .writeVarLong(actors)
         .writeVarLong(inTransit);
-    out.writeList(digests, (digest, to) -> to.writeString(digest));
+    out.writeList(digests, (digest, to) -> to.writeString(digest)).writeBoolean(stopped);
   }
 }

@@ -8,7 +8,7 @@ public final class RecoveryFailed extends RuntimeException {
     super(reason);
   }
 
-  RecoveryFailed(String reason, Throwable cause) {
+  public RecoveryFailed(String reason, Throwable cause) {
     super(reason, cause);
   }
 }

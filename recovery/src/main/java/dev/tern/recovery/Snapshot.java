@@ -16,6 +16,7 @@ import dev.tern.core.recovery.Finding;
 import dev.tern.core.recovery.Sighting;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.ShardMeta;
 import dev.tern.core.state.Image;
 import dev.tern.core.store.Store;
 import java.util.Arrays;
@@ -40,6 +41,14 @@ final class Snapshot {
     return envoy
         .read(region, shard, new Errand.Capture(), Finding.Rows.class, snapshot::add)
         .thenApply(_ -> snapshot);
+  }
+
+  /** Of a shard that has no owner, from all that its store holds. */
+  static Snapshot ofStored(List<Store.Entry> entries) {
+    Snapshot snapshot = new Snapshot();
+    snapshot.clockS = ShardMeta.clockIn(entries);
+    entries.stream().filter(it -> Keys.ofHome(it.key())).forEach(snapshot::put);
+    return snapshot;
   }
 
   private void add(Finding.Rows page) {

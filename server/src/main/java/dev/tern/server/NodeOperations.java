@@ -302,7 +302,7 @@ final class NodeOperations implements Operations {
     }
     if (!others.get().isEmpty()) {
       return wrong(
-          "the cluster also has %s, so going on from an older copy could fork actors. Put the lost disks back if you can. If not, and a group of shards waits, stop this region and use 'tern lose' and 'tern restore'; if the directory waits, back up each region with --region, and restore into a new cluster"
+          "the cluster also has %s, so going on from an older copy could fork actors. Put the lost disks back if you can. If not, and a group of shards waits, stop this region, save what its disks hold with 'tern backup --stopped', and use 'tern lose' and 'tern restore'; if the directory waits, back up each region with --region, and restore into a new cluster"
               .formatted(others.get()));
     }
     return store

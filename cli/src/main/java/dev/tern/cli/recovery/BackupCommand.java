@@ -2,12 +2,20 @@ package dev.tern.cli.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tern.core.store.StoppedStore;
 import dev.tern.recovery.Backup;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.Manifest;
 import dev.tern.recovery.RecoveryFailed;
+import dev.tern.recovery.StoppedBackup;
+import dev.tern.server.StoppedNodes;
+import dev.tern.server.config.ConfigFile;
+import dev.tern.server.config.NodeConfig;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +23,14 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code tern backup}. */
 @Command(
     name = "backup",
-    description = "Copy a running cluster's actors to a folder, or check such a copy.")
+    description =
+        "Copy the actors of a running cluster, or of a stopped region, to a folder, or check such a copy.")
 public final class BackupCommand implements Runnable {
   /** Either a new backup or a check. */
   static final class Task {
@@ -34,9 +44,21 @@ public final class BackupCommand implements Runnable {
     @Nullable Path verify;
   }
 
+  /** Either a cluster that runs or the disks of a region that does not. */
+  static final class Source {
+    @ArgGroup @Nullable Entrance entrance;
+
+    @Option(
+        names = "--stopped",
+        paramLabel = "FILE",
+        description =
+            "Instead, the configuration of a stopped node whose region cannot go on. Reads its disk, or its database. Repeat it for every disk that is left.")
+    List<Path> stopped = new ArrayList<>();
+  }
+
   static final class Taking {
     @ArgGroup(multiplicity = "1")
-    Entrance entrance;
+    Source source;
 
     @Option(
         names = "--to",
@@ -62,14 +84,18 @@ public final class BackupCommand implements Runnable {
     PrintWriter out = command.commandLine().getOut();
     Manifest manifest =
         task.taking instanceof Taking it
-            ? it.entrance.run(
-                (cluster, envoy) ->
-                    Backup.take(envoy, cluster, it.regions, new BackupFolder(it.to), out::println))
+            ? take(it, out)
             : new BackupFolder(requireNonNull(task.verify)).verify();
     if (manifest.inTransit() > 0) {
       throw new RecoveryFailed(
           manifest.inTransit()
               + " actors kept moving between regions, and are not in the backup. Take another.");
+    }
+    if (manifest.stopped()) {
+      out.printf(
+          "The backup is sound. It holds the %d actors that were left of %s in cluster %s, and may lack confirmed updates. Restore it together with the last backup of the running cluster.%n",
+          manifest.actors(), manifest.regionNames(), manifest.cluster());
+      return;
     }
     List<String> omitted = manifest.omitted();
     out.printf(
@@ -85,6 +111,28 @@ public final class BackupCommand implements Runnable {
     if (task.taking instanceof Taking it && it.regions.isEmpty() && !omitted.isEmpty()) {
       throw new RecoveryFailed(
           "A lost region awaits its restore, and only earlier backups hold its actors. Keep them.");
+    }
+  }
+
+  private Manifest take(Taking taking, PrintWriter out) {
+    BackupFolder folder = new BackupFolder(taking.to);
+    if (taking.source.entrance instanceof Entrance entrance) {
+      return entrance.run(
+          (cluster, envoy) -> Backup.take(envoy, cluster, taking.regions, folder, out::println));
+    }
+    if (!taking.regions.isEmpty()) {
+      throw new ParameterException(
+          command.commandLine(), "--stopped reads the region of its nodes. Leave out --region.");
+    }
+    List<NodeConfig> configs = taking.source.stopped.stream().map(ConfigFile::read).toList();
+    Path beside = requireNonNull(taking.to.toAbsolutePath().getParent());
+    try (StoppedNodes nodes = new StoppedNodes()) {
+      configs.forEach(config -> nodes.add(config, out::println));
+      try (StoppedStore store = nodes.open(beside, out::println)) {
+        return StoppedBackup.take(store, configs.getFirst().cluster(), Instant.now(), folder);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      throw new RecoveryFailed("Cannot read what is left of the region: " + e.getMessage(), e);
     }
   }
 }

@@ -133,6 +133,29 @@ class EmptyDisksIT {
   }
 
   @Test
+  void whatOnlyTheThirdDiskHoldsIsBackedUpAndRestored(@TempDir Path spare) {
+    up("--regions 3 --loops 1");
+    append("virginia-3", "backed up");
+    cluster.run("backup --to " + spare.resolve("last"));
+    append("virginia-3", "in no backup");
+    String[] nodes = {"virginia-1", "virginia-2", "virginia-3"};
+    assertThat(cluster.backUpStopped(spare.resolve("disks"), nodes).output())
+        .contains("in use by a running node");
+
+    // The update is on two disks, so the better of those that are left has it.
+    cluster.run("fault kill virginia-1 virginia-2 virginia-3");
+    cluster.run("fault wipe virginia-1");
+    assertThat(cluster.backUpStopped(spare.resolve("disks"), nodes).output())
+        .contains("is left out", "is sound");
+    cluster.run("lose virginia --accept-data-loss");
+    cluster.run(
+        "restore --heir oregon --from %s --from %s"
+            .formatted(spare.resolve("last"), spare.resolve("disks")));
+
+    assertThat(entries("oregon-1")).containsExactly("backed up", "in no backup");
+  }
+
+  @Test
   void aLaterMemberThatReturnsEmptyWhileThereIsNoLeaderIsRefilled() {
     up("--regions 1");
     cluster.run("region add-node virginia");

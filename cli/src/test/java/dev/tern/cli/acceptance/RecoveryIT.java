@@ -79,6 +79,9 @@ class RecoveryIT {
       assertHolds(next.http("virginia"), beforeBackup);
       assertThat(next.run("backup --to " + backup.resolve("again")))
           .contains("It holds " + (SINGLES.size() + MULTIS.size()) + " actors");
+      next.run("fault kill virginia-1");
+      assertThat(next.backUpStopped(backup.resolve("stopped"), "virginia-1").output())
+          .contains("It holds the " + (SINGLES.size() + MULTIS.size()) + " actors");
     }
   }
 

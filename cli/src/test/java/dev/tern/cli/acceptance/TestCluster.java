@@ -53,6 +53,19 @@ final class TestCluster implements AutoCloseable {
   Outcome attempt(String command) {
     var words = new ArrayList<>(List.of(command.split(" ")));
     words.addAll(1, List.of("--dir", dir.toString()));
+    return execute(words);
+  }
+
+  /** Backs up what the disks of some nodes hold, which takes no {@code --dir}. */
+  Outcome backUpStopped(Path to, String... nodes) {
+    var words = new ArrayList<>(List.of("backup", "--to", to.toString()));
+    for (String node : nodes) {
+      words.addAll(List.of("--stopped", local().configFile(node).toString()));
+    }
+    return execute(words);
+  }
+
+  private static Outcome execute(List<String> words) {
     var output = new StringWriter();
     var writer = new PrintWriter(output);
     int exitCode =

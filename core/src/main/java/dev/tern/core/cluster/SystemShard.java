@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * One coordinator's hold on {@link Store#SYSTEM_SHARD}. It retries until it is closed or deposed.
  */
 final class SystemShard {
-  private static final byte[] CHARTER_KEY = {'c'};
+  static final byte[] CHARTER_KEY = {'c'};
   private static final long FIRST_RETRY_MS = 50;
   private static final long LAST_RETRY_MS = 400;
   private static final long CHECK_MS = 500;

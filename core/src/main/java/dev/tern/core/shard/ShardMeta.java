@@ -4,6 +4,8 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.state.Outcomes;
+import dev.tern.core.store.StoppedStore;
+import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -106,6 +108,14 @@ public final class ShardMeta {
     this.letterHolds =
         new LetterHolds(
             shard, () -> save(stored.hasMemories(), stored.heir(), stored.topologyVersion()));
+  }
+
+  /** The time that a new epoch would start from, in a shard that holds these entries. */
+  public static long clockIn(List<Store.Entry> entries) {
+    return StoppedStore.valueIn(entries, Keys.META)
+        .map(value -> Stored.read(new Input(value)))
+        .orElse(Stored.FRESH)
+        .clockS();
   }
 
   public LetterHolds letterHolds() {

@@ -25,7 +25,18 @@ final class IdentityFile {
 
   IdentityFile(Path folder) throws IOException {
     this.folder = Folders.create(folder);
-    copies = List.of(folder.resolve("identity"), folder.resolve("identity.copy"));
+    copies = copiesIn(folder);
+  }
+
+  private static List<Path> copiesIn(Path folder) {
+    return List.of(folder.resolve("identity"), folder.resolve("identity.copy"));
+  }
+
+  /** The store that a sound copy names. It only reads. */
+  static Optional<StoreIdentity> storeIn(Path folder) {
+    return copiesIn(folder).stream()
+        .flatMap(copy -> read(copy).map(DiskIdentity::store).stream())
+        .findFirst();
   }
 
   /** Reads the identity. A disk that has none, or has lost it, becomes a new and empty one. */

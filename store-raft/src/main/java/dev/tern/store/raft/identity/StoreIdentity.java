@@ -2,7 +2,9 @@ package dev.tern.store.raft.identity;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One founding of a region's store. A region that leaves and joins again gets another.
@@ -16,6 +18,11 @@ public record StoreIdentity(
     FixedSettings fixed,
     List<FoundingDisk> founders,
     String database) {
+  /** Of the disk whose store is in this folder, unless it is blank or has lost its identity. */
+  public static Optional<StoreIdentity> onDisk(Path folder) {
+    return IdentityFile.storeIn(folder);
+  }
+
   /** Whether the founding of the store or of its cluster counted on this disk. */
   boolean names(FoundingDisk disk) {
     return founders.contains(disk) || cluster.founders().contains(disk);

@@ -4,12 +4,15 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.store.Store;
 import dev.tern.store.raft.group.Machine;
 import dev.tern.store.raft.table.Tables;
 import dev.tern.store.raft.table.WholeFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -24,6 +27,11 @@ public final class TableMachine implements Machine {
   public interface Storage {
     Tables open(Path folder) throws IOException;
   }
+
+  /** A host's keys all begin with a letter. */
+  private static final byte[] BEYOND_EVERY_KEY = {-1};
+
+  private static final int PAGE_BYTES = 1 << 20;
 
   private final Path live;
   private final Rules rules;
@@ -87,6 +95,20 @@ public final class TableMachine implements Machine {
       return halfApplied ? Rules.Standing.BEHIND : standing;
     } finally {
       inUse.readLock().unlock();
+    }
+  }
+
+  /** All that a shard holds. Nothing may be applied meanwhile. */
+  public List<Store.Entry> entries(int shard) throws IOException {
+    List<Store.Entry> entries = new ArrayList<>();
+    byte[] from = {};
+    while (true) {
+      Store.Page page = open().scan(shard, from, BEYOND_EVERY_KEY, PAGE_BYTES);
+      entries.addAll(page.entries());
+      if (!page.more()) {
+        return entries;
+      }
+      from = Keys.after(entries.getLast().key());
     }
   }
 

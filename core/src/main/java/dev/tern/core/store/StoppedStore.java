@@ -1,0 +1,24 @@
+package dev.tern.core.store;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What is left of the store of a region whose nodes are stopped. It may be from any earlier moment,
+ * so nothing but a backup may be made of it.
+ */
+public interface StoppedStore extends AutoCloseable {
+  /** All that a shard holds, as of one instant. It blocks. */
+  List<Store.Entry> entries(int shard);
+
+  @Override
+  default void close() {}
+
+  static Optional<byte[]> valueIn(List<Store.Entry> entries, byte[] key) {
+    return entries.stream()
+        .filter(it -> Arrays.equals(it.key(), key))
+        .map(Store.Entry::value)
+        .findAny();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.tern.recovery;
+
+import dev.tern.core.Limits;
+import dev.tern.core.cluster.StoredRegion;
+import dev.tern.core.recovery.Sighting;
+import dev.tern.core.store.StoppedStore;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Copies what is left of a region's store, which must not serve again because it may have gone
+ * back. To a restore that is one more backup, of an unknown age.
+ */
+public final class StoppedBackup {
+  private StoppedBackup() {}
+
+  public static Manifest take(
+      StoppedStore store, String cluster, Instant startedAt, BackupFolder folder) {
+    StoredRegion stored =
+        StoredRegion.of(store)
+            .orElseThrow(
+                () ->
+                    new RecoveryFailed(
+                        "What is left does not say which region it is of. Add a node that has a replica of shards-0, or restore an earlier backup."));
+    folder.create();
+    List<String> digests = new ArrayList<>();
+    long actors = 0;
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      Snapshot snapshot = Snapshot.ofStored(store.entries(shard));
+      actors += snapshot.sightings().filter(Sighting::holdsState).count();
+      digests.add(folder.write(shard, List.of(snapshot)));
+    }
+    List<Integer> regions = List.of(stored.region().id());
+    Manifest manifest =
+        new Manifest(cluster, startedAt, stored.topology(), regions, actors, 0, digests, true);
+    folder.finish(manifest);
+    return manifest;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.tern.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.api.spi.Request;
+import dev.tern.core.store.StoppedStore;
+import dev.tern.testkit.probe.SingleProbeRef;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** All that is left of the west is one copy of its store, from some earlier moment. */
+final class StoppedBackupTest {
+  private final Drill drill = new Drill(1, "tern", 0, "east", "west", "south");
+
+  @TempDir Path parent;
+
+  @Test
+  void whatNoBackupHadIsRestoredAndWhatMovedAwayLivesOnce() {
+    List.of("stays", "leaves").forEach(key -> drill.confirm("west", append(key, 1)));
+    BackupFolder last = drill.backUp(parent.resolve("last"));
+    List.of("stays", "leaves", "newborn").forEach(key -> drill.confirm("west", append(key, 2)));
+    Request keyed = append("keyed", 1).withIdempotencyKey("once");
+    drill.confirm("west", keyed);
+    StoppedStore left = drill.region("west").store().copy();
+    drill.confirm("south", append("leaves", 3).withMoveHere());
+    lose();
+
+    drill.restore("east", last, backUp(left));
+
+    assertThat(drill.confirm("east", append("stays", 4))).containsExactly(1L, 2L, 4L);
+    assertThat(drill.confirm("east", append("newborn", 4))).containsExactly(2L, 4L);
+    assertThat(drill.confirm("east", append("leaves", 4))).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(drill.confirm("south", append("leaves", 5))).containsExactly(1L, 2L, 3L, 4L, 5L);
+    drill.confirm("east", keyed);
+    assertThat(drill.confirm("east", append("keyed", 2))).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aDiskFromBeforeTheLastBackupTakesNothingBackAndDoesNotStandForIt() {
+    drill.confirm("west", append("stays", 1));
+    BackupFolder ofDisk = backUp(drill.region("west").store().copy());
+    List.of("stays", "newborn").forEach(key -> drill.confirm("west", append(key, 2)));
+    BackupFolder last = drill.backUp(parent.resolve("last"));
+    lose();
+
+    assertThatThrownBy(() -> drill.restore("east", ofDisk))
+        .hasMessageContaining("--without-backup west");
+    drill.restore("east", ofDisk, last);
+
+    assertThat(drill.confirm("east", append("stays", 3))).containsExactly(1L, 2L, 3L);
+    assertThat(drill.confirm("east", append("newborn", 3))).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void aRegionThatWasNeverBackedUpIsRestoredFromItsDiskAlone() {
+    drill.confirm("west", append("stays", 1));
+    BackupFolder ofDisk = backUp(drill.region("west").store().copy());
+    lose();
+
+    drill.giveUp("west");
+    drill.restore("east", ofDisk);
+
+    assertThat(drill.confirm("east", append("stays", 2))).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aStoreThatNamesNoRegionIsRefused() {
+    assertThatThrownBy(() -> backUp(_ -> List.of())).hasMessageContaining("which region");
+  }
+
+  private void lose() {
+    drill.region("west").destroy();
+    drill.declareLost("west");
+  }
+
+  private BackupFolder backUp(StoppedStore store) {
+    BackupFolder folder = new BackupFolder(parent.resolve("disk"));
+    StoppedBackup.take(store, "tern", Instant.parse("2100-01-01T00:00:00Z"), folder);
+    return folder;
+  }
+
+  private static Request append(String key, long tag) {
+    return SingleProbeRef.Requests.append(key, tag, 0);
+  }
+}

@@ -1,0 +1,72 @@
+package dev.tern.server;
+
+import dev.tern.core.store.StoppedStore;
+import dev.tern.server.config.BadConfig;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.store.postgres.Database;
+import dev.tern.store.postgres.StoppedDatabase;
+import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.identity.StoreIdentity;
+import dev.tern.store.raft.node.StoppedReplicas;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Some nodes of one region, which cannot start while this holds their folders. */
+public final class StoppedNodes implements AutoCloseable {
+  private final List<DataFolder> held = new ArrayList<>();
+  private final List<StoppedReplicas.Node> nodes = new ArrayList<>();
+  private @Nullable StoreIdentity store;
+  private @Nullable NodeConfig config;
+
+  /** Throws {@link BadConfig} if the node runs, or is of another store than those before it. */
+  public void add(NodeConfig node, Consumer<String> progress) {
+    if (!Files.isDirectory(node.dataDir())) {
+      throw new BadConfig(node.dataDir() + " is not there; set data_dir to where the disk is now");
+    }
+    held.add(DataFolder.open(node));
+    Path folder = held.getLast().store();
+    StoreIdentity found = StoreIdentity.onDisk(folder).orElse(null);
+    if (found == null) {
+      progress.accept(folder + " does not say which store it is of, and is left out.");
+      return;
+    }
+    if (store != null && store.id() != found.id()) {
+      throw new BadConfig(
+          "%s is of %s, and an earlier node of %s; name the nodes of one region"
+              .formatted(folder, found, store));
+    }
+    store = found;
+    config = node;
+    nodes.add(new StoppedReplicas.Node(node.address(), folder));
+  }
+
+  /**
+   * @param room a folder in which the replicas may be copied for as long as the result is open
+   */
+  public StoppedStore open(Path room, Consumer<String> progress) throws IOException {
+    if (store == null || config == null) {
+      throw new BadConfig("none of these nodes has its disk; name another, or restore a backup");
+    }
+    if (!store.fixed().inDatabase()) {
+      StoreSettings.Node self =
+          new StoreSettings.Node(config.name(), config.zone(), config.address());
+      Path scratch = Files.createTempDirectory(Files.createDirectories(room), "replicas");
+      return new StoppedReplicas(store, config.store().settingsOf(self), nodes, scratch, progress);
+    }
+    if (!(config.store().postgresUrl() instanceof String url)) {
+      throw new BadConfig(store + " keeps its shards in PostgreSQL; set store.postgres_url");
+    }
+    String schema = Database.schemaOf(config.cluster(), config.region());
+    return new StoppedDatabase(new Database(url, schema, store.database()));
+  }
+
+  @Override
+  public void close() {
+    held.forEach(DataFolder::close);
+  }
+}
