@@ -23,10 +23,16 @@ final class RaftFuzzTest {
     return switch (envelope.kind()) {
       case ANSWER -> Standing.read(body);
       case SALVAGE -> Position.read(body);
-      case APPEND -> Protobufs.parseInPlace(RpcRequests.AppendEntriesRequest.parser(), body);
+      case APPEND -> {
+        Lineage.read(body);
+        Protobufs.parseInPlace(RpcRequests.AppendEntriesRequest.parser(), body);
+      }
       case VOTE -> Protobufs.parse(RpcRequests.RequestVoteRequest.parser(), body);
       case TIMEOUT_NOW -> Protobufs.parse(RpcRequests.TimeoutNowRequest.parser(), body);
-      case INSTALL_SNAPSHOT -> Protobufs.parse(RpcRequests.InstallSnapshotRequest.parser(), body);
+      case INSTALL_SNAPSHOT -> {
+        Lineage.read(body);
+        Protobufs.parse(RpcRequests.InstallSnapshotRequest.parser(), body);
+      }
       case GET_FILE -> Protobufs.parse(RpcRequests.GetFileRequest.parser(), body);
       case RESPONSE -> Protobufs.parse(RpcRequests.AppendEntriesResponse.parser(), body);
       case ERROR -> Protobufs.parse(RpcRequests.ErrorResponse.parser(), body);

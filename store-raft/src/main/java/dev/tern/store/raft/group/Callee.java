@@ -84,6 +84,7 @@ final class Callee {
   }
 
   void append(Envelope envelope) {
+    Lineage lineage = Lineage.read(envelope.body());
     AppendEntriesRequest request =
         Protobufs.parseInPlace(AppendEntriesRequest.parser(), envelope.body());
     long unclaimedBytes = request.getData().size();
@@ -98,6 +99,9 @@ final class Callee {
     }
     Position applied = disk.everApplied();
     if (endIfDiverged(envelope, request.getTerm(), applied, nearest(applied, request))) {
+      return;
+    }
+    if (!follows(envelope, request.getTerm(), lineage, request.getEntriesCount() == 0)) {
       return;
     }
     if (disk.snapshot() instanceof Snapshot snapshot
@@ -159,8 +163,42 @@ final class Callee {
         || Guard.predatesLoss(applied, new Position(term, 0))) {
       return false;
     }
-    refuse(wire, request, "this replica has applied other entries than the leader has");
-    onDiverged.accept(new Diverged(applied, ofLeader));
+    diverge(request, new Diverged(applied, ofLeader));
+    return true;
+  }
+
+  private void diverge(Envelope request, Diverged cause) {
+    refuse(wire, request, "this replica has other entries than the leader has");
+    onDiverged.accept(cause);
+  }
+
+  /**
+   * Takes over a leader's lineage, unless it shows that this disk is of another history. Entries
+   * are refused until that has been checked, since JRaft would match them by term and index alone.
+   */
+  private boolean follows(Envelope request, long term, Lineage ofLeader, boolean whole) {
+    Lineage own = disk.terms.lineage();
+    if (term < disk.term() || !ofLeader.endsIn(term)) {
+      return true;
+    }
+    if (own.last().equals(ofLeader.last())) {
+      disk.terms.adopt(own);
+      return true;
+    }
+    if (!whole) {
+      refuse(wire, request, "this replica has yet to hear of the leader's earlier terms");
+      return false;
+    }
+    if (own.forksFrom(ofLeader, disk.end())) {
+      diverge(request, new Diverged(disk.end()));
+      return false;
+    }
+    Position applied = disk.everApplied();
+    Position there = new Position(ofLeader.termAt(applied.index()), applied.index());
+    if (endIfDiverged(request, term, applied, there)) {
+      return false;
+    }
+    disk.terms.adopt(ofLeader);
     return true;
   }
 
@@ -236,6 +274,7 @@ final class Callee {
   }
 
   void installSnapshot(Envelope envelope) {
+    Lineage lineage = Lineage.read(envelope.body());
     InstallSnapshotRequest request =
         Protobufs.parse(InstallSnapshotRequest.parser(), envelope.body());
     if (install != null && install.id == envelope.id() && !install.sent) {
@@ -244,7 +283,8 @@ final class Callee {
     SnapshotMeta offered = request.getMeta();
     Position ofLeader = new Position(offered.getLastIncludedTerm(), offered.getLastIncludedIndex());
     if (endIfGivenUp(envelope, ofLeader)
-        || endIfDiverged(envelope, request.getTerm(), disk.everApplied(), ofLeader)) {
+        || endIfDiverged(envelope, request.getTerm(), disk.everApplied(), ofLeader)
+        || !follows(envelope, request.getTerm(), lineage, true)) {
       return;
     }
     install = new Reply(wire, envelope);

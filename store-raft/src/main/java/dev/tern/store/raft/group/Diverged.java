@@ -3,13 +3,23 @@ package dev.tern.store.raft.group;
 import dev.tern.store.raft.group.guard.Position;
 import java.io.IOException;
 
-/** A replica has applied an entry that its group's log does not have. */
+/** A replica holds entries that may have been confirmed, and that its group's log does not have. */
 final class Diverged extends IOException {
   private static final long serialVersionUID = 1;
 
   Diverged(Position applied, Position ofLeader) {
+    this("this replica has applied %s, and its leader has %s".formatted(applied, ofLeader));
+  }
+
+  Diverged(Position end) {
+    this(
+        "this replica holds %s, and its leader knows another term of the same number as one of its own"
+            .formatted(end));
+  }
+
+  private Diverged(String finding) {
     super(
-        "this replica has applied %s, and its leader has %s, so the group went on from older disks and may have lost confirmed updates. The replica is kept aside and copied afresh: see TernDataKept in the runbooks"
-            .formatted(applied, ofLeader));
+        finding
+            + ", so the group went on from older disks and may have lost confirmed updates. The replica is kept aside and copied afresh: see TernDataKept in the runbooks");
   }
 }

@@ -66,10 +66,14 @@ final class LocalGroup implements AutoCloseable {
 
   static boolean carriesEntriesAfter(long index, Envelope message) {
     return message.kind() == Envelope.Kind.APPEND
-        && Protobufs.parse(AppendEntriesRequest.parser(), message.body())
-            instanceof AppendEntriesRequest append
+        && appendIn(message) instanceof AppendEntriesRequest append
         && append.getEntriesCount() > 0
         && append.getPrevLogIndex() + append.getEntriesCount() > index;
+  }
+
+  static AppendEntriesRequest appendIn(Envelope message) {
+    var _ = Lineage.read(message.body());
+    return Protobufs.parse(AppendEntriesRequest.parser(), message.body());
   }
 
   Node addNode() {

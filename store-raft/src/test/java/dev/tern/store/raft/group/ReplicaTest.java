@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import dev.tern.api.spi.Input;
@@ -117,8 +116,7 @@ class ReplicaTest {
             if (to != follower || message.kind() != Envelope.Kind.APPEND) {
               return message.kind() != Envelope.Kind.RESPONSE || message.id() != lostId.get();
             }
-            if (Protobufs.parse(AppendEntriesRequest.parser(), message.body()).getEntriesCount()
-                > 0) {
+            if (LocalGroup.appendIn(message).getEntriesCount() > 0) {
               return !lostId.compareAndSet(0, message.id()) || answer;
             }
             if (lostId.get() != 0) {
@@ -251,7 +249,7 @@ class ReplicaTest {
             return true;
           };
       leader.forge(
-          follower, Envelope.Kind.INSTALL_SNAPSHOT, 77, out -> Protobufs.write(offer, out));
+          follower, Envelope.Kind.INSTALL_SNAPSHOT, 77, LineageNote.bodyOf(Lineage.UNKNOWN, offer));
       group.await(taken::isDone);
       assertThat(taken).isCompletedWithValue(true);
       group.assertNothingLost(group.nodes);
@@ -352,7 +350,7 @@ class ReplicaTest {
 
   private static boolean endsAChange(Envelope envelope) {
     return envelope.kind() == Envelope.Kind.APPEND
-        && Protobufs.parse(AppendEntriesRequest.parser(), envelope.body()).getEntriesList().stream()
+        && LocalGroup.appendIn(envelope).getEntriesList().stream()
             .anyMatch(
                 it ->
                     it.getPeersCount() > 0

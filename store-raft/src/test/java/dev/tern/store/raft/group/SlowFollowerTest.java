@@ -2,7 +2,6 @@ package dev.tern.store.raft.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.tern.store.raft.group.LocalGroup.Node;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -45,6 +44,6 @@ class SlowFollowerTest {
 
   private static boolean carriesEntries(Envelope message) {
     return message.kind() == Envelope.Kind.APPEND
-        && Protobufs.parse(AppendEntriesRequest.parser(), message.body()).getEntriesCount() > 0;
+        && LocalGroup.appendIn(message).getEntriesCount() > 0;
   }
 }

@@ -1,0 +1,106 @@
+package dev.tern.store.raft.group;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.protobuf.Message;
+import dev.tern.api.spi.Output;
+import dev.tern.store.raft.group.guard.Position;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * The {@link Lineage} of a replica's latest leader, which may be the replica itself. It is saved in
+ * the background, and nothing waits for that. Use it on the loop.
+ */
+final class LineageNote {
+  private final NoteFile file;
+  private final Executor background;
+  private volatile Lineage lineage;
+  private volatile Lineage onDisk;
+  private volatile CompletableFuture<Void> saved = CompletableFuture.completedFuture(null);
+  private long stoodInTerm;
+  private Position stoodAt = Position.NONE;
+
+  LineageNote(Path folder, Executor background) {
+    this.background = background;
+    file = new NoteFile(folder, "lineage");
+    onDisk = file.read(Lineage::read, Lineage.UNKNOWN);
+    lineage = onDisk;
+  }
+
+  Lineage lineage() {
+    return lineage;
+  }
+
+  /** Completes once no write is under way. Any thread may ask. */
+  CompletableFuture<Void> saved() {
+    return saved;
+  }
+
+  /** A write that failed is tried again at the next heartbeat. */
+  void adopt(Lineage latest) {
+    lineage = latest;
+    if (saved.isDone() && !latest.equals(onDisk)) {
+      saved = CompletableFuture.runAsync(this::save, background);
+    }
+  }
+
+  private void save() {
+    Lineage latest = lineage;
+    try {
+      file.write(latest::write);
+      onDisk = latest;
+    } catch (IOException _) {
+      // The other notes report a disk that takes none.
+    }
+  }
+
+  /**
+   * What to send for one of JRaft's requests. A leader's begin with its lineage, or if they carry
+   * entries, with only the last term of that.
+   *
+   * @param id that no other request of any run has
+   * @param end where this replica's log ends
+   */
+  Consumer<Output> bodyOf(Message request, long id, Position end) {
+    return switch (request) {
+      case AppendEntriesRequest it when it.getEntriesCount() > 0 ->
+          bodyOf(leading(it.getTerm(), id, end).last(), it);
+      case AppendEntriesRequest it -> bodyOf(leading(it.getTerm(), id, end), it);
+      case InstallSnapshotRequest it -> bodyOf(leading(it.getTerm(), id, end), it);
+      case RequestVoteRequest it -> {
+        stoodInTerm = it.getTerm();
+        stoodAt = new Position(it.getLastLogTerm(), it.getLastLogIndex());
+        yield out -> Protobufs.write(it, out);
+      }
+      default -> out -> Protobufs.write(request, out);
+    };
+  }
+
+  static Consumer<Output> bodyOf(Lineage lineage, Message request) {
+    return out -> {
+      lineage.write(out);
+      Protobufs.write(request, out);
+    };
+  }
+
+  private Lineage leading(long term, long id, Position end) {
+    if (lineage.endsIn(term)) {
+      adopt(lineage);
+    } else if (lineage.terms().stream().anyMatch(it -> it.number() > term)) {
+      return Lineage.UNKNOWN; // The request is late, and this replica has been deposed.
+    } else if (term == stoodInTerm) {
+      adopt(lineage.then(stoodAt, term, id));
+    } else if (term == end.term()) {
+      // A group's only member asks for no votes, so it is not known where its term began.
+      adopt(Lineage.UNKNOWN.then(new Position(term, end.index() - 1), term, id));
+    } else {
+      return Lineage.UNKNOWN;
+    }
+    return lineage;
+  }
+}
