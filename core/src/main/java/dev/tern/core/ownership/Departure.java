@@ -70,12 +70,11 @@ public final class Departure {
   }
 
   private String whyStill(ActorId actor) {
-    return ownership.catalog().type(actor.type()) instanceof ActorType<?> type
-        ? "%s '%s' has not been taken over; check that the heir is within reach, and that its build has this type"
-            .formatted(type.name(), actor.key())
-        : "actor "
-            + actor
-            + " is of a type that this region's build lacks; deploy one that has it, here and at the heir";
+    String name =
+        ownership.catalog().type(actor.type()) instanceof ActorType<?> type
+            ? "%s '%s'".formatted(type.name(), actor.key())
+            : "actor " + actor;
+    return name + " has not been taken over; check that the heir is within reach";
   }
 
   /** Call this when the shard is lost. */
@@ -108,7 +107,7 @@ public final class Departure {
             await(
                 pointers.isEmpty()
                     ? ""
-                    : "the heir has not taken some pointers; check that it is within reach, and that its build has every type of actor that this region has held");
+                    : "the heir has not taken some pointers; check that it is within reach");
             bequeath(
                 List.of(),
                 pointers,
@@ -127,7 +126,7 @@ public final class Departure {
   }
 
   private void move(ActorId actor) {
-    ownership.visit(actor, home -> home.moveTo(shard.heir()));
+    ownership.visitAny(actor, home -> home.moveTo(shard.heir()));
   }
 
   private void resume(byte[] from) {

@@ -93,6 +93,9 @@ public final class Ownership {
     switch (message) {
       case ShardMessage.Returned it -> forwarding.returned(it);
       case ShardMessage.Redirect it -> forwarding.redirected(it);
+      case ShardMessage.Pull it when lacks(it.actor()) -> {}
+      case ShardMessage.Unborn it when lacks(it.actor()) -> {}
+      case ShardMessage.ToSequencer it when lacks(it.actor()) -> {}
       case Moved it when homes.active(it.actor()) == null -> {}
       case Moved it -> visitFor(from, it.actor(), home -> home.learn(it.location()));
       case ShardMessage.Pull it ->
@@ -129,16 +132,35 @@ public final class Ownership {
    * itself.
    */
   public void visit(ActorId actor, Consumer<Home> turn) {
-    ActorType<?> type = catalog.type(actor.type());
-    if (type != null) {
-      Home home = homes.activate(type, actor);
-      home.submit(() -> turn.accept(home));
+    if (!lacks(actor)) {
+      visitAny(actor, turn);
     }
+  }
+
+  /** Even if this build lacks the type, so the turn must not create or run the actor. */
+  void visitAny(ActorId actor, Consumer<Home> turn) {
+    Home home = homes.activate(typeOf(actor), actor);
+    home.submit(() -> turn.accept(home));
+  }
+
+  /** Takes up an actor that has entries in the outbox. */
+  public void resume(ActorId actor) {
+    homes.resume(typeOf(actor), actor);
+  }
+
+  private ActorType<?> typeOf(ActorId actor) {
+    return catalog.type(actor.type()) instanceof ActorType<?> it
+        ? it
+        : new UnknownType(actor.type());
+  }
+
+  private boolean lacks(ActorId actor) {
+    return catalog.type(actor.type()) == null;
   }
 
   /** The same, on another region's word. That region may be lost by when the home has loaded. */
   private void visitFor(int from, ActorId actor, Consumer<Home> turn) {
-    visit(
+    visitAny(
         actor,
         home -> {
           if (!shard.site().cluster().topology().lost(from)) {
@@ -165,7 +187,7 @@ public final class Ownership {
   }
 
   private void ring(ActorId actor, long alarmMs, Runnable heard) {
-    if (catalog.type(actor.type()) == null) {
+    if (lacks(actor)) {
       heard.run();
     }
     visit(

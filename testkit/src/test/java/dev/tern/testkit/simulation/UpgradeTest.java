@@ -28,7 +28,6 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two builds of one actor, side by side. */
 final class UpgradeTest {
@@ -143,26 +142,6 @@ final class UpgradeTest {
   }
 
   @Test
-  void aLeaveSaysWhichBuildLacksAnActorAndGoesOnOnceBothHaveIt() {
-    scenario.deploy(NEWER);
-    verdict(scenario.inWest, EARN);
-    scenario.deploy(Simulation.PROBES);
-    SimNode leaver = scenario.west.nodes().getFirst();
-
-    leaver.requestLeave("east");
-    scenario.world.runForMs(15_000);
-    assertThat(leaver.status().problem())
-        .contains("/ana is of a type that this region's build lacks");
-    deploy(scenario.west, NEWER);
-    assertThat(leaver.status().problem()).contains("Purse 'ana' has not been taken over");
-    deploy(scenario.east, NEWER);
-
-    assertThat(scenario.west.is(Topology.Standing.LEFT)).isTrue();
-    assertThat(contents(scenario.inEast)).isEqualTo("100 gold, 0 gems");
-  }
-
-  @Test
-  @ExpectedToFail("K47")
   void aRegionCanLeaveThoughNoBuildHasOneOfItsActors() {
     scenario.deploy(NEWER);
     verdict(scenario.inWest, EARN);
