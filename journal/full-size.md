@@ -86,7 +86,7 @@ We did not make a leader slow down for its slowest follower. Under a load that d
 - We expected long collections with two million actors on a node. They took 6 to 12 ms, and up to 26 beside a failover.
 - A steady spin on all cores showed no steal on machines that lost a whole core a few minutes later. Steal here seems to come from waking halted cores, and it moves from machine to machine.
 - In parts of run 2 we let idle cores poll before halting. Polling for 0.2 ms gained about one point, which the run's drift could also explain. Polling for 2 ms left only 60 to 70% on time. No other run used it.
-- JRaft takes over `SIGUSR2`, which the JVM's flight recorder needs. A recording floods the node's log. That is not mended.
+- JRaft takes over `SIGUSR2`, which the JVM's flight recorder needs. A recording floods the node's log. That [has since been mended](bugs/S15-marks-and-a-signal.md).
 
 ## Five sites
 

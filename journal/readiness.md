@@ -12,7 +12,7 @@ every call that needs the store and still answered 200. A node that hosts nothin
 | Ask the node's own replicas whether they have a leader | Many hosts have no replica, and none has with PostgreSQL. It is used only on a node that hosts nothing. |
 | Remember whether the last commit failed | An idle host sends none, and a balancer makes an unready node idle. |
 | Check the store on a timer | An idle region would no longer leave its store alone. |
-| **Check the store when asked** | Chosen. `StoreProbe` sends each group a check that writes nothing, at most four rounds a second however many ask, and waits 1.2 s so that an election goes unnoticed. |
+| **Check the store when asked** | Chosen. `StoreProbe` sends each group a commit that changes nothing [but must reach its disks](bugs/K49-ready-with-hung-disks.md), at most four rounds a second however many ask, and waits 1.2 s so that an election goes unnoticed. |
 
 None of the rejected options was built.
 
@@ -24,6 +24,6 @@ wait for a cluster. Losing another region makes no node unready, as promise 5 re
 
 ## Not done
 
-- A check writes nothing, so a store whose disks are all hung or full may pass it.
+- A node that hosts nothing makes no commit, and goes by whether its own replicas have a leader.
 - A node that hosts nothing takes about 12 s to notice that it is cut off, and a host 1.5 s.
 - `tern_ready` and the console go by the tentative form. The store has alerts of its own.

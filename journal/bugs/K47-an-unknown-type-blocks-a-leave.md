@@ -1,10 +1,14 @@
-# K47. A region cannot finish leaving while it stores a type that a build lacks
+# K47. A region could not finish leaving while it stored a type that a build lacked
 
-**Shows** An actor is stored, and the cluster goes back to a build without its type. Its region's leave then waits, and its status names the actor. It goes on
-once both the leaver and the heir have the type.
+**Showed** An actor was stored, and the cluster went back to a build without its type. Its region's leave then waited until both the leaver and the heir had the type again.
 
-**Cause** A handover loads the actor at both ends, which takes its type.
+**Cause** A handover loaded the actor at both ends, which took its type.
 
-**Fix** Not tried yet. Hand such an actor over as the bytes that are stored.
+**Fix** A handover reads only the header, so a stand-in (`UnknownType`) will do at either end. Such an actor moves with its outcomes, verdicts, letters and reminders. Nothing runs
+on it, it sends no letter, and no message can create it, until its host has the type.
 
-**Test** `UpgradeTest#aRegionCanLeaveThoughNoBuildHasOneOfItsActors` is expected to fail.
+**Test** `UpgradeTest.aRegionCanLeaveThoughNoBuildHasOneOfItsActors`, the first case, failed without the fix and passes. `UnknownTypeLeaveTest` adds unfinished business, with the type
+missing at either end. It takes the place of a case that expected the leave to wait.
+
+**Cost** Such an actor stays in memory while it has letters or verdicts to deliver. A leave still waits, and says so, while the region has tentative updates of a type that is missing:
+promise 5 owes them a verdict, which only their code can give.

@@ -1,9 +1,11 @@
-# K49. `/readyz` passes a node whose store's disks all hang
+# K49. `/readyz` passed a node whose store's disks all hung
 
-**Shows** Every disk of an idle region has hung for 10 s. `/readyz` answers 200, and the next update is not confirmed.
+**Showed** Every disk of an idle region had hung for 10 s. `/readyz` answered 200, and the next update was not confirmed.
 
-**Cause** [The check of the store](../readiness.md) writes nothing, and so needs no disk.
+**Cause** [The check of the store](../readiness.md) wrote nothing, and so needed no disk.
 
-**Fix** Not tried yet. Have the check make a small write, or have each replica report a sync that has not returned.
+**Fix** It is now a commit, under an epoch that no shard has. That changes nothing, but is answered only once it is in a majority's logs.
 
-**Test** `./tern bugs K49`.
+**Test** `ReadinessIT.aNodeIsNotReadyWhileItsStoresDisksHang`, which fails without the fix. The first case was rerun, and `/readyz` answered 503.
+
+**Cost** Each host that is asked adds at most four tiny entries a second to each group's log. A store whose fsyncs take over 1.2 s makes its nodes unready, but not for `?tentative=true`.

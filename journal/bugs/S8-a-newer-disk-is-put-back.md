@@ -1,11 +1,16 @@
-# S8. A newer disk that is put back after an unnoticed loss is overwritten, or serves another history
+# S8. A newer disk that was put back after an unnoticed loss was overwritten, or served another history
 
-**Shows** After a loss such as [S7](S7-old-disk-beside-a-bad-one.md)'s, the right disk comes back. If the group has used the same term again, that replica
-serves `5, 6, 7` where its leader has `5, 26, 27`. If the leader's log begins after the disk's end, a snapshot replaces the last copy of 20 confirmed entries.
+**Showed** After a loss such as [S7](S7-old-disk-beside-a-bad-one.md)'s, the right disk came back. If the group had used the same term again, that replica
+served `5, 6, 7` where its leader had `5, 26, 27`. If the leader's log began after the disk's end, a snapshot replaced the last copy of 20 confirmed entries.
 
-**Cause** `Callee.endIfDiverged` compares just two positions. It sees nothing if their terms are equal, or if the leader's is later in both term and index.
+**Cause** `Callee.endIfDiverged` compared just two positions. It saw nothing if their terms were equal, or if the leader's was later in both term and index.
 
-**Fix** Not tried yet. Give each term a random number, keep the list of terms in snapshots, and have a replica check its last entry against its leader's list.
-That changes the wire and disk formats.
+**Fix** A leader sends the last 256 terms of its log, each with its first index and a random id (`Lineage`), and every replica saves them. A replica whose last applied
+entry does not fit that list, or whose log has a term that the leader knows under another id, is kept aside and copied afresh. It takes no entry from a leader before that check.
 
-**Test** `NewerDiskPutBackTest#aSnapshotDoesNotReplaceTheLastCopyOfConfirmedEntries` and `#aReplicaNeverServesAnotherHistoryThanItsLeader` are expected to fail.
+**Test** Both cases of `NewerDiskPutBackTest`, which were the first to show it, failed without the fix and pass. `LineageTest`.
+
+**Cost** About 12 bytes in each append, the list in each heartbeat, and one more small fsync for each new leader, which nothing waits for. Wire and disk format 4 changed.
+
+The list is evidence, and where it is missing only the two positions are compared, as before. So it is for terms from before this release or before the last 256,
+for those of a group's only member, after a leader has lost its list, and for a disk that stopped within one fsync of hearing of a term.

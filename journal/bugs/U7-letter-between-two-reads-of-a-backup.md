@@ -18,13 +18,13 @@ its receiver, and the update's retry would pay twice.
 **Cost** **Every letter waits for as long as a backup runs,** or for 30 s after one is killed, and a sender whose outbox fills meanwhile is refused.
 A backup has three more rounds over the shards, and one of all regions needs the directory at its end too. Wire and disk formats are 4; older disks are read.
 
-**Left** Two separate backups can still lose a letter that passes between them (`aBackupOfEachRegionWithTheClientsStoppedLosesNothing`, which is expected
-to fail). The second may come any time after the first, or never. To keep such a letter, its sender would have to keep all its letters without bound, or
-none could pass again after any backup. It is the loss of what a region confirmed after its last backup, and no procedure needs two backups any more.
+**Separate backups** A letter that passes between two backups of different regions is in neither, and leaves no trace. But the old cluster's disks may still have it. So a restore into
+a new cluster now refuses several backups of which one lacks a region, if any actor in them has ever had a letter or a reminder, and asks for one backup of all
+(`aBackupOfEachRegionIsRefusedAndOneOfAllThenLosesNothing`, which fails without that). It cannot tell whether a letter did pass, so it also refuses pairs that would have lost none.
+
+If a region is gone for good, `--accept-data-loss` goes on. What is lost then is what that region confirmed after its last backup, as in any loss of a region. No bounded design
+could keep such a letter. Its sender cannot know whether or when the receiver's region will be restored from that backup, so it would have to keep every letter since, or send none.
 
 **Attacked** Two faults of the hold were shown and mended: [a slow backup never ended](O20-a-slow-backup-never-ended.md), and
 [a shared actor's updates were rejected](M18-backlog-of-letters-was-rejected.md) once its held letters filled its outbox. In 24 random runs with gifts, moves, crashes and
 leaves during a backup, its restore had exactly the gold that there was; without the hold it had not. A hold outlasts its 30 s only while its shard changes owners more often than that. Every actor with a held letter stays in memory, which was not measured.
-
-A restore could refuse two separate backups, but that would save nothing. Neither has a trace of the letter, so it would have to refuse every pair, and a lost region's
-last backup beside a fresh one of the survivors is the best that an operator can have.

@@ -43,6 +43,11 @@ public record Manifest(
         .toList();
   }
 
+  /** Whether it has every region, as of a time at which no letter passed. */
+  boolean isWhole() {
+    return !stopped && omitted().isEmpty();
+  }
+
   /** Whether it has every actor of a region, from that region or from its heir. */
   boolean holds(int region) {
     return !stopped

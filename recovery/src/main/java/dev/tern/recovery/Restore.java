@@ -1,5 +1,6 @@
 package dev.tern.recovery;
 
+import dev.tern.core.Limits;
 import dev.tern.core.directory.RestoreAttempt;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.SchemaHistory;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Recovers every region that has been declared lost, from whatever backups there are. It stops all
@@ -38,6 +40,12 @@ public final class Restore {
     public static Source verified(BackupFolder folder) {
       return new Source(folder, folder.verify());
     }
+
+    private boolean anyHasAffairs() {
+      return IntStream.range(0, Limits.SHARDS)
+          .anyMatch(
+              shard -> folder.read(manifest, shard).stream().anyMatch(Snapshot::anyHasAffairs));
+    }
   }
 
   private final Envoy envoy;
@@ -45,6 +53,7 @@ public final class Restore {
   private final List<Source> newestFirst;
   private final String heir;
   private final Set<String> givenUp;
+  private boolean acceptsLostLetters;
   private Tally tally = Tally.NONE;
 
   /**
@@ -62,6 +71,12 @@ public final class Restore {
             .toList();
     this.heir = heir;
     this.givenUp = Set.copyOf(givenUp);
+  }
+
+  /** An operator's word that the old cluster cannot give one backup of all its regions. */
+  public Restore acceptingLostLetters() {
+    acceptsLostLetters = true;
+    return this;
   }
 
   public CompletableFuture<Tally> run(Consumer<String> progress) {
@@ -91,6 +106,9 @@ public final class Restore {
             newestFirst.stream().map(it -> it.manifest().id()).toList(),
             origin(topology));
     requireCovered(topology);
+    if (topology.awaitsDirectory() && !acceptsLostLetters) {
+      requireOneMoment();
+    }
     return Losses.advance(topology, it -> it.restoredBy(attempt, taker.id()));
   }
 
@@ -103,6 +121,19 @@ public final class Restore {
       throw new RecoveryFailed(
           "No backup given holds all the actors of %s. Nothing was changed. Add an earlier backup that does, or give them up for good by repeating tern restore with --without-backup %s"
               .formatted(String.join(", ", lacking), String.join(" --without-backup ", lacking)));
+    }
+  }
+
+  /**
+   * A letter that passed between two backups is in neither, and leaves no trace there. The old
+   * cluster's disks may still have it, so this is the last chance to save it.
+   */
+  private void requireOneMoment() {
+    if (newestFirst.size() > 1
+        && newestFirst.stream().anyMatch(it -> !it.manifest().isWhole())
+        && newestFirst.stream().anyMatch(Source::anyHasAffairs)) {
+      throw new RecoveryFailed(
+          "These backups hold different regions at different times, so a letter that passed between them would be lost. Nothing was changed. If the old regions can still run, back them all up in one command, and give only that backup. If one is gone for good, repeat tern restore with --accept-data-loss.");
     }
   }
 

@@ -65,6 +65,10 @@ final class Snapshot {
     return under(Keys.images(Keys.Role.HOME)).map(Sighting::ofHome);
   }
 
+  boolean anyHasAffairs() {
+    return under(Keys.images(Keys.Role.HOME)).anyMatch(it -> HomeHeader.hasAffairs(it.value()));
+  }
+
   /** The part that concerns some actors. */
   Snapshot of(Collection<ActorId> actors) {
     Snapshot part = new Snapshot();

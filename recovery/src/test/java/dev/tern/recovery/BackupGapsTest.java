@@ -1,6 +1,7 @@
 package dev.tern.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -25,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was confirmed before a backup began, and is not there after the restore. */
 final class BackupGapsTest {
@@ -166,8 +166,7 @@ final class BackupGapsTest {
    * The first backup has ended, and been forgotten by the cluster, before the letter is written.
    */
   @Test
-  @ExpectedToFail("U7")
-  void aBackupOfEachRegionWithTheClientsStoppedLosesNothing() {
+  void aBackupOfEachRegionIsRefusedAndOneOfAllThenLosesNothing() {
     deployTheMarket(drill);
     Request archive = ArchiveRef.Requests.contents("archive");
     drill.call("east", archive);
@@ -180,7 +179,9 @@ final class BackupGapsTest {
 
     Drill next = new Drill(2, "tern-2", 3, "east");
     deployTheMarket(next);
-    next.restore("east", ofEast, ofOthers);
+    assertThatThrownBy(() -> next.restore("east", ofEast, ofOthers))
+        .hasMessageContaining("a letter that passed between them");
+    next.restore("east", drill.backUp(parent.resolve("all"), "east", "west", "south"));
     next.world.runForMs(120_000);
     assertThat(next.call("east", SingleTraderRef.Requests.books("ana")))
         .as("Ana is deleted")
@@ -188,6 +189,22 @@ final class BackupGapsTest {
     assertThat(((Answer.Confirmed) next.call("east", archive).getFirst()).version())
         .as("letters that the archive has taken")
         .isEqualTo(((Answer.Confirmed) drill.call("east", archive).getFirst()).version());
+  }
+
+  @Test
+  void theLastBackupOfARegionThatIsGoneIsTakenOnAnOperatorsWord() {
+    deployTheMarket(drill);
+    drill.call("west", SingleTraderRef.Requests.close("ana", 600_000));
+    BackupFolder last = drill.backUp(parent.resolve("last"));
+    BackupFolder ofSurvivor = drill.backUp(parent.resolve("east"), "east");
+
+    Drill next = new Drill(2, "tern-2", 3, "east");
+    deployTheMarket(next);
+    assertThatThrownBy(() -> next.restore("east", last, ofSurvivor))
+        .hasMessageContaining("--accept-data-loss");
+    next.acceptsLostLetters = true;
+
+    assertThat(next.restore("east", last, ofSurvivor).restored()).isPositive();
   }
 
   private void give() {

@@ -74,6 +74,9 @@ final class Drill {
   /** While this is set, no host's commit reaches its store, or is answered. */
   boolean commitsVanish;
 
+  /** While this is set, a restore into this cluster takes separate backups. */
+  boolean acceptsLostLetters;
+
   /** Which reads are held back, and those that have been. */
   record SlowRead(ActorId actor, List<Runnable> held) {}
 
@@ -166,7 +169,8 @@ final class Drill {
         cluster.directory().topology().regions().stream()
             .map(Topology.Region::name)
             .collect(toSet());
-    return new Restore(envoy, name, sources, heir, sources.isEmpty() ? all : givenUp).run(_ -> {});
+    Restore restore = new Restore(envoy, name, sources, heir, sources.isEmpty() ? all : givenUp);
+    return (acceptsLostLetters ? restore.acceptingLostLetters() : restore).run(_ -> {});
   }
 
   Restore.Tally restore(String heir, BackupFolder... backups) {

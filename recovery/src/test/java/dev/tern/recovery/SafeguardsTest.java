@@ -93,6 +93,18 @@ final class SafeguardsTest {
     assertThat(drill.call("west", append("ana", 3))).noneMatch(Answer.Confirmed.class::isInstance);
   }
 
+  /** The west sees just what it sees in the case above, so a lease would end this too. */
+  @Test
+  void aRegionThatIsOnlyCutOffGoesOnConfirming() {
+    drill.confirm("west", append("ana", 1));
+    drill.silence("west", "east", "south");
+    drill.silence("east", "west");
+    drill.silence("south", "west");
+    drill.world.runForMs(11 * 60_000);
+
+    assertThat(drill.confirm("west", append("ana", 3))).containsExactly(1L, 3L);
+  }
+
   @Test
   void anActorCannotSlipFromARegionNotYetSurveyedToOneThatHasBeen() {
     List<String> keys =

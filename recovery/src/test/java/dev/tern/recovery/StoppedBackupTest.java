@@ -25,7 +25,7 @@ final class StoppedBackupTest {
     List.of("stays", "leaves", "newborn").forEach(key -> drill.confirm("west", append(key, 2)));
     Request keyed = append("keyed", 1).withIdempotencyKey("once");
     drill.confirm("west", keyed);
-    StoppedStore left = drill.region("west").store().copy();
+    StoppedStore left = drill.region("west").store().asStopped();
     drill.confirm("south", append("leaves", 3).withMoveHere());
     lose();
 
@@ -42,7 +42,7 @@ final class StoppedBackupTest {
   @Test
   void aDiskFromBeforeTheLastBackupTakesNothingBackAndDoesNotStandForIt() {
     drill.confirm("west", append("stays", 1));
-    BackupFolder ofDisk = backUp(drill.region("west").store().copy());
+    BackupFolder ofDisk = backUp(drill.region("west").store().asStopped());
     List.of("stays", "newborn").forEach(key -> drill.confirm("west", append(key, 2)));
     BackupFolder last = drill.backUp(parent.resolve("last"));
     lose();
@@ -58,7 +58,7 @@ final class StoppedBackupTest {
   @Test
   void aRegionThatWasNeverBackedUpIsRestoredFromItsDiskAlone() {
     drill.confirm("west", append("stays", 1));
-    BackupFolder ofDisk = backUp(drill.region("west").store().copy());
+    BackupFolder ofDisk = backUp(drill.region("west").store().asStopped());
     lose();
 
     drill.giveUp("west");

@@ -56,12 +56,23 @@ public final class RestoreCommand implements Runnable {
           "Takes the lost regions' minted keys, and any actor whose region's name has not joined again.")
   String heir;
 
+  @Option(
+      names = "--accept-data-loss",
+      description =
+          "Into a new cluster, from separate backups of different regions: give up the letters that passed between them.")
+  boolean acceptsLostLetters;
+
   @Spec CommandSpec command;
 
   @Override
   public void run() {
     restore(
-        entrance, verified(origin.backups), heir, origin.givenUp, command.commandLine().getOut());
+        entrance,
+        verified(origin.backups),
+        heir,
+        origin.givenUp,
+        acceptsLostLetters,
+        command.commandLine().getOut());
   }
 
   /** Checks every byte of each backup, before anything is changed. */
@@ -84,7 +95,7 @@ public final class RestoreCommand implements Runnable {
   public static void restore(LocalCluster cluster, List<Restore.Source> sources, PrintWriter out) {
     Entrance entrance = new Entrance();
     entrance.dir = cluster.dir();
-    restore(entrance, sources, cluster.regions().getFirst(), Set.of(), out);
+    restore(entrance, sources, cluster.regions().getFirst(), Set.of(), false, out);
   }
 
   private static void restore(
@@ -92,11 +103,15 @@ public final class RestoreCommand implements Runnable {
       List<Restore.Source> sources,
       String heir,
       Set<String> givenUp,
+      boolean acceptsLostLetters,
       PrintWriter out) {
     Restore.Tally tally =
         entrance.run(
-            (cluster, envoy) ->
-                new Restore(envoy, cluster, sources, heir, givenUp).run(out::println));
+            (cluster, envoy) -> {
+              Restore restore = new Restore(envoy, cluster, sources, heir, givenUp);
+              return (acceptsLostLetters ? restore.acceptingLostLetters() : restore)
+                  .run(out::println);
+            });
     out.printf(
         "Restored %d actors. %d had moved to other regions, and stay as they are. %d that other regions knew of were in no backup, and start afresh.%n",
         tally.restored(), tally.kept(), tally.emptied());

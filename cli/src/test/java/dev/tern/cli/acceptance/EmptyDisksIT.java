@@ -133,7 +133,7 @@ class EmptyDisksIT {
   }
 
   @Test
-  void whatOnlyTheThirdDiskHoldsIsBackedUpAndRestored(@TempDir Path spare) {
+  void whatOnlyTheDisksThatAreLeftHoldIsBackedUpAndRestored(@TempDir Path spare) {
     up("--regions 3 --loops 1");
     append("virginia-3", "backed up");
     cluster.run("backup --to " + spare.resolve("last"));

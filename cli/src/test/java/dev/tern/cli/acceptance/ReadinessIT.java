@@ -7,8 +7,11 @@ import dev.tern.local.ClusterSpec;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** What a node that runs on tells a load balancer once it can no longer serve. */
 class ReadinessIT {
@@ -40,6 +43,23 @@ class ReadinessIT {
 
     cluster.run("fault kill virginia-1 virginia-2 virginia-3 virginia-4");
     await("/readyz?tentative=true", 503, "out of touch");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aNodeIsNotReadyWhileItsStoresDisksHang() {
+    cluster.run(
+        "up --regions 1 --nodes 5 --loops 1 --heap-mib 256 --fault-shim --base-port "
+            + ClusterSpec.freeBasePort());
+    await("/readyz", 200, "ready");
+    // The store is left to fall idle, since any request that is behind a write waits for the disk.
+    Patience.sleepMs(3000);
+
+    List<String> founders = List.of("virginia-1", "virginia-2", "virginia-3");
+    founders.forEach(node -> cluster.run("fault slow-disk " + node + " 60000"));
+    await("/readyz", 503, "store does not answer");
+
+    cluster.run("fault kill " + String.join(" ", founders));
   }
 
   private void await(String path, int code, String words) {

@@ -41,6 +41,17 @@ public record HomeHeader(Standing standing, Location location) {
     return in.readVarLong();
   }
 
+  /** Whether a stored actor has ever had a letter, a reminder or a timer. */
+  public static boolean hasAffairs(byte[] stored) {
+    Input in = new Input(Image.load(stored).header());
+    if (read(in).standing == Standing.POINTER) {
+      return false;
+    }
+    in.readVarLong();
+    in.readVarLong();
+    return (in.readByte() & Resident.HAS_AFFAIRS) != 0;
+  }
+
   /** Where a stored actor went, or null if it is still held here. */
   static @Nullable Location pointerIn(byte[] stored) {
     HomeHeader header = read(new Input(Image.load(stored).header()));

@@ -40,7 +40,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
   /** Flags for the parts that a header may have. */
   private static final int HAS_SEQUENCER = 1;
 
-  private static final int HAS_AFFAIRS = 2;
+  static final int HAS_AFFAIRS = 2;
 
   /**
    * Calls that would take longer together run as they arrive, where the host's intake sees what

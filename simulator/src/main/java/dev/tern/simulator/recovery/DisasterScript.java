@@ -326,7 +326,9 @@ final class DisasterScript {
                 + " from "
                 + sources.stream().map(it -> it.folder().path()).toList(),
             envoy ->
-                new Restore(envoy, deployment.name, sources, heir.name(), givenUp).run(_ -> {})));
+                new Restore(envoy, deployment.name, sources, heir.name(), givenUp)
+                    .acceptingLostLetters()
+                    .run(_ -> {})));
     return heir;
   }
 
