@@ -319,12 +319,10 @@ final class DisasterScript {
     // This operator goes on with whatever backups there are.
     Set<String> givenUp = new HashSet<>(NAMES);
     topology().regions().forEach(it -> givenUp.add(it.name()));
+    List<?> paths = sources.stream().map(it -> it.folder().path()).toList();
     restores.add(
         command(
-            "restore into "
-                + heir.name()
-                + " from "
-                + sources.stream().map(it -> it.folder().path()).toList(),
+            "restore into " + heir.name() + " from " + paths,
             envoy ->
                 new Restore(envoy, deployment.name, sources, heir.name(), givenUp)
                     .acceptingLostLetters()

@@ -25,13 +25,13 @@ final class RaftFuzzTest {
       case SALVAGE -> Position.read(body);
       case APPEND -> {
         Lineage.read(body);
-        Protobufs.parseInPlace(RpcRequests.AppendEntriesRequest.parser(), body);
+        yield Protobufs.parseInPlace(RpcRequests.AppendEntriesRequest.parser(), body);
       }
       case VOTE -> Protobufs.parse(RpcRequests.RequestVoteRequest.parser(), body);
       case TIMEOUT_NOW -> Protobufs.parse(RpcRequests.TimeoutNowRequest.parser(), body);
       case INSTALL_SNAPSHOT -> {
         Lineage.read(body);
-        Protobufs.parse(RpcRequests.InstallSnapshotRequest.parser(), body);
+        yield Protobufs.parse(RpcRequests.InstallSnapshotRequest.parser(), body);
       }
       case GET_FILE -> Protobufs.parse(RpcRequests.GetFileRequest.parser(), body);
       case RESPONSE -> Protobufs.parse(RpcRequests.AppendEntriesResponse.parser(), body);

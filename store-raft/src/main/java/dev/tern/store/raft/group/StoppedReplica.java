@@ -61,7 +61,7 @@ public final class StoppedReplica implements AutoCloseable {
   }
 
   private void salvage() throws IOException {
-    for (byte[] found; (found = disk.salvage(end())).length > 0; ) {
+    for (byte[] found = disk.salvage(end()); found.length > 0; found = disk.salvage(end())) {
       if (disk.log.appendEntries(Salvage.entries(end(), found)) == 0) {
         throw new IOException("cannot write to " + copy + "; check its room");
       }
