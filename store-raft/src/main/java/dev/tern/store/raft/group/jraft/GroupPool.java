@@ -1,8 +1,10 @@
 package dev.tern.store.raft.group.jraft;
 
+import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import dev.tern.core.port.Loop;
+import java.lang.invoke.MethodHandles;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -27,6 +29,8 @@ public final class GroupPool extends ThreadPoolExecutor {
     setDefault("jraft.max.append.entries.tasks.per.thread", "16");
     // Its reader of snapshot files grows the buffer by this much at a time, copying it each time.
     setDefault("jraft.byte_buf.size", Integer.toString(1 << 20));
+    // Only now, since its node's class may read those.
+    SamplingSignal.keepDuring(() -> MethodHandles.lookup().ensureInitialized(NodeImpl.class));
   }
 
   private final Loop loop;

@@ -9,17 +9,12 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import dev.tern.core.port.Loop;
-import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.concurrent.Executor;
 
 /** The real node. */
 final class JRaftNode extends NodeImpl implements RaftNode {
   static final class Library implements RaftLibrary {
-    static {
-      SamplingSignal.keepDuring(() -> MethodHandles.lookup().ensureInitialized(NodeImpl.class));
-    }
-
     @Override
     public String register(String group, Loop loop, Executor background) {
       return GroupPool.register(group, loop, background);
