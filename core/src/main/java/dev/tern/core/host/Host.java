@@ -33,6 +33,7 @@ import dev.tern.core.shard.SharedTime;
 import dev.tern.core.shard.Shelf;
 import dev.tern.core.shard.Silence;
 import dev.tern.core.shard.Site;
+import dev.tern.core.shard.SlowCalls;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.shard.StopQueue;
 import dev.tern.core.shard.WallClocks;
@@ -93,6 +94,7 @@ public final class Host implements Tenant {
             new RegionCheck(loop, directory),
             new ServingTime(loop),
             new SharedTime(loop),
+            new SlowCalls(loop),
             new StopQueue(loop),
             new WallClocks(loop),
             stats,

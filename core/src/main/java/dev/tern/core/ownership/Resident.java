@@ -22,6 +22,7 @@ import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Passes;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.SlowCalls;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
@@ -51,10 +52,6 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
   /** That is a guess from earlier calls. This bounds a run of calls that prove much slower. */
   private static final long LONGEST_PASS_NANOS = 100_000_000;
 
-  private static final Answer TOO_MUCH_AT_ONCE =
-      new Answer.Refused(
-          Answer.Cause.OVERLOADED, "the calls before this one returned too much; try again");
-
   private final Home home;
   private final Shard shard;
   private final ActorType<?> type;
@@ -75,6 +72,9 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
   private @Nullable LiveState live;
   private List<Attempt> queued = new ArrayList<>(1);
   private long savedInCommit = -1;
+
+  /** Whether the queued calls wait for {@link SlowCalls}. */
+  private boolean delayed;
 
   /** What the calls of the last run of several took, without the encoding that they shared. */
   private long nanosACall;
@@ -128,6 +128,10 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
   boolean hasMemories() {
     return memoriesUntilS >= shard.clockS() || clientele.hasAnnex() || sequencer != null;
   }
+
+  void hasMemoriesUntil(long untilS) {
+ memoriesUntilS = Math.max(memoriesUntilS, untilS);
+}
 
   /**
    * Says that a task has kept a memory. A sequencer's header may be saved only with its state, so
@@ -190,6 +194,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       sequencer.retire();
     }
     runQueued();
+    refuseQueued();
     if (affairs != null) {
       affairs.retire();
     }
@@ -300,7 +305,37 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       attempt.answer(Stop.REFUSAL);
       return;
     }
-    if (attempt.isQuery() && queued.isEmpty() && sequencer == null && live().unreadable() == null) {
+    SlowCalls slow = shard.site().slowCalls();
+    if (attempt.isQuery() && queued.isEmpty() && sequencer == null && !slow.delays(attempt)) {
+      long beganNanos = shard.site().loop().nanos();
+      if (live().unreadable() instanceof Answer refusal) {
+        decodingStopped();
+        attempt.answer(refusal);
+      } else {
+        queryAtOnce(attempt);
+      }
+      slow.ran(attempt, beganNanos);
+      return;
+    }
+    if (sequencer == null && decodingStopped()) {
+      attempt.answer(Stop.REFUSAL);
+      return;
+    }
+    queued.add(attempt);
+    if (sequencer != null) {
+      sequencer.requestPublication();
+    } else if (queued.size() * nanosACall > LONGEST_RUN_NANOS) {
+      runQueued();
+    } else if (queued.size() > 1) {
+      return;
+    } else if (savedInCommit != shard.openCommit() && !home.large()) {
+      runQueued();
+    } else {
+      shard.beforeCommit(home.pinned(this::runQueued));
+    }
+  }
+
+  private void queryAtOnce(Attempt attempt) {
       CallMessage.Call call = attempt.call();
       if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
         attempt.answer(banned);
@@ -323,28 +358,10 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       } else {
         attempt.answerAfterCheck(answer);
       }
-      return;
-    }
-    if (sequencer == null && decodingStopped()) {
-      attempt.answer(Stop.REFUSAL);
-      return;
-    }
-    queued.add(attempt);
-    if (sequencer != null) {
-      sequencer.requestPublication();
-    } else if (queued.size() * nanosACall > LONGEST_RUN_NANOS) {
-      runQueued();
-    } else if (queued.size() > 1) {
-      return;
-    } else if (savedInCommit != shard.openCommit() && !home.large()) {
-      runQueued();
-    } else {
-      shard.beforeCommit(home.pinned(this::runQueued));
-    }
   }
 
   /** A caller that is told what a query threw must not then be shown an older copy. */
-  private Answer query(CallMessage.Call call, long wallMs) {
+  Answer query(CallMessage.Call call, long wallMs) {
     LiveState state = live();
     Answer answer = state.query(call.method(), call.arguments(), wallMs);
     return answer instanceof Answer.Rejected it
@@ -366,12 +383,52 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
   }
 
   private void runQueued() {
-    if (queued.isEmpty()) {
+    if (delayed) {
       return;
     }
+    for (Attempt attempt : queued) {
+      if (shard.site().slowCalls().delays(attempt)) {
+        delayed = true;
+        shard.site().slowCalls().await(attempt, home.<Boolean>pinned(this::delayEnded));
+        return;
+      }
+    }
+    runTimed();
+  }
+
+  private void delayEnded(boolean mayRun) {
+    delayed = false;
+    if (!mayRun) {
+      refuseQueued();
+    } else if (sequencer == null) {
+      runTimed();
+    } else if (!queued.isEmpty()) {
+      sequencer.requestPublication();
+    }
+  }
+
+  private void refuseQueued() {
+    takeQueued().forEach(attempt -> attempt.answer(SlowCalls.TOO_MANY));
+  }
+
+  private List<Attempt> takeQueued() {
     List<Attempt> attempts = queued;
     queued = new ArrayList<>(1);
     attempts.removeIf(Attempt::answered);
+    return attempts;
+  }
+
+  private void runTimed() {
+    List<Attempt> attempts = queued.isEmpty() ? List.of() : takeQueued();
+    if (!attempts.isEmpty()) {
+      long beganNanos = shard.site().loop().nanos();
+      Passes passes = new Passes(shard, id, LONGEST_PASS_NANOS);
+      run(attempts, passes);
+      shard.site().slowCalls().ran(attempts.get(passes.latest()), beganNanos);
+    }
+  }
+
+  private void run(List<Attempt> attempts, Passes passes) {
     boolean paused = shard.stoppedRuns().pauseMs(id, false) > 0;
     Answer refusal =
         shard.batchFull() ? shard.backlog() : paused ? Stop.REFUSAL : live().unreadable();
@@ -381,14 +438,13 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       return;
     }
     long beganNanos = attempts.size() > 1 ? shard.site().loop().nanos() : 0;
-    Passes passes = new Passes(shard, id, LONGEST_PASS_NANOS);
-    Run run = new Run(attempts, passes);
+    CallRun run = new CallRun(this, shard, clientele, attempts, passes);
     if (attempts.size() > 1) {
       nanosACall = (shard.site().loop().nanos() - beganNanos) / attempts.size();
     }
     while (passes.again(live())) {
       revert();
-      run = new Run(attempts, passes);
+      run = new CallRun(this, shard, clientele, attempts, passes);
     }
     if (passes.culprit() >= 0) {
       passes.convict(attempts.get(passes.culprit()).caller());
@@ -402,86 +458,6 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         attempts.get(i).expose();
       }
       attempts.get(i).answerAfterCommit(run.answers[i]);
-    }
-  }
-
-  /** Some calls run in order. Only the running state is touched, so that they can be run again. */
-  private final class Run {
-    final Answer[] answers;
-    private final List<Attempt> attempts;
-
-    /** For each update that ran, its index among the attempts. */
-    private final Map<CallId, Integer> ran;
-
-    Run(List<Attempt> attempts, Passes passes) {
-      this.attempts = attempts;
-      this.answers = new Answer[attempts.size()];
-      this.ran = new LinkedHashMap<>(2 * attempts.size());
-      long wallMs = shard.site().loop().wallMs();
-      long resultBytes = 0;
-      for (int i = 0; i < answers.length; i++) {
-        if (resultBytes > Limits.RESULT_BYTES) {
-          answers[i] = TOO_MUCH_AT_ONCE;
-          continue;
-        }
-        CallMessage.Call call = attempts.get(i).call();
-        Answer withheld = passes.withheld(i, live());
-        withheld =
-            withheld != null ? withheld : shard.site().quarantine().objection(attempts.get(i));
-        answers[i] =
-            !attempts.get(i).isQuery()
-                ? update(i, Update.of(call, wallMs), passes, withheld)
-                : withheld != null ? withheld : query(call, wallMs);
-        resultBytes += Answers.payloadBytes(answers[i]);
-      }
-    }
-
-    private Answer update(int index, Update update, Passes passes, @Nullable Answer withheld) {
-      Answer earlier = update.id().named() ? null : clientele.recall(update.id());
-      Integer twin = earlier == null ? ran.putIfAbsent(update.id(), index) : null;
-      if (earlier == null && twin == null) {
-        if (withheld != null) {
-          return withheld;
-        }
-        if (!update.id().named()
-            && clientele.refusal(attempts.get(index).call()) instanceof Answer refusal) {
-          return refusal;
-        }
-        LiveState running = live();
-        if (running.unwritable() instanceof Answer.Refused refusal) {
-          return refusal;
-        }
-        return passes.apply(running, update, attempts.get(index));
-      }
-      shard.site().stats().add(Stats.Event.CALL_REPEATED);
-      return earlier != null
-          ? earlier
-          : new Memory(0, attempts.get(twin).call().method(), answers[twin])
-              .answerTo(attempts.get(index).call());
-    }
-
-    /** Records the outcomes of the updates that ran, and returns whether there are any. */
-    boolean remember() {
-      boolean any = false;
-      long nowS = ran.isEmpty() ? 0 : shard.clockS();
-      for (int index : ran.values()) {
-        CallMessage.Call call = attempts.get(index).call();
-        if (answers[index] instanceof Answer.Refused
-            || Answers.turnedAway(answers[index])
-            || (answers[index] instanceof Answer.Invalid it
-                && it.flaw() == Answer.Flaw.MALFORMED)) {
-          continue;
-        }
-        any = true;
-        if (call.id().named()) {
-          shard.memories().keep(outcomeKey(call.id()), call.method(), answers[index]);
-          memoriesUntilS = Math.max(memoriesUntilS, nowS + Outcomes.KEPT_S);
-        } else {
-          clientele.add(call, answers[index], nowS);
-        }
-      }
-      clientele.save();
-      return any;
     }
   }
 }

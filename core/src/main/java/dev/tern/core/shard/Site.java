@@ -38,6 +38,7 @@ public record Site(
     RegionCheck regionCheck,
     ServingTime servingTime,
     SharedTime effectsTime,
+    SlowCalls slowCalls,
     StopQueue sequencerStops,
     WallClocks wallClocks,
     Stats stats,

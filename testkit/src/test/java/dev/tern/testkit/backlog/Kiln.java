@@ -1,0 +1,29 @@
+package dev.tern.testkit.backlog;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Instances;
+import dev.tern.api.Query;
+import dev.tern.api.Update;
+
+/** Its calls take as long as their caller says. */
+@Actor(Instances.SINGLE)
+public class Kiln {
+  private long firings;
+
+  @Update
+  public void fire(int ms) {
+    Effort.spendMs(ms);
+    firings++;
+  }
+
+  @Update
+  public void stoke() {
+    firings++;
+  }
+
+  @Query
+  public long inspect(int ms) {
+    Effort.spendMs(ms);
+    return firings;
+  }
+}
