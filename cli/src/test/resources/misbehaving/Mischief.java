@@ -60,9 +60,9 @@ final class Mischief {
     }
   }
 
-  /** Nothing in the JVM ends a wait for a monitor. */
+  /** Nothing ends a wait for a monitor within the JDK, where no check is woven. */
   private static void waitForMonitor() {
-    Object monitor = new Object();
+    StringBuffer monitor = new StringBuffer();
     CompletableFuture<Boolean> held = new CompletableFuture<>();
     Runnable holder =
         () -> {
@@ -73,9 +73,7 @@ final class Mischief {
         };
     Thread.ofPlatform().daemon().start(holder);
     held.join();
-    synchronized (monitor) {
-      sink = monitor;
-    }
+    sink = monitor.append("never");
   }
 
   private static void spin() {

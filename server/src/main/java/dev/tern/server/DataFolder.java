@@ -153,6 +153,10 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
+  Path stuckRuns() {
+    return path.resolve("stuck-runs");
+  }
+
   Path store() {
     return path.resolve("store");
   }

@@ -32,6 +32,7 @@ public final class NodeMain {
   private static final int STUCK = 4;
 
   private static final Duration INIT_LIMIT = Duration.ofMinutes(10);
+  private static final Duration NOTE_LIMIT = Duration.ofSeconds(2);
   private static final Duration SEEDS_CHECK = Duration.ofSeconds(1);
 
   private NodeMain() {}
@@ -68,7 +69,8 @@ public final class NodeMain {
       TernNode node = TernNode.start(config, Apps.loadAllWoven(config.host().apps()));
       Watchdog.whenUnstoppable(node::condemn);
       OutOfMemoryExit.beforeEnding(node::blameLeak);
-      Watchdog.whenStuck(() -> halt(STUCK));
+      Watchdog.whenFreed(node::pardon);
+      Watchdog.whenStuck(() -> haltStuck(node));
       Thread hook = new Thread(() -> stop(node), "tern-stop");
       Runtime.getRuntime().addShutdownHook(hook);
       OptimizingCompiler.yieldToCalls();
@@ -153,6 +155,16 @@ public final class NodeMain {
     node.close();
     // The JVM would report the signal, and a service manager would take that for a failure.
     halt(0);
+  }
+
+  /** The disk may be what the run waits for, so the note gets only a moment. */
+  private static void haltStuck(TernNode node) {
+    try {
+      Thread.ofPlatform().daemon().start(node::noteStuckRuns).join(NOTE_LIMIT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    halt(STUCK);
   }
 
   private static void halt(int exitCode) {

@@ -1,6 +1,5 @@
 package dev.tern.server;
 
-import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
@@ -10,9 +9,11 @@ import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.quarantine.Quarantine;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.NodeConfig.Role;
+import dev.tern.server.guard.RunningMethod;
 import dev.tern.server.http.Gateway;
 import dev.tern.server.sight.StallWatch;
 import dev.tern.store.raft.StoreNode;
@@ -51,6 +52,8 @@ record Parts(
   private static final int GATEWAY_ENDPOINT = 1001;
 
   private static final long CATCH_UP_POLL_MS = 200;
+  private static final int PARDONS = 10;
+  private static final long PARDON_GAP_MS = 500;
 
   static Parts start(
       NodeConfig config,
@@ -163,9 +166,28 @@ record Parts(
   }
 
   /** Has the region ban a method whose run cannot be stopped. It waits for no host's loop. */
-  void condemn(ActorId actor, int method) {
-    storeLoop.execute(
-        () -> hosts.getFirst().host().quarantine().condemn(storeLoop, storeLoop, actor, method));
+  void condemn(RunningMethod run) {
+    storeLoop.execute(() -> quarantine().condemn(storeLoop, storeLoop, run.actor(), run.method()));
+  }
+
+  /** Takes that back. The hosts report the ban at their own pace, so it is said several times. */
+  void pardon(RunningMethod run) {
+    for (int i = 0; i < PARDONS; i++) {
+      storeLoop.scheduleMs(
+          i * PARDON_GAP_MS, () -> quarantine().pardon(storeLoop, run.actor(), run.method()));
+    }
+  }
+
+  /** Bans the method on this node's hosts, which need know no other yet. */
+  void condemnHere(RunningMethod run) {
+    for (HostLoop each : hosts) {
+      each.endpoint()
+          .execute(() -> each.host().quarantine().condemnHere(run.actor(), run.method()));
+    }
+  }
+
+  private Quarantine quarantine() {
+    return hosts.getFirst().host().quarantine();
   }
 
   /** Likewise for the caller of a run that may have left the heap full. False if none has run. */

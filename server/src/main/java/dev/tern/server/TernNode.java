@@ -1,13 +1,13 @@
 package dev.tern.server;
 
 import dev.tern.api.spi.ActorType;
-import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NetworkConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.guard.GuardedType;
+import dev.tern.server.guard.RunningMethod;
 import dev.tern.server.http.HttpServer;
 import dev.tern.server.http.Operations.Progress;
 import dev.tern.server.security.Access;
@@ -39,6 +39,7 @@ public final class TernNode implements AutoCloseable {
   private final NodeConfig config;
   private final NodeOperations operations;
   private final Parts parts;
+  private final StuckRuns stuckRuns;
   private final IdentityAgent identity;
   private final CompletableFuture<String> refusal;
 
@@ -74,7 +75,10 @@ public final class TernNode implements AutoCloseable {
       BuildMark build = new BuildMark(folder, BuildDigest.of(config.host().apps()));
       StallWatch stalls = StallWatch.logging(config.sight().logEveryStall());
       stops.push(stalls::close);
+      stuckRuns = new StuckRuns(folder.stuckRuns(), build.digest());
+      List<RunningMethod> lastStuck = stuckRuns.takeNote();
       parts = Parts.start(config, transport, catalog, folder.store(), backing, build, stalls);
+      lastStuck.forEach(parts::condemnHere);
       if (parts.store() != null) {
         stops.push(() -> await("close the replicas", parts.store().stop(), 15));
         stops.push(
@@ -183,8 +187,18 @@ public final class TernNode implements AutoCloseable {
   }
 
   /** Has the region quarantine a method of an actor, whose run this node could not end. */
-  void condemn(ActorId actor, int method) {
-    parts.condemn(actor, method);
+  void condemn(RunningMethod run) {
+    stuckRuns.add(run);
+    parts.condemn(run);
+  }
+
+  void pardon(RunningMethod run) {
+    stuckRuns.remove(run);
+    parts.pardon(run);
+  }
+
+  void noteStuckRuns() {
+    stuckRuns.leaveNote();
   }
 
   boolean blameLeak() {

@@ -18,92 +18,91 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-  /** Some calls run in order. Only the running state is touched, so that they can be run again. */
-  final class CallRun {
+/** Some calls run in order. Only the running state is touched, so that they can be run again. */
+final class CallRun {
   private static final Answer TOO_MUCH_AT_ONCE =
       new Answer.Refused(
           Answer.Cause.OVERLOADED, "the calls before this one returned too much; try again");
 
-    final Answer[] answers;
-    private final Resident resident;
- private final Shard shard;
- private final Clientele clientele;
-    private final List<Attempt> attempts;
+  final Answer[] answers;
+  private final Resident resident;
+  private final Shard shard;
+  private final Clientele clientele;
+  private final List<Attempt> attempts;
 
-    /** For each update that ran, its index among the attempts. */
-    private final Map<CallId, Integer> ran;
+  /** For each update that ran, its index among the attempts. */
+  private final Map<CallId, Integer> ran;
 
-    CallRun(Resident resident, Shard shard, Clientele clientele, List<Attempt> attempts, Passes passes) {
-this.resident = resident;
-this.shard = shard;
-this.clientele = clientele;
-      this.attempts = attempts;
-      this.answers = new Answer[attempts.size()];
-      this.ran = new LinkedHashMap<>(2 * attempts.size());
-      long wallMs = shard.site().loop().wallMs();
-      long resultBytes = 0;
-      for (int i = 0; i < answers.length; i++) {
-        if (resultBytes > Limits.RESULT_BYTES) {
-          answers[i] = TOO_MUCH_AT_ONCE;
-          continue;
-        }
-        CallMessage.Call call = attempts.get(i).call();
-        Answer withheld = passes.withheld(i, resident.live());
-        withheld =
-            withheld != null ? withheld : shard.site().quarantine().objection(attempts.get(i));
-        answers[i] =
-            !attempts.get(i).isQuery()
-                ? update(i, Update.of(call, wallMs), passes, withheld)
-                : withheld != null ? withheld : resident.query(call, wallMs);
-        resultBytes += Answers.payloadBytes(answers[i]);
+  CallRun(
+      Resident resident, Shard shard, Clientele clientele, List<Attempt> attempts, Passes passes) {
+    this.resident = resident;
+    this.shard = shard;
+    this.clientele = clientele;
+    this.attempts = attempts;
+    this.answers = new Answer[attempts.size()];
+    this.ran = new LinkedHashMap<>(2 * attempts.size());
+    long wallMs = shard.site().loop().wallMs();
+    long resultBytes = 0;
+    for (int i = 0; i < answers.length; i++) {
+      if (resultBytes > Limits.RESULT_BYTES) {
+        answers[i] = TOO_MUCH_AT_ONCE;
+        continue;
       }
-    }
-
-    private Answer update(int index, Update update, Passes passes, @Nullable Answer withheld) {
-      Answer earlier = update.id().named() ? null : clientele.recall(update.id());
-      Integer twin = earlier == null ? ran.putIfAbsent(update.id(), index) : null;
-      if (earlier == null && twin == null) {
-        if (withheld != null) {
-          return withheld;
-        }
-        if (!update.id().named()
-            && clientele.refusal(attempts.get(index).call()) instanceof Answer refusal) {
-          return refusal;
-        }
-        LiveState running = resident.live();
-        if (running.unwritable() instanceof Answer.Refused refusal) {
-          return refusal;
-        }
-        return passes.apply(running, update, attempts.get(index));
-      }
-      shard.site().stats().add(Stats.Event.CALL_REPEATED);
-      return earlier != null
-          ? earlier
-          : new Memory(0, attempts.get(twin).call().method(), answers[twin])
-              .answerTo(attempts.get(index).call());
-    }
-
-    /** Records the outcomes of the updates that ran, and returns whether there are any. */
-    boolean remember() {
-      boolean any = false;
-      long nowS = ran.isEmpty() ? 0 : shard.clockS();
-      for (int index : ran.values()) {
-        CallMessage.Call call = attempts.get(index).call();
-        if (answers[index] instanceof Answer.Refused
-            || Answers.turnedAway(answers[index])
-            || (answers[index] instanceof Answer.Invalid it
-                && it.flaw() == Answer.Flaw.MALFORMED)) {
-          continue;
-        }
-        any = true;
-        if (call.id().named()) {
-          shard.memories().keep(resident.outcomeKey(call.id()), call.method(), answers[index]);
-          resident.hasMemoriesUntil(nowS + Outcomes.KEPT_S);
-        } else {
-          clientele.add(call, answers[index], nowS);
-        }
-      }
-      clientele.save();
-      return any;
+      CallMessage.Call call = attempts.get(i).call();
+      Answer withheld = passes.withheld(i, resident.live());
+      withheld = withheld != null ? withheld : shard.site().quarantine().objection(attempts.get(i));
+      answers[i] =
+          !attempts.get(i).isQuery()
+              ? update(i, Update.of(call, wallMs), passes, withheld)
+              : withheld != null ? withheld : resident.query(call, wallMs);
+      resultBytes += Answers.payloadBytes(answers[i]);
     }
   }
+
+  private Answer update(int index, Update update, Passes passes, @Nullable Answer withheld) {
+    Answer earlier = update.id().named() ? null : clientele.recall(update.id());
+    Integer twin = earlier == null ? ran.putIfAbsent(update.id(), index) : null;
+    if (earlier == null && twin == null) {
+      if (withheld != null) {
+        return withheld;
+      }
+      if (!update.id().named()
+          && clientele.refusal(attempts.get(index).call()) instanceof Answer refusal) {
+        return refusal;
+      }
+      LiveState running = resident.live();
+      if (running.unwritable() instanceof Answer.Refused refusal) {
+        return refusal;
+      }
+      return passes.apply(running, update, attempts.get(index));
+    }
+    shard.site().stats().add(Stats.Event.CALL_REPEATED);
+    return earlier != null
+        ? earlier
+        : new Memory(0, attempts.get(twin).call().method(), answers[twin])
+            .answerTo(attempts.get(index).call());
+  }
+
+  /** Records the outcomes of the updates that ran, and returns whether there are any. */
+  boolean remember() {
+    boolean any = false;
+    long nowS = ran.isEmpty() ? 0 : shard.clockS();
+    for (int index : ran.values()) {
+      CallMessage.Call call = attempts.get(index).call();
+      if (answers[index] instanceof Answer.Refused
+          || Answers.turnedAway(answers[index])
+          || (answers[index] instanceof Answer.Invalid it && it.flaw() == Answer.Flaw.MALFORMED)) {
+        continue;
+      }
+      any = true;
+      if (call.id().named()) {
+        shard.memories().keep(resident.outcomeKey(call.id()), call.method(), answers[index]);
+        resident.hasMemoriesUntil(nowS + Outcomes.KEPT_S);
+      } else {
+        clientele.add(call, answers[index], nowS);
+      }
+    }
+    clientele.save();
+    return any;
+  }
+}

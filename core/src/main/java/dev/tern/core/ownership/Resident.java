@@ -8,8 +8,6 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Check;
-import dev.tern.core.Limits;
-import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Location;
 import dev.tern.core.effects.Affairs;
@@ -26,13 +24,9 @@ import dev.tern.core.shard.SlowCalls;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
-import dev.tern.core.state.Outcomes;
 import dev.tern.core.state.Stop;
-import dev.tern.core.state.Update;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -130,8 +124,8 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
   }
 
   void hasMemoriesUntil(long untilS) {
- memoriesUntilS = Math.max(memoriesUntilS, untilS);
-}
+    memoriesUntilS = Math.max(memoriesUntilS, untilS);
+  }
 
   /**
    * Says that a task has kept a memory. A sequencer's header may be saved only with its state, so
@@ -336,28 +330,27 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
   }
 
   private void queryAtOnce(Attempt attempt) {
-      CallMessage.Call call = attempt.call();
-      if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
-        attempt.answer(banned);
-        return;
-      }
-      Answer answer = query(call, shard.site().loop().wallMs());
-      if (live().stop() instanceof Stop stop) {
-        revert();
-        shard.stoppedRuns().pause(id, false, true);
-        shard
-            .stoppedRuns()
-            .convicted(
-                new Conviction(
-                    id, call.method(), stop.error().kind(), call.id(), attempt.caller()));
-        attempt.answerAfterCommit(answer);
-      } else if (!home.settled()) {
-        attempt.answerAfterCommit(answer);
-      } else if (shard.tenure().leased()) {
-        attempt.answer(answer);
-      } else {
-        attempt.answerAfterCheck(answer);
-      }
+    CallMessage.Call call = attempt.call();
+    if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
+      attempt.answer(banned);
+      return;
+    }
+    Answer answer = query(call, shard.site().loop().wallMs());
+    if (live().stop() instanceof Stop stop) {
+      revert();
+      shard.stoppedRuns().pause(id, false, true);
+      shard
+          .stoppedRuns()
+          .convicted(
+              new Conviction(id, call.method(), stop.error().kind(), call.id(), attempt.caller()));
+      attempt.answerAfterCommit(answer);
+    } else if (!home.settled()) {
+      attempt.answerAfterCommit(answer);
+    } else if (shard.tenure().leased()) {
+      attempt.answer(answer);
+    } else {
+      attempt.answerAfterCheck(answer);
+    }
   }
 
   /** A caller that is told what a query threw must not then be shown an older copy. */

@@ -211,6 +211,18 @@ public final class Quarantine {
     tellAll(other, ofOther, Callers.ANYONE, actor, method);
   }
 
+  /** As {@link #condemn}, on this host's own loop, for a run that cost the node its last life. */
+  public void condemnHere(ActorId actor, int method) {
+    count(
+        new Offence(loop.random().nextLong(), build, Callers.ANYONE, actor, method, loop.wallMs()));
+  }
+
+  /** Takes back {@link #condemn}, and is called as that is. Only the keeper heeds it. */
+  public void pardon(Network ofOther, ActorId actor, int method) {
+    String id = new Ban(build, Callers.ANYONE, actor.type(), method, actor.key(), 0).id();
+    hosts.forEach(it -> ofOther.peer(it).send(new QuarantineMessage.Release(id)));
+  }
+
   private void tellAll(Loop other, Network ofOther, String caller, ActorId actor, int method) {
     Offence offence =
         new Offence(other.random().nextLong(), build, caller, actor, method, other.wallMs());

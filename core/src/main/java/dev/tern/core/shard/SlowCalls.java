@@ -51,7 +51,7 @@ public final class SlowCalls {
     }
   }
 
-  private record Waiting(Consumer<Boolean> then, long sinceNanos) {}
+  private record Waiting(Attempt attempt, Consumer<Boolean> then, long sinceNanos) {}
 
   private final Loop loop;
   private final ArrayDeque<SlowRun> recent = new ArrayDeque<>();
@@ -79,7 +79,22 @@ public final class SlowCalls {
    * may run, or false if they are to be refused.
    */
   public void await(Attempt attempt, Consumer<Boolean> then) {
-    bySuspicion.get(suspicionOf(attempt).ordinal()).add(new Waiting(then, loop.nanos()));
+    bySuspicion.get(suspicionOf(attempt).ordinal()).add(new Waiting(attempt, then, loop.nanos()));
+  }
+
+  /** For a call that has no place in an order: awaits its turn if need be, and is counted. */
+  public void pace(Attempt attempt, Consumer<Boolean> then) {
+    Consumer<Boolean> counted =
+        mayRun -> {
+          long beganNanos = loop.nanos();
+          then.accept(mayRun);
+          ran(attempt, beganNanos);
+        };
+    if (delays(attempt)) {
+      await(attempt, counted);
+    } else {
+      counted.accept(true);
+    }
   }
 
   /** Counts actors' code that began at a time and has just ended. Returns how long it took. */
@@ -102,8 +117,7 @@ public final class SlowCalls {
     }
     long nowNanos = beganNanos + tookNanos;
     recent.removeIf(it -> nowNanos - it.endedNanos() > REMEMBERED_NANOS);
-    recent.add(
-        new SlowRun(last.call().actor(), last.call().method(), last.player(), nowNanos));
+    recent.add(new SlowRun(last.call().actor(), last.call().method(), last.player(), nowNanos));
     rests++;
     loop.schedule(
         Math.min(tookNanos / 2, LONGEST_REST_NANOS),
@@ -141,6 +155,11 @@ public final class SlowCalls {
     for (Suspicion suspicion : Suspicion.values()) {
       Queue<Waiting> queue = bySuspicion.get(suspicion.ordinal());
       while (!queue.isEmpty()) {
+        Suspicion byNow = suspicionOf(queue.element().attempt());
+        if (byNow.compareTo(suspicion) > 0) {
+          bySuspicion.get(byNow.ordinal()).add(queue.remove());
+          continue;
+        }
         boolean mayRun = !turnIsSpent() && (rests == 0 || suspicion == Suspicion.NONE);
         if (!mayRun && loop.nanos() - queue.element().sinceNanos() <= LONGEST_WAIT_NANOS) {
           break;

@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A task's blocking work, on its virtual thread. Nothing preempts such a thread, so work that
- * computes is made to give way at its woven checks. Work that outlives its task is stopped.
+ * computes is made to give way at its woven checks, and if it meets none, its carrier is replaced.
+ * Work that outlives its task is stopped.
  */
 final class BlockingRun {
   private static final ThreadLocal<BlockingRun> CURRENT = new ThreadLocal<>();
@@ -28,6 +29,9 @@ final class BlockingRun {
   /** Whether the work is to heed its next check. Such work is counted in {@link RunChecks}. */
   private boolean flagged;
 
+  /** Whether it has kept its carrier for a whole turn without heeding a check. */
+  private boolean keepsCarrier;
+
   private BlockingRun(long limitMs) {
     this.leftMs = limitMs;
   }
@@ -45,6 +49,10 @@ final class BlockingRun {
       ticks.cancel(false);
       run.end();
     }
+  }
+
+  static boolean isUnderWay() {
+    return CURRENT.get() != null;
   }
 
   /** If this thread is in blocking work, lets other work run when that is due, or stops this. */
@@ -71,7 +79,9 @@ final class BlockingRun {
     if (leftMs <= 0) {
       thread.interrupt();
     }
-    flag(thread.getState() == Thread.State.RUNNABLE);
+    boolean runnable = thread.getState() == Thread.State.RUNNABLE;
+    keepCarrier(flagged && runnable && SpareCarriers.isMounted(thread));
+    flag(runnable);
   }
 
   private synchronized boolean takeFlag() {
@@ -86,6 +96,14 @@ final class BlockingRun {
   private synchronized void end() {
     ended = true;
     flag(false);
+    keepCarrier(false);
+  }
+
+  private void keepCarrier(boolean keeps) {
+    if (keeps != keepsCarrier) {
+      keepsCarrier = keeps;
+      SpareCarriers.countKept(keeps ? 1 : -1);
+    }
   }
 
   private void flag(boolean raised) {

@@ -127,7 +127,7 @@ final class ForcedStop extends Thread {
       if (!mayThrowNow()) {
         return;
       }
-      inSocket = inSocket(target.getStackTrace()[0]);
+      inSocket = watched.inSocket(target.getStackTrace()[0]);
       thrownAtCpuNanos = watched.cpuNanos();
       Jvm.require(Jvm.call(Jvm.tool(), TOOL_STOP_THREAD, thread, error, 0));
     } finally {
@@ -135,7 +135,7 @@ final class ForcedStop extends Thread {
     }
     // The throw lands when the system call returns, which a signal makes it do.
     StackTraceElement[] thrownAt = target.getStackTrace();
-    while (inSocket && stillStopped() && thrownAt.length > 0 && inSocket(thrownAt[0])) {
+    while (inSocket && stillStopped() && thrownAt.length > 0 && watched.inSocket(thrownAt[0])) {
       long tgkill = Linker.nativeLinker().defaultLookup().findOrThrow("tgkill").address();
       Jvm.invoke(tgkill, ProcessHandle.current().pid(), watched.linuxId, WAKE_SIGNAL, 0);
       LockSupport.parkNanos(20_000_000);
@@ -154,9 +154,9 @@ final class ForcedStop extends Thread {
     State state = target.getState();
     if (!stillStopped()
         || stack.length == 0
-        || state == State.BLOCKED
+        || watched.isCleaningUp()
         || watched.sparesInitializerIn(stack)
-        || (state == State.RUNNABLE && stack[0].isNativeMethod() && !inSocket(stack[0]))) {
+        || watched.isBeyondForce(state, stack)) {
       return false;
     }
     for (int i = 0; i < stack.length; i++) {
@@ -168,7 +168,8 @@ final class ForcedStop extends Thread {
       if (type.startsWith("dev.tern.core.")
           || type.startsWith("ch.qos.logback.")
           || type.equals(ActorThread.class.getName())
-          || stack[i].getMethodName().equals("loadClass")
+          || type.equals(MonitorQueues.class.getName())
+          || WeavingLoader.loadsClass(stack[i])
           || initializesSharedClass(stack[i])) {
         return false;
       }
@@ -182,13 +183,6 @@ final class ForcedStop extends Thread {
     return frame.getMethodName().equals("<clinit>")
         && frame.getModuleName() instanceof String module
         && (module.startsWith("java.") || module.startsWith("jdk."));
-  }
-
-  private boolean inSocket(StackTraceElement top) {
-    return watched.linuxId != 0
-        && top.isNativeMethod()
-        && (top.getClassName().equals("sun.nio.ch.Net")
-            || top.getClassName().equals("sun.nio.ch.SocketDispatcher"));
   }
 
   private static long field(long jni, long self, long type, String name, Class<?> of, Arena arena) {

@@ -23,12 +23,16 @@ public final class GuardedType<A> implements ActorType<A> {
   /** Reading or writing a large state is honest work, and an actor is of no use without it. */
   private static final int CODEC_SLACK = 4;
 
+  /** Loading a smaller one is slow only for its constructors and hooks, which get no slack. */
+  private static final int LARGE_STATE_BYTES = 256 << 10;
+
   private final ActorType<A> type;
   private final ActorCode methods;
   private final ActorCode creation;
   private final ActorCode deletion;
   private final ActorCode construction;
   private final ActorCode coding;
+  private final ActorCode loading;
 
   GuardedType(ActorType<A> type, long limitMs) {
     this.type = type;
@@ -37,6 +41,7 @@ public final class GuardedType<A> implements ActorType<A> {
     deletion = new ActorCode(type.name() + "'s @OnDelete", null, limitMs);
     construction = new ActorCode(type.name() + "'s constructor", null, limitMs);
     coding = new ActorCode("Loading or saving a " + type.name(), null, CODEC_SLACK * limitMs, true);
+    loading = new ActorCode("Loading a " + type.name(), null, limitMs, true);
   }
 
   /** The same actors and interceptors, none of which may hold a thread for longer than this. */
@@ -147,7 +152,8 @@ public final class GuardedType<A> implements ActorType<A> {
 
   @Override
   public A readState(Input in) {
-    ActorThread thread = ActorThread.enter(coding, 0, null);
+    ActorThread thread =
+        ActorThread.enter(in.remaining() < LARGE_STATE_BYTES ? loading : coding, 0, null);
     try {
       return type.readState(in);
     } catch (RuntimeException | OutOfMemoryError e) {

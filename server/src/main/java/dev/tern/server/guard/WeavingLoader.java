@@ -86,6 +86,22 @@ public final class WeavingLoader extends URLClassLoader {
     }
   }
 
+  /** Whether the application's code has called, however indirectly. */
+  static boolean isOnStack() {
+    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .walk(
+            frames ->
+                frames.anyMatch(
+                    it -> it.getDeclaringClass().getClassLoader() instanceof WeavingLoader));
+  }
+
+  /** Whether a frame is a class loader's. The application may have methods of the same name. */
+  static boolean loadsClass(StackTraceElement frame) {
+    return frame.getMethodName().equals("loadClass")
+        && ("java.base".equals(frame.getModuleName())
+            || frame.getClassName().equals(WeavingLoader.class.getName()));
+  }
+
   private static List<String> servicesOf(Path entry) throws IOException {
     if (Files.isRegularFile(entry)) {
       try (JarFile jar = new JarFile(entry.toFile(), false)) {

@@ -39,17 +39,16 @@ final class BlockingRunTest {
 
   /** As the JDK's own code does. */
   @Test
-  @ExpectedToFail("E5")
   void workThatSpinsWhereNoCheckIsWovenHoldsUpNoOtherWork() throws InterruptedException {
-    onEveryCore(
-        () -> {
-          while (!over) {
-            Thread.onSpinWait();
-          }
-          return "over";
-        });
+    onEveryCore(this::spinUnchecked);
 
-    assertThat(start(() -> "done", NO_LIMIT_MS)).succeedsWithin(Duration.ofSeconds(1));
+    assertThat(start(() -> "done", NO_LIMIT_MS)).succeedsWithin(PATIENCE);
+  }
+
+  @Test
+  @ExpectedToFail("E5")
+  void workThatSpinsPastItsLimitWhereNoCheckIsWovenIsStopped() {
+    assertThat(start(this::spinUnchecked, 100)).succeedsWithin(Duration.ofSeconds(1));
   }
 
   @Test
@@ -81,6 +80,13 @@ final class BlockingRunTest {
   private Object spin() {
     while (!over) {
       RunChecks.pollInLoop();
+    }
+    return "over";
+  }
+
+  private Object spinUnchecked() {
+    while (!over) {
+      Thread.onSpinWait();
     }
     return "over";
   }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,25 @@ class FullHeapTest {
     assertThat(outputOf(GreedyNeighbour.class, "-Xmx128m"))
         .containsSubsequence("condemned method 7 of glutton", "The node ends")
         .doesNotContain("went on");
+  }
+
+  @Test
+  void aNodeThatEndsFirstBlamesTheRunThatMayHaveLeakedAndWaitsForThatToBeTold() throws IOException {
+    assertThat(outputOf(EarlierLeak.class, "-Xmx128m"))
+        .containsSubsequence("blamed", "The node ends", "waited");
+  }
+
+  @Test
+  void anErrorThatTheApplicationLogsEndsNoNode() throws IOException {
+    assertThat(outputOf(LoggingApplication.class, "-Xmx128m"))
+        .contains("went on")
+        .doesNotContain("The node ends");
+  }
+
+  @Test
+  void aStaticFieldThatFillsTheHeapIsNamed() throws IOException {
+    assertThat(outputOf(StaticLeak.class, "-Xmx128m"))
+        .contains("The static field dev.tern.server.guard.Habit$Cache.ENTRIES holds about");
   }
 
   private static String outputOf(Class<?> main, String... heap) throws IOException {
@@ -69,9 +89,9 @@ class FullHeapTest {
       // The watchdog would tell of the run too, but only later, and on its own thread.
       Thread main = Thread.currentThread();
       Watchdog.whenUnstoppable(
-          (actor, method) -> {
+          run -> {
             if (Thread.currentThread().equals(main)) {
-              System.out.println("condemned method " + method + " of " + actor.key());
+              System.out.println("condemned method " + run.method() + " of " + run.actor().key());
             }
           });
       ActorCode code = new ActorCode("a test", WrappedMemoryErrorTest.typeThat(_ -> null), 60_000);
@@ -80,6 +100,57 @@ class FullHeapTest {
       thread.stop(thread.run(), new RunStopped(RunStopped.Kind.MEMORY));
       LoggerFactory.getLogger("a loop").error("failed", new OutOfMemoryError("Java heap space"));
       System.out.println("went on");
+    }
+  }
+
+  /** The heap is found full after the run that filled it has ended. */
+  static final class EarlierLeak {
+    private static long blamedAtNanos;
+
+    /** It is printed just before the process ends. */
+    private static final class LastError extends OutOfMemoryError {
+      private static final long serialVersionUID = 1;
+
+      @Override
+      public void printStackTrace() {
+        System.err.println(System.nanoTime() - blamedAtNanos > 250_000_000 ? "waited" : "hurried");
+      }
+    }
+
+    static void main() {
+      OutOfMemoryExit.install();
+      OutOfMemoryExit.beforeEnding(
+          () -> {
+            System.out.println("blamed");
+            blamedAtNanos = System.nanoTime();
+            return true;
+          });
+      OutOfMemoryExit.exit(new LastError());
+    }
+  }
+
+  /** It logs in a run, in blocking work, and on a thread of its own. */
+  static final class LoggingApplication {
+    static void main() throws Exception {
+      OutOfMemoryExit.install();
+      ActorThread thread = ActorThread.enter(new ActorCode("a test", null, 60_000), 0, null);
+      Habit.LOG_A_MEMORY_ERROR.run();
+      thread.exit();
+      BlockingRun.call(Executors.callable(Habit.LOG_A_MEMORY_ERROR), 60_000);
+      WatchdogTest.woven(WatchdogTest.newLoader(), Habit.LOG_A_MEMORY_ERROR).run();
+      System.out.println("went on");
+    }
+  }
+
+  static final class StaticLeak {
+    static void main() throws Exception {
+      OutOfMemoryExit.install();
+      Runnable leak = WatchdogTest.woven(WatchdogTest.newLoader(), Habit.CACHE_A_MEBIBYTE);
+      for (int i = 0; i < 70; i++) {
+        leak.run();
+      }
+      System.gc();
+      new StaticFields().check();
     }
   }
 

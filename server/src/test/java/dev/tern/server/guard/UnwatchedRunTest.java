@@ -14,9 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Runs that the watchdog never charges. Each has a limit of 50 ms, and is given five seconds. */
+/** Runs that the watchdog could overlook. Each has a limit of 50 ms, and is given five seconds. */
 class UnwatchedRunTest {
   private static final ActorCode CODE = new ActorCode("a test", null, 50);
   private volatile boolean over;
@@ -40,14 +39,12 @@ class UnwatchedRunTest {
   }
 
   @Test
-  @ExpectedToFail("E21")
   void aMethodOfTheGameThatIsCalledLoadClassIsStopped() throws InterruptedException {
     assertThat(isStopped(Thread.ofPlatform().daemon()::start, this::loadClass)).isTrue();
   }
 
   /** A pipe that nobody writes to stands in for a file on a mount that hangs. */
   @Test
-  @ExpectedToFail("E21")
   void aRunThatWaitsToOpenAFileIsNoticed(@TempDir Path folder) throws Exception {
     Path pipe = folder.resolve("pipe");
     new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class WatchdogTest {
@@ -68,6 +69,41 @@ class WatchdogTest {
     }
   }
 
+  /** By the watchdog's ticks, which the test gives. These get the limit, and time to clean up. */
+  @ParameterizedTest
+  @EnumSource(names = {"SLEEP", "SLEEP_THAT_CATCHES", "JOIN", "JOIN_THAT_CATCHES"})
+  void aWaitIsOverSoonAfterItsLimit(Runaway code) throws IOException, ReflectiveOperationException {
+    try (var loader = newLoader()) {
+      TickedRun run = TickedRun.start(400, woven(loader, code));
+
+      assertThat(run.tickUntil(run::isOver)).isBetween(300L, 500L);
+      assertThat(run.thrown()).isInstanceOf(RunStopped.class);
+    }
+  }
+
+  /** Force may miss a thread that has just been woken, and then tries again. */
+  @ParameterizedTest
+  @EnumSource(names = {"JOIN", "LOCK"})
+  void aWaitThatNeedsForceIsOverBeforeItsShardsMove(Runaway code) {
+    TickedRun run = TickedRun.start(400, code);
+
+    assertThat(run.tickUntil(run::isOver)).isBetween(300L, 600L);
+    assertThat(run.thrown()).isInstanceOf(RunStopped.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = ".*_IN_POOL")
+  void aStoppedRunGivesBackWhatItHolds(Habit code)
+      throws IOException, ReflectiveOperationException {
+    try (var loader = newLoader()) {
+      Runnable sound = woven(loader, Habit.NEED_THE_POOL);
+      sound.run();
+      assertStopped(woven(loader, code));
+
+      sound.run();
+    }
+  }
+
   @Test
   void aSlowInitializerCostsItsRunNothing() throws IOException, ReflectiveOperationException {
     try (var loader = newLoader()) {
@@ -116,15 +152,18 @@ class WatchdogTest {
     assertThat(Thread.interrupted()).isFalse();
   }
 
-  private static WeavingLoader newLoader() {
+  static WeavingLoader newLoader() {
     URL classes = Runaway.class.getProtectionDomain().getCodeSource().getLocation();
     return new WeavingLoader(List.of(), List.of(classes), WatchdogTest.class.getClassLoader());
   }
 
-  private static Runnable woven(WeavingLoader loader, Enum<?> code)
-      throws ReflectiveOperationException {
+  static Runnable woven(WeavingLoader loader, Enum<?> code) throws ReflectiveOperationException {
     return (Runnable)
         loader.loadClass(code.getDeclaringClass().getName()).getField(code.name()).get(null);
+  }
+
+  private static void assertStopped(Runnable code) {
+    assertThatExceptionOfType(RunStopped.class).isThrownBy(() -> run(code));
   }
 
   private static void assertStopped(Runnable code, Kind kind) {
@@ -140,7 +179,7 @@ class WatchdogTest {
     run(CODE, code);
   }
 
-  private static void run(ActorCode kind, Runnable code) {
+  static void run(ActorCode kind, Runnable code) {
     ActorThread thread = ActorThread.enter(kind, 0, null);
     try {
       code.run();

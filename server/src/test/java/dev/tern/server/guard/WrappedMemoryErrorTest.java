@@ -100,6 +100,8 @@ class WrappedMemoryErrorTest {
             switch (method) {
               case "name" -> "Glutton";
               case "id" -> 1;
+              case "hashCode" -> 1;
+              case "equals" -> true;
               case "method" ->
                   fake(
                       ActorMethod.class, it -> it.equals("kind") ? ActorMethod.Kind.UPDATE : "eat");

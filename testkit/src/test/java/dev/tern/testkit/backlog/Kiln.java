@@ -3,7 +3,10 @@ package dev.tern.testkit.backlog;
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
+import dev.tern.api.Task;
+import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
+import java.util.concurrent.CompletableFuture;
 
 /** Its calls take as long as their caller says. */
 @Actor(Instances.SINGLE)
@@ -19,6 +22,12 @@ public class Kiln {
   @Update
   public void stoke() {
     firings++;
+  }
+
+  @Task
+  public static CompletableFuture<Integer> plan(TaskContext context, int ms) {
+    Effort.spendMs(ms);
+    return CompletableFuture.completedFuture(ms);
   }
 
   @Query

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that keep the run limit, and are more than three nodes have time for. */
 final class SlowCallsTest {
@@ -33,7 +34,7 @@ final class SlowCallsTest {
   private final SimCluster cluster =
       new SimCluster(
           world,
-          new Catalog(List.of(KilnType.INSTANCE)),
+          new Catalog(List.of(KilnType.INSTANCE, SharedKilnType.INSTANCE, GazetteerType.INSTANCE)),
           new Wiring() {
             @Override
             public Store store(Store store, Loop loop) {
@@ -80,7 +81,9 @@ final class SlowCallsTest {
     "updates, 250, 1000000",
     "updates, 60, 1000000",
     "keyed updates, 250, 40",
-    "queries, 250, 40"
+    "queries, 250, 40",
+    "queries of copies, 250, 40",
+    "tasks, 250, 40"
   })
   void aFloodIsServedInPartAndOtherMethodsInFull(String kind, int ms, int actors) {
     for (int i = 0; i < 42; i++) {
@@ -90,6 +93,8 @@ final class SlowCallsTest {
             return switch (kind) {
               case "updates" -> update;
               case "queries" -> KilnRef.Requests.inspect(update.key(), ms);
+              case "queries of copies" -> SharedKilnRef.Requests.inspect(update.key(), ms);
+              case "tasks" -> KilnRef.Requests.plan(update.key(), ms);
               default -> update.withIdempotencyKey("k" + n);
             };
           });
@@ -98,7 +103,22 @@ final class SlowCallsTest {
     callCheaply(i -> KilnRef.Requests.stoke("player-" + i % 30));
 
     assertOthersWereServed();
-    assertThat(confirmed).as("a third of what there is time for").isGreaterThan(SECONDS * 1000 / ms);
+    assertThat(confirmed)
+        .as("a third of what there is time for")
+        .isGreaterThan(SECONDS * 1000 / ms);
+  }
+
+  /** Their sequencers and rebases run them again, and do not rest in between. */
+  @Test
+  @ExpectedToFail("L10")
+  void aFloodOfMultiInstanceUpdatesLeavesOthersServed() {
+    for (int i = 0; i < 42; i++) {
+      keepCalling(n -> SharedKilnRef.Requests.fire("slow-" + n % 40, 390));
+    }
+
+    callCheaply(i -> KilnRef.Requests.stoke("player-" + i % 30));
+
+    assertOthersWereServed();
   }
 
   @Test
@@ -108,6 +128,17 @@ final class SlowCallsTest {
     world.runForMs(SECONDS * 1000);
 
     assertThat(confirmed).isEqualTo(sent - 1).isGreaterThan(2 * SECONDS);
+  }
+
+  @Test
+  void aLetterThatLeavesAStateWhoseLoadIsStoppedCostsNoShard() {
+    heavy.caller().call(GazetteerRef.Requests.enlargeOther("sender", "receiver"), _ -> {});
+
+    callCheaply(i -> KilnRef.Requests.stoke("player-" + i % 30));
+
+    assertOthersWereServed();
+    assertThat(cluster.count(Stats.Event.RUN_CONVICTED)).isEqualTo(1);
+    assertThat(cluster.count(Stats.Event.STOPPED_AT_OWNER)).isEqualTo(2);
   }
 
   private void keepCalling(IntFunction<Request> request) {

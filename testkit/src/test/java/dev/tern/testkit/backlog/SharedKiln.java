@@ -1,0 +1,24 @@
+package dev.tern.testkit.backlog;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Instances;
+import dev.tern.api.Query;
+import dev.tern.api.Update;
+
+/** A {@link Kiln} that has copies. */
+@Actor(Instances.MULTI)
+public class SharedKiln {
+  private long firings;
+
+  @Update
+  public void fire(int ms) {
+    Effort.spendMs(ms);
+    firings++;
+  }
+
+  @Query
+  public long inspect(int ms) {
+    Effort.spendMs(ms);
+    return firings;
+  }
+}
