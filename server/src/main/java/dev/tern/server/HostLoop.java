@@ -62,6 +62,7 @@ record HostLoop(
     HostSettings settings =
         HostSettings.defaults(config.host().memoryBytes() / config.host().loops())
             .withCommitIntervalNanos(config.host().commitIntervalNanos())
+            .withRunLimitMs(config.host().runLimitMs())
             .withLeaseMs(config.host().leaseMs())
             .withLeaveS(config.host().leaveS());
     Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);

@@ -20,6 +20,9 @@ public record HostSettings(
     long leaseMs,
     long leaveS,
     Thresholds thresholds) {
+  /** A loop that is held for longer than this may lose its shards. */
+  private static final long SAFE_RUN_MS = 550;
+
   public static HostSettings defaults(long memoryBytes) {
     return new HostSettings(memoryBytes, 4_000_000, 30 * 60, 0, 30, Thresholds.DEFAULTS);
   }
@@ -38,6 +41,14 @@ public record HostSettings(
 
   public HostSettings withLeaveS(long seconds) {
     return new HostSettings(memoryBytes, commitIntervalNanos, idleS, leaseMs, seconds, thresholds);
+  }
+
+  /**
+   * Under a long limit, sequencers order all updates beside the loop. One that cost each of their
+   * hosts its shards would never be decided, and an accepted update cannot be refused.
+   */
+  public HostSettings withRunLimitMs(long ms) {
+    return ms <= SAFE_RUN_MS ? this : withThresholds(thresholds.withOffloadedUpdates(1));
   }
 
   public HostSettings withThresholds(Thresholds sizes) {

@@ -22,4 +22,8 @@ public record Thresholds(
     int stagedPieceBytes) {
   public static final Thresholds DEFAULTS =
       new Thresholds(4 << 20, 32 << 10, 60 << 10, 512, 128 << 10);
+
+  public Thresholds withOffloadedUpdates(int updates) {
+    return new Thresholds(commitBytes, verdictPageBytes, pushBytes, updates, stagedPieceBytes);
+  }
 }

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 final class MonitorQueues {
   private static final int STRIPES = 256;
   private static final int SPINS = 200;
-  private static final long LOOK_AGAIN_NANOS = 50_000;
+  private static final long FIRST_WAIT_NANOS = 20_000;
+  private static final long LONGEST_WAIT_NANOS = 1_000_000;
   private static final List<List<Claim>> CLAIMS =
       Stream.<List<Claim>>generate(ArrayList::new).limit(STRIPES).toList();
 
@@ -71,7 +72,8 @@ final class MonitorQueues {
 
   /** For the end of a stopped run, which force may have thrown past a {@link #leave}. */
   static void forget(Thread thread) {
-    for (List<Claim> stripe : CLAIMS) {
+    for (int number = 0; number < STRIPES; number++) {
+      List<Claim> stripe = CLAIMS.get(number);
       synchronized (stripe) {
         for (int i = stripe.size() - 1; i >= 0; i--) {
           if (stripe.get(i).thread.equals(thread)) {
@@ -86,9 +88,11 @@ final class MonitorQueues {
     for (int i = 0; i < SPINS && !claim.over; i++) {
       Thread.onSpinWait();
     }
+    long waitNanos = FIRST_WAIT_NANOS;
     while (!claim.over && !hasLetGo(claim.thread)) {
       RunChecks.poll();
-      LockSupport.parkNanos(LOOK_AGAIN_NANOS);
+      LockSupport.parkNanos(waitNanos);
+      waitNanos = Math.min(2 * waitNanos, LONGEST_WAIT_NANOS);
     }
   }
 

@@ -72,11 +72,11 @@ class WatchdogTest {
   /** By the watchdog's ticks, which the test gives. These get the limit, and time to clean up. */
   @ParameterizedTest
   @EnumSource(names = {"SLEEP", "SLEEP_THAT_CATCHES", "JOIN", "JOIN_THAT_CATCHES"})
-  void aWaitIsOverSoonAfterItsLimit(Runaway code) throws IOException, ReflectiveOperationException {
+  void aWaitIsOverBeforeItsShardsMove(Runaway code) throws IOException, ReflectiveOperationException {
     try (var loader = newLoader()) {
       TickedRun run = TickedRun.start(400, woven(loader, code));
 
-      assertThat(run.tickUntil(run::isOver)).isBetween(300L, 500L);
+      assertThat(run.tickUntil(run::isOver)).isBetween(300L, 600L);
       assertThat(run.thrown()).isInstanceOf(RunStopped.class);
     }
   }

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.host.HostSettings;
 import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.store.Store;
@@ -19,13 +20,15 @@ import dev.tern.testkit.world.World;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Updates that cost their copy nothing, and their sequencer, in another region, a great deal. */
 final class CostlyOrderingTest {
+  private static final String LONG_LIMIT = "long-run-limit";
   private static final Links.Cut PARTITION = (from, to) -> !from.region().equals(to.region());
 
   private final World world = new World(1);
@@ -35,20 +38,27 @@ final class CostlyOrderingTest {
           new Catalog(List.of(OracleType.INSTANCE)),
           new Wiring() {
             @Override
+            public HostSettings settings(HostSettings defaults) {
+              return defaults.withRunLimitMs(runLimitMs);
+            }
+
+            @Override
             public Store store(Store store, Loop loop) {
               Oracle.LOOPS.add(loop);
               return store;
             }
           });
-  private final SimRegion home = cluster.start(new RegionShape("home", 3, 1, 1, 1 << 30));
-  private final SimClient away =
-      cluster.start(new RegionShape("away", 1, 1, 1, 1 << 30)).connect(CallerSettings.defaults());
-
+  private long runLimitMs;
+  private SimClient away;
+  private SimRegion home;
   private int accepted;
   private int decided;
 
   @BeforeEach
-  void theHomeRegionHasTheSequencer() {
+  void theHomeRegionHasTheSequencer(TestInfo test) {
+    runLimitMs = test.getTags().contains(LONG_LIMIT) ? 3000 : 400;
+    home = cluster.start(new RegionShape("home", 3, 1, 1, 1 << 30));
+    away = cluster.start(new RegionShape("away", 1, 1, 1, 1 << 30)).connect(CallerSettings.defaults());
     SimClient atHome = home.connect(CallerSettings.defaults());
     assertThat(cluster.awaitReady(20_000)).isTrue();
     for (SimClient client : List.of(atHome, away)) {
@@ -80,7 +90,7 @@ final class CostlyOrderingTest {
 
   /** Only a run limit far above the default lets an update take so long. */
   @Test
-  @ExpectedToFail("L24")
+  @Tag(LONG_LIMIT)
   void anUpdateThatTakesSecondsIsDecided() {
     submit(ponder(2000));
     world.runForMs(30_000);

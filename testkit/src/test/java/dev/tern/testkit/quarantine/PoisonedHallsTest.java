@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A cut-off region accepts updates of many actors that only their sequencers will have to stop. */
@@ -25,8 +28,11 @@ final class PoisonedHallsTest {
   private final SimCluster cluster =
       new SimCluster(world, new Catalog(List.of(HallType.INSTANCE)), Wiring.DIRECT);
 
-  @Test
-  void theSequencersOfOneLoopTakeTurnsToBeStopped() {
+  private final List<Answer> answers = new ArrayList<>();
+  private long mostInATurn;
+
+  @BeforeEach
+  void theCutEnds() {
     Fouls.KIND.remove();
     SimClient atHome = join("home");
     SimClient abroad = join("away");
@@ -40,7 +46,6 @@ final class PoisonedHallsTest {
     }
     world.runForMs(3000);
     cluster.links().add(cut);
-    List<Answer> answers = new ArrayList<>();
     for (String hall : halls) {
       atHome.caller().call(HallRef.Requests.arm(hall, true), _ -> {});
       for (int i = 0; i < POISONS; i++) {
@@ -49,7 +54,10 @@ final class PoisonedHallsTest {
     }
     world.runForMs(3000);
     cluster.links().remove(cut);
+}
 
+  @Test
+  void theSequencersOfOneLoopTakeTurnsToBeStopped() {
     long mostInASecond = 0;
     for (int second = 0; second < 30; second++) {
       long before = cluster.count(Stats.Event.STOPPED_AT_OWNER);
@@ -59,6 +67,24 @@ final class PoisonedHallsTest {
 
     assertThat(mostInASecond).as("the first of each hall, and twenty").isBetween(1L, HALLS + 20L);
     assertThat(answers).filteredOn(Answer.Rejected.class::isInstance).hasSize(HALLS * POISONS);
+  }
+
+  /** A timer with no delay runs once the network has been read, as a heartbeat would. */
+  @Test
+  void noTurnOfTheirLoopHasTwoStops() {
+    SimProcess home = cluster.nodes().getFirst().process();
+    home.starve(60_000, 50_000);
+    countStopsInEachTurn(home.newLoop(), cluster.count(Stats.Event.STOPPED_AT_OWNER));
+
+    world.runForMs(3000);
+
+    assertThat(mostInATurn).isEqualTo(1);
+  }
+
+  private void countStopsInEachTurn(Loop loop, long before) {
+    long stops = cluster.count(Stats.Event.STOPPED_AT_OWNER);
+    mostInATurn = Math.max(mostInATurn, stops - before);
+    loop.schedule(0, () -> countStopsInEachTurn(loop, stops));
   }
 
   private SimClient join(String region) {
