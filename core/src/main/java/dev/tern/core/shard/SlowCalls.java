@@ -59,14 +59,21 @@ public final class SlowCalls {
       List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
   private long usedNanos;
   private int rests;
+  private long troubledUntilNanos;
 
   public SlowCalls(Loop loop) {
     this.loop = loop;
+    this.troubledUntilNanos = loop.nanos();
   }
 
   /** Whether no more of actors' code may begin in this turn. */
   public boolean turnIsSpent() {
     return usedNanos >= TURN_NANOS;
+  }
+
+  /** Whether a run has been slow of late, so that what can run beside the loop should. */
+  public boolean anyLately() {
+    return loop.nanos() < troubledUntilNanos;
   }
 
   /** Whether an actor that has this call to run must {@link #await} its turn. */
@@ -105,6 +112,9 @@ public final class SlowCalls {
         loop.schedule(0, this::nextTurn);
       }
       usedNanos += tookNanos;
+    }
+    if (tookNanos >= SLOW_NANOS) {
+      troubledUntilNanos = beganNanos + tookNanos + REMEMBERED_NANOS;
     }
     return tookNanos;
   }

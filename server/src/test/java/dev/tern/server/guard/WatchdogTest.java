@@ -72,7 +72,8 @@ class WatchdogTest {
   /** By the watchdog's ticks, which the test gives. These get the limit, and time to clean up. */
   @ParameterizedTest
   @EnumSource(names = {"SLEEP", "SLEEP_THAT_CATCHES", "JOIN", "JOIN_THAT_CATCHES"})
-  void aWaitIsOverBeforeItsShardsMove(Runaway code) throws IOException, ReflectiveOperationException {
+  void aWaitIsOverBeforeItsShardsMove(Runaway code)
+      throws IOException, ReflectiveOperationException {
     try (var loader = newLoader()) {
       TickedRun run = TickedRun.start(400, woven(loader, code));
 

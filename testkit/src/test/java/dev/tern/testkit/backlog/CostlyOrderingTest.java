@@ -58,7 +58,8 @@ final class CostlyOrderingTest {
   void theHomeRegionHasTheSequencer(TestInfo test) {
     runLimitMs = test.getTags().contains(LONG_LIMIT) ? 3000 : 400;
     home = cluster.start(new RegionShape("home", 3, 1, 1, 1 << 30));
-    away = cluster.start(new RegionShape("away", 1, 1, 1, 1 << 30)).connect(CallerSettings.defaults());
+    away =
+        cluster.start(new RegionShape("away", 1, 1, 1, 1 << 30)).connect(CallerSettings.defaults());
     SimClient atHome = home.connect(CallerSettings.defaults());
     assertThat(cluster.awaitReady(20_000)).isTrue();
     for (SimClient client : List.of(atHome, away)) {

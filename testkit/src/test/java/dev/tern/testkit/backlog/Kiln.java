@@ -30,6 +30,11 @@ public class Kiln {
     return CompletableFuture.completedFuture(ms);
   }
 
+  @Task
+  public static CompletableFuture<Integer> planLater(TaskContext context, int ms) {
+    return context.blocking(() -> ms).thenCompose(it -> plan(context, it));
+  }
+
   @Query
   public long inspect(int ms) {
     Effort.spendMs(ms);

@@ -108,9 +108,21 @@ final class SlowCallsTest {
         .isGreaterThan(SECONDS * 1000 / ms);
   }
 
-  /** Their sequencers and rebases run them again, and do not rest in between. */
+  /** Nothing spaces out the steps of a task after its first. */
   @Test
   @ExpectedToFail("L10")
+  void aFloodOfTasksWhoseSecondStepIsSlowLeavesOthersServed() {
+    for (int i = 0; i < 42; i++) {
+      keepCalling(n -> KilnRef.Requests.planLater("slow-" + n % 40, 390));
+    }
+
+    callCheaply(i -> KilnRef.Requests.stoke("player-" + i % 30));
+
+    assertOthersWereServed();
+  }
+
+  /** Their sequencers run them again. */
+  @Test
   void aFloodOfMultiInstanceUpdatesLeavesOthersServed() {
     for (int i = 0; i < 42; i++) {
       keepCalling(n -> SharedKilnRef.Requests.fire("slow-" + n % 40, 390));

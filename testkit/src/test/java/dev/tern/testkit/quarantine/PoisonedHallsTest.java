@@ -54,7 +54,7 @@ final class PoisonedHallsTest {
     }
     world.runForMs(3000);
     cluster.links().remove(cut);
-}
+  }
 
   @Test
   void theSequencersOfOneLoopTakeTurnsToBeStopped() {
