@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that keep the run limit, and are more than three nodes have time for. */
 final class SlowCallsTest {
@@ -108,9 +107,7 @@ final class SlowCallsTest {
         .isGreaterThan(SECONDS * 1000 / ms);
   }
 
-  /** Nothing spaces out the steps of a task after its first. */
   @Test
-  @ExpectedToFail("L10")
   void aFloodOfTasksWhoseSecondStepIsSlowLeavesOthersServed() {
     for (int i = 0; i < 42; i++) {
       keepCalling(n -> KilnRef.Requests.planLater("slow-" + n % 40, 390));

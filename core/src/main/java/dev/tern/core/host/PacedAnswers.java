@@ -1,0 +1,46 @@
+package dev.tern.core.host;
+
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.SlowCalls;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Gives one task its answers in order, when {@link SlowCalls} lets its code run. A task that has
+ * begun cannot be refused, so to it this is only a slower network.
+ */
+final class PacedAnswers {
+  private final Shard shard;
+  private final Attempt task;
+
+  /** The first is being given, or awaits its turn. */
+  private final Queue<Runnable> waiting = new ArrayDeque<>(1);
+
+  PacedAnswers(Shard shard, Attempt task) {
+    this.shard = shard;
+    this.task = task;
+  }
+
+  /** Runs it as {@link Shard#run} does, now or later. */
+  void give(Runnable answer) {
+    waiting.add(answer);
+    if (waiting.size() == 1) {
+      giveFirst();
+    }
+  }
+
+  private void giveFirst() {
+    shard.site().slowCalls().pace(task, mayRun -> shard.run(() -> turnCame(mayRun)));
+  }
+
+  private void turnCame(boolean mayRun) {
+    if (mayRun) {
+      waiting.element().run();
+      waiting.remove();
+    }
+    if (!waiting.isEmpty()) {
+      shard.schedule(0, this::giveFirst);
+    }
+  }
+}
