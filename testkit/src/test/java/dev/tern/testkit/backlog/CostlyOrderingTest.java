@@ -93,10 +93,13 @@ final class CostlyOrderingTest {
   @Test
   @Tag(LONG_LIMIT)
   void anUpdateThatTakesSecondsIsDecided() {
+    long opened = cluster.count(Stats.Event.SHARD_OPENED);
+
     submit(ponder(2000));
     world.runForMs(30_000);
 
     assertThat(decided).isEqualTo(1);
+    assertThat(cluster.count(Stats.Event.SHARD_OPENED)).isEqualTo(opened);
   }
 
   /** Each batch takes the sequencer longer than a copy waits for a verdict. */
