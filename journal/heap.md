@@ -47,8 +47,8 @@ After the first four changes, 35 calls on three clusters (25 greedy, and 10 that
 
 ## What is left
 
-- **A slow leak is not attributed.** The JVM tells who allocates, but not who keeps. A leak into a static field ends a node, whose
-  last words advise a heap dump. The next owner starts with an empty field, and lasts as long again if the calls go on.
+- **A slow leak is not stopped.** The JVM tells who allocates, but not who keeps. A leak into a static field ends a node, whose
+  log [names the field](bugs/E24-a-static-leak-names-nobody.md). The next owner starts with an empty field, and lasts as long again if the calls go on.
 - A huge array that the JDK asks for, as `String.repeat` does, still costs those collections.
 - A loop that stays inside the JDK is stopped by force, which races with the loop. If it loses, the node ends. Its last message, which has
   the method quarantined, needs a little memory and a running thread; without them the next owner runs the same race.

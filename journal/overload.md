@@ -95,6 +95,18 @@ an actor is hot, which starves a popular lobby while somebody else floods.
 In `IntakeTest`, at four times the capacity, all 4,000 calls of the neighbours are served, beside a hot actor and beside a hot caller.
 These are virtual times, and the thresholds are reasoned, not tuned. The tables above were measured before this change.
 
+## Slow calls
+
+A call of 250 ms keeps the run limit, and no run can be cut short. Such calls [stalled a region](bugs/L10-slow-updates-are-never-shed.md), because every other call
+needs several turns, and each turn ran another slow one. `SlowCalls` stands where code is run, since many calls run only when the store answers or a commit leaves.
+
+- Once runs have had 100 ms of a turn, no more begins in it.
+- After a run of 40 ms or more, the loop rests from its like for half as long, up to 200 ms. Its like are the calls of that actor or player, and those of a method that two of them have made slow in the last two seconds.
+- An actor's calls wait in their order. Those with least against them go first, and what has waited 600 ms is refused. A task that has begun only waits.
+- For two seconds after a slow run, sequencers order beside the loop.
+
+Refusing at once would be simpler, but a pause of the process or a cold compiler looks like a slow run. The thresholds are reasoned, not tuned.
+
 ## Slow storage
 
 `workloads/storage.toml` needed no change to the system. It was run twice, with other changes in between.

@@ -14,14 +14,15 @@ task did the same (C3). Java no longer has `Thread.stop`, an interrupt ends neit
 3. At `host.run_limit_ms` (400), it logs the actor, the method and the stack, marks the run as stopped, and interrupts the thread. A loop may
    be silent for about 600 ms before it loses its shards, so one stop moves none.
 4. **`WeavingLoader`** has put a check at the start of each of the application's methods and at each backward jump, and has replaced
-   `CompletableFuture.join` with a wait that an interrupt ends. The first check throws `RunStopped`. Checks then pass for up to 30 ms, so that
-   `finally` blocks can release what they hold. After that every check throws, which carries the stop out of any loop that catches it.
+   `CompletableFuture.join` with a wait that an interrupt ends. The first check throws `RunStopped`. From then, or from when the run first reaches a handler,
+   checks pass 10,000 times or for 30 ms, so that `finally` blocks can release what they hold. After that every check throws, which carries the stop out of any loop that catches it.
 5. A run that has not ended after 60 ms is in the JDK or in a library. **`ForcedStop`** suspends the thread through the JVM's tool interface,
    sees that it is not within Tern's core, the logger, a class loader or a static initializer, and throws the stop into it. On Linux a signal wakes it from a socket.
    This ends a regular expression, an endless stream, an uninterruptible lock and a socket's read.
 6. However the code ends, the run ends in `RunStopped`, and the interrupt is cleared. The thread is the loop's own, so nothing is left behind that could commit.
 
-Nothing ends a wait to enter `synchronized`, or a call that stays in other native code. The node then has that method of that actor
+A run waits for a monitor of the application [in a way that a stop can end](bugs/E23-synchronized-ends-a-node.md).
+Nothing ends a wait for one in code that is not woven, or a call that stays in other native code. The node then has that method of that actor
 [quarantined](../docs/operating/quarantine.md), and exits with code 4 ten seconds later. **That case still costs one node.**
 
 ## The options, measured
@@ -94,7 +95,7 @@ shares its class path with its program, so those classes are not loaded again, a
 ## What went wrong
 
 - We first told the quarantine of an unstoppable run 400 ms after its stop. By then the shard had moved, and a second node had begun the same letter.
-  A wait for a monitor is now told after 60 ms. A call that stays in native code is still told after 400 ms, and so may reach a second node.
+  A wait that no stop can reach is now [told after 300 ms](bugs/T1-a-blocked-letter-ends-every-node.md), whatever the limit. Native code that computes is still told 400 ms after its stop, and so may reach a second node.
 - The line that says why the node exits was lost, because the process halted before the log was flushed.
 
 ## What is left
@@ -103,5 +104,5 @@ shares its class path with its program, so those classes are not loaded again, a
   So do a spin and a wait in one method: in that audit, two of three such letters were run again by a second owner.
 - In a burst, an honest run that takes over 10 ms, and is much slower than its method's recent runs, is stopped and counts towards a ban.
   A player who can make a method slow without being stopped can keep its limit long.
-- A run that takes 300 ms each time is never stopped.
+- A run that takes 300 ms each time is never stopped. Such runs are only [spaced out](overload.md#slow-calls).
 - A static initializer that is stopped leaves its class unusable until the node restarts. So it is [stopped](bugs/E14-a-stop-breaks-a-class.md) only if it fills the heap, or takes 25 times the limit.

@@ -1,10 +1,12 @@
-# E10. An `OutOfMemoryError` that the game logs ends node after node
+# E10. An `OutOfMemoryError` that the game logged ended node after node
 
-**Shows** Blocking work asks for a string that is too long, which throws without taking memory, and the task logs that. One call, retried under its key, ended
+**Showed** Blocking work asked for a string that is too long, which throws without taking memory, and the task logged that. One call, retried under its key, ended
 two nodes of three.
 
-**Cause** `OutOfMemoryExit` halts the process for such an error in nearly any logger, the game's too, and does not look at the heap.
+**Cause** `OutOfMemoryExit` halted the process for such an error in nearly any logger, the game's too.
 
-**Fix** Not tried yet. Ignore what is logged within a run or in blocking work.
+**Fix** It ignores what is logged in a run, in blocking work, or with a woven class on the stack. A heap that is really full is still found by the heap's own watcher.
 
-**Test** `./tern bugs E10`.
+**Test** `FullHeapTest#anErrorThatTheApplicationLogsEndsNoNode` fails without the fix. On real processes no node ended.
+
+**Cost** If the game is the first to log a full heap, the node ends up to three seconds later. A thread of the game's own that dies of such an error still ends its node.

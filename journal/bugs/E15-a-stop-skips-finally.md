@@ -1,10 +1,12 @@
-# E15. A stop skips a `finally` block that calls the game's own code
+# E15. A stop skipped a `finally` block that calls the game's own code
 
-**Shows** A run takes from a pool, and is stopped in `sleep` or in a regular expression. Its `finally` does not give back. A sound call of another actor then
-waits for the pool, and is rejected.
+**Showed** A run took from a pool, and was stopped in `sleep` or in a regular expression. Its `finally` did not give back. A sound call of another actor then
+waited for the pool, and was rejected.
 
-**Cause** The first woven check that the run meets is at the entry of the method that would give back, and that check throws.
+**Cause** The time to clean up began when a check threw. For a run that was stopped in the JDK, that check was at the entry of the method that would give back.
 
-**Fix** Not tried yet. Let some 10,000 checks pass from when a stopped run is next seen in woven code.
+**Fix** Each woven handler says that the run is unwinding. From then, checks pass 10,000 times or for 30 ms of the thread's own time, and no force is used. A run gets that once for what the interrupt caused, and once for the stop itself.
 
-**Test** `./tern bugs E15`.
+**Test** `WatchdogTest#aStoppedRunGivesBackWhatItHolds` fails without the fix, for a sleep, a regular expression and a lock. On real processes both pools were given back.
+
+**Cost** Code that catches everything goes on for up to 30 ms longer. A run that is stopped for memory still gets no time to clean up.

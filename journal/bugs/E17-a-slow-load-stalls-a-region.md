@@ -1,11 +1,17 @@
-# E17. A slow load holds a loop until it loses its shards
+# E17. A slow load held a loop until it lost its shards
 
-**Shows** One letter leaves a state whose `@OnLoad` spins. It was stopped up to 18 times before a ban ended it, and 647 other calls failed. A load of 1.2 s is
+**Mended in part.**
+
+**Showed** One letter left a state whose `@OnLoad` spins. It was stopped up to 18 times before a ban ended it, and 647 other calls failed. A load of 1.2 s was
 never stopped, and failed 120.
 
-**Cause** `GuardedType.CODEC_SLACK` allows a load or save 1.6 s, which is longer than a loop may be silent. So the verdict is fenced, and the next owner starts
-again.
+**Cause** A load or save had 1.6 s, which is longer than a loop may be silent, and a verdict took two such stops in one turn. So the verdict was fenced, and the next owner started again.
 
-**Fix** Not tried yet. Give `@OnLoad` and constructors the plain limit, and count the offence before the commit.
+**Fix** A state under 256 KiB has the plain limit to load. After a stopped save that took long, `Passes` refuses the updates, and seeks the culprit when they come again.
 
-**Test** `./tern bugs E17`.
+What is left: a larger state still has 1.6 s, its `@OnLoad` included. A shorter limit could keep a new owner from loading what the last one accepted.
+
+**Test** `SlowCallsTest#aLetterThatLeavesAStateWhoseLoadIsStoppedCostsNoShard` and `GuardedTypeTest#onlyALargeStateHasLongerToLoad` fail without the fix. On real processes there were two stops, and all 3,459 other calls were confirmed within 487 ms.
+`GuardedTypeTest#aHookThatSpinsOnALargeStateIsStoppedBeforeItsShardsMove` is expected to fail.
+
+**Cost** A small state whose load takes over 400 ms is refused, with its data kept, until `host.run_limit_ms` is raised. An update whose save is stopped is refused once before it is rejected.

@@ -1,10 +1,14 @@
-# E23. A wait to enter `synchronized` ends a node
+# E23. A wait to enter `synchronized` ended a node
 
-**Shows** Blocking work holds a monitor for a minute, and an update tries to enter it. The node exits 10 s later, 179 of 1,028 other calls take over 2 s, and
-that actor's method stays banned.
+**Showed** Blocking work held a monitor for a minute, and an update tried to enter it. The node exited 10 s later, 179 of 1,028 other calls took over 2 s, and
+that actor's method stayed banned.
 
-**Cause** Nothing can interrupt a wait for a monitor, so the watchdog can only give up.
+**Cause** Nothing can interrupt a wait for a monitor, so the watchdog could only give up.
 
-**Fix** Not tried yet. Weave an interruptible lock around each monitor of the game's classes.
+**Fix** Woven code notes in `MonitorQueues` which monitors it holds or wants. A run first waits there for those that came before it, and a stop ends that wait. `MonitorWeaver` makes blocks of synchronized methods.
+A second lock around each monitor was rejected, since code that is not woven could deadlock with it.
 
-**Test** `./tern bugs E23`.
+**Test** `MonitorWaitTest#inWovenCodeItIsStoppedAndALaterRunGetsIn` fails without the fix. On real processes the update was rejected in 533 ms, no node exited, and all 984 other calls were confirmed.
+
+**Cost** Each entry to a monitor of the game allocates, and takes one more lock twice; that was not measured. Reflection no longer calls such methods synchronized.
+A monitor inside the JDK or a library that is not woven still [costs one node](T1-a-blocked-letter-ends-every-node.md). So does one that a later thread takes just before the run, and keeps.

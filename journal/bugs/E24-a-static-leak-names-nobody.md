@@ -1,10 +1,12 @@
-# E24. A leak into a static field ends a node, and no log names it
+# E24. A leak into a static field ended a node, and no log named it
 
-**Shows** 649 calls that each keep 512 KiB ended a node of 384 MiB. No line names the field or the method.
+**Showed** 649 calls that each kept 512 KiB ended a node of 384 MiB. No line named the field or the method.
 
 **Cause** `RunMemory` judges one run at a time, and `OutOfMemoryExit` knows only that the heap is full.
 
-**Fix** Not tried yet. When the heap stays three quarters full, size the game's static collections, log the largest, and stop gracefully. Nothing within the JVM
-can free that memory.
+**Fix** While the heap is half full, `StaticFields` guesses the size of the game's static fields twice a second, from a few elements of each collection. It logs any that holds an eighth of the heap, and again for each eighth more.
+Nothing within the JVM can free that memory, so the node still ends if the leak goes on.
 
-**Test** `./tern bugs E24`.
+**Test** `FullHeapTest#aStaticFieldThatFillsTheHeapIsNamed` fails without the fix. On real processes the field was named three times before the node ended.
+
+**Cost** The game's static collections are read from another thread meanwhile. Only woven classes with a static initializer are looked at, and no object of a library is opened.

@@ -1,14 +1,12 @@
-# E3. One client stalls a region with calls that keep the run limit
+# E3. One client stalled a region with calls that keep the run limit
 
 **Showed** Three bursts of 55 calls of 300 ms failed 923 of 2,276 calls of other actors, and 1,033 took over 2 s. Nothing was stopped, and nobody was banned.
 
-**Cause** The calls that share a commit ran back to back, bounded only by a guess from earlier calls.
+**Cause** The calls that share a commit ran back to back, and nothing kept one caller from filling a loop with such runs.
 
-**Fix** In part. A run of an actor's calls now refuses the rest after 100 ms. Still, nothing keeps one caller from filling a loop with such runs, one after the other.
-To rest an actor after a long turn was not done, since a pause of the process would look the same.
+**Fix** A run of an actor's calls refuses the rest after 100 ms. And `SlowCalls` [spaces slow runs out](../overload.md#slow-calls): after one, its actor and its player wait while others are served.
+A pause of the process looks like a slow run, so such calls wait, and are refused only after 600 ms.
 
-**Test** `./tern bugs E3` is still expected to fail. With this change 76 of 1,098 other calls failed, and none took over 2 s. The bound has no test of its own, though [E1](E1-a-backlog-of-letters-stalls-the-region.md)'s runs the same code.
+**Test** `SlowCallsTest#burstsAtOneActorDoNotHoldUpTheSameMethodOfOthers` fails without the fix. On real processes, all 1,089 other calls were confirmed, within 323 ms.
 
-**Cost** A pause of over 100 ms in the middle of such a run has its remaining calls refused. Callers retry them.
-
-**Attacked** By reading: a pass that is repeated still reaches its culprit, and a refused call leaves no outcome. Nothing was found.
+**Cost** After a run of over 40 ms its actor waits half as long, up to 200 ms. So an actor whose runs are all that slow serves up to a third fewer calls. A pause of over 100 ms in the middle of a run has its remaining calls refused.

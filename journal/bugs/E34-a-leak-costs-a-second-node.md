@@ -7,7 +7,7 @@ Since [E12](E12-a-ban-throws-away-accepted-work.md)'s fix, only stops for memory
 
 **Fix** A node that ends with a full heap within 30 s of such a stop first tells its region. That run's caller is banned at once, and his letters are set aside.
 
-**Test** `QuarantineTest#aLeakThatHasCostOneNodeIsNotRunOnTheNext` fails without the fix. It is simulated, and does not cover the hook in `OutOfMemoryExit`. The audit has not been run again since.
+**Test** `QuarantineTest#aLeakThatHasCostOneNodeIsNotRunOnTheNext` fails without the fix. It is simulated. `FullHeapTest#aNodeThatEndsFirstBlames*` fails without the hook in `OutOfMemoryExit`. The audit has not been run again since.
 
 **Cost** A node that has ever stopped a run for memory takes 300 ms longer to end. If something else filled the heap, a caller is banned for one stop, with [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md).
 

@@ -6,7 +6,7 @@
 
 **Fix** The sequencers of a loop share a `StopQueue`. Those that were stopped go on 50 ms apart, and after a stop none starts a slice in the same turn.
 
-**Test** `PoisonedHallsTest` fails without the fix. It covers the queue, and not the rule for one turn. No real node was tried.
+**Test** `PoisonedHallsTest` fails without the fix. One case covers the queue, and one the rule for one turn. No real node was tried.
 
 **Cost** A loop drains twenty poisoned updates a second, however many actors have them, and the updates behind them wait.
 

@@ -7,12 +7,12 @@
 **Cause** Such work and stints ran on virtual threads, which are never preempted. Nothing ended work whose task was over.
 
 **Fix** Stints have [their own thread](E4-a-spin-in-a-stint-was-never-stopped.md). `BlockingRun` has work that computes give way every 50 ms, at the checks that are woven into the game's code, and interrupts and stops it after three minutes.
+Work that spins inside the JDK meets no check, so `SpareCarriers` adds a carrier for it, up to four a core.
 Platform threads were not used, because a thousand that spin would take the cores from the event loops.
 
-What is left: work that spins inside the JDK, such as in a regular expression, meets no check, and still keeps its carrier. And no caller has a share, so hundreds of spinning tasks slow all others for three minutes.
+What is left: work that spins inside the JDK is never stopped, and five such for each core still hold up all other blocking work. And no caller has a share, so hundreds of spinning tasks slow all others for three minutes.
 
-**Test** `BlockingRunTest`. Its three cases fail if the work is called bare, and pass. `workThatSpinsWhereNoCheckIsWoven*` shows what is left, and is expected to fail. The first case passes with real processes: the trivial work took 0.9 s. With `Thread.yield` in place of a short sleep it had still failed.
+**Test** `BlockingRunTest`. `workThatSpinsWhereNoCheckIsWovenHoldsUpNoOtherWork` failed before the spare carriers, which no real node has been tried with. `workThatSpinsPastItsLimitWhereNoCheckIsWovenIsStopped` shows what is left, and is expected to fail.
 
 **Cost** Work that would have ended after more than three minutes is cut short; its task had ended by then. While any blocking work computes, each woven check on the node may cost a lookup of a thread-local.
-
-**Attacked** By reading only. Nothing was found beyond what is said to be left.
+Spare carriers take their share of the cores from the event loops. They are the whole JVM's, so a program that embeds a node sees them too.

@@ -1,12 +1,12 @@
-# L10. Updates of 250 ms are never shed, and nobody is served
+# L10. Updates of 250 ms were never shed, and nobody was served
 
-**Shows** 42 callers make such updates on three nodes for 15 s. There is time for 180, but 6 are confirmed, 667 end in doubt, and none is refused. Only 10 of
-1,450 cheap calls are served. All is well 5 s after they stop.
+**Showed** 42 callers made such updates on three nodes for 15 s. There was time for 180, but 6 were confirmed, 667 ended in doubt, and none was refused. Only 10 of
+1,450 cheap calls were served.
 
-**Cause** `Intake.advanceClock` counts any stretch as at most 100 ms, so a call expires before it seems to have waited long. And a call needs several turns,
-each of which runs another slow one.
+**Cause** A call needs several turns, and each ran another slow one. The intake took those for pauses of the process, and does not see calls that run when the store answers.
 
-**Fix** Not tried yet. Count a run in full, and start only light calls for a while after a long one. In a trial of the first half alone, shedding began, but
-only 12 were confirmed.
+**Fix** [`SlowCalls`](../overload.md#slow-calls) stands where code is run: at an owner, at a copy, and at each step of a task. A loop that has had a slow run also orders multi-instance updates beside itself.
 
-**Test** `./tern bugs L10`.
+**Test** The floods of `SlowCallsTest`: updates, keyed updates, queries, calls of copies and tasks. Each of 250 ms or more failed before its part of the fix. On real processes 155 slow updates were confirmed, 383 refused and 128 in doubt, and all 1,577 cheap calls were served within 399 ms.
+
+**Cost** Slow calls get about two thirds of a loop. Once two actors or players have made a method slow, its quick calls queue with the slow ones, and may be refused with them; that includes tentative updates. Each run reads the clock twice more, which was not measured.

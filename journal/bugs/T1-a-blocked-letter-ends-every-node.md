@@ -1,12 +1,13 @@
-# T1. One letter that waits for a monitor ends every node, and again after a restart
+# T1. One letter that waited for a monitor ended every node, and again after a restart
 
-**Shows** With `host.run_limit_ms = 3000`, one such letter ended all three nodes, and again when they were started. With the default of 400 it ended two, in one
+**Showed** With `host.run_limit_ms = 3000`, one such letter ended all three nodes, and again when they were started. With the default of 400 it ended two, in one
 run of three on very busy cores.
 
-**Cause** The quarantine is told only some time after the run's limit, but the shard moves after 840 ms of silence. So the heir runs the letter before its ban
-is stored.
+**Cause** The quarantine was told only some ticks after the run's limit, but a shard moves by the clock. So the heir ran the letter before its ban was stored.
 
-**Fix** Not tried yet. Have a node note the actor and method in its own folder before it exits, and ban them at its next start. Tell the quarantine once a run
-has been blocked for 400 ms, whatever the limit.
+**Fix** The game's own monitors [can now be stopped at](E23-synchronized-ends-a-node.md). For a monitor or a native call that no stop can reach, `Condemnation` tells the quarantine after 300 ms by the clock, whatever the limit.
+It takes that back if the run ends unstopped, or after less than 800 ms of such waiting. A node that exits leaves the actor and method in `stuck-runs` in its data folder, and bans them as it starts.
 
-**Test** `./tern bugs T1`.
+**Test** `MonitorWaitTest#elsewhereItIsCondemnedBeforeItsShardsMoveWhateverItsLimit` and `#itIsPardoned*` fail without the fix. `StuckRunsTest` covers the note. On real processes, with a limit of 3000, one node ran the letter and exited.
+
+**Cost** A wait of over 300 ms that then ends has that method of that actor banned for a moment. It is still a race, which a machine that stalls for 300 ms more can lose. Native code that computes is still told only 400 ms after its stop.

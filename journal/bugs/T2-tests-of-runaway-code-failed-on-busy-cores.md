@@ -16,4 +16,4 @@ The leak's upper bound is the number of calls that really were in doubt. Each cl
 Now the first answer stands unless it leaves the outcome open. Both classes then passed their one run, on eight shared cores.
 
 **Attacked again** With no bound on the answer, nothing noticed a late stop. `WatchdogTest#aSpinIsOverInTimeForItsCallToBeAnswered` has the old 1.5 s, by the time of the thread, and fails if the watchdog waits five times its limit.
-The time to stop a run that blocks, or one that needs force, still has no such bound.
+`#aWaitIsOverBeforeItsShardsMove` and `#aWaitThatNeedsForceIsOverBeforeItsShardsMove` allow 600 ms of ticks, which they give the watchdog themselves. The second fails if force comes five times later.
