@@ -4,15 +4,21 @@ import static dev.tern.server.guard.WrappedMemoryErrorTest.fake;
 import static dev.tern.server.guard.WrappedMemoryErrorTest.typeThat;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.RunStopped;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GuardedTypeTest {
   @ParameterizedTest
@@ -25,6 +31,29 @@ class GuardedTypeTest {
     Object limitInForceMs = type.readState(new Input(new byte[bytes]));
 
     assertThat(limitInForceMs).isEqualTo(limitMs);
+  }
+
+  /** By the thread's own time, which busy cores do not stretch. */
+  @Test
+  @ExpectedToFail("E17")
+  void aHookThatSpinsOnALargeStateIsStoppedBeforeItsShardsMove() {
+    var type =
+        new GuardedType<>(
+            typeThat(
+                _ -> {
+                  while (true) {
+                    RunChecks.poll();
+                  }
+                }),
+            400);
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long beganNanos = threads.getCurrentThreadCpuTime();
+
+    assertThatExceptionOfType(RunStopped.class)
+        .isThrownBy(() -> type.readState(new Input(new byte[1_000_000])));
+
+    assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - beganNanos))
+        .isLessThan(Duration.ofMillis(640));
   }
 
   @Test
