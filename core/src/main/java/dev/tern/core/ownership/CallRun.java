@@ -7,11 +7,11 @@ import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Memory.Term;
 import dev.tern.core.shard.Passes;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.LiveState;
-import dev.tern.core.state.Outcomes;
 import dev.tern.core.state.Update;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,8 +96,10 @@ final class CallRun {
       }
       any = true;
       if (call.id().named()) {
-        shard.memories().keep(resident.outcomeKey(call.id()), call.method(), answers[index]);
-        resident.hasMemoriesUntil(nowS + Outcomes.KEPT_S);
+        shard
+            .memories()
+            .keep(resident.outcomeKey(call.id()), Memory.of(call, answers[index], nowS));
+        resident.hasMemoriesUntil(nowS + Term.of(call.id()).lengthS());
       } else {
         clientele.add(call, answers[index], nowS);
       }
