@@ -218,4 +218,9 @@ public final class GuardedType<A> implements ActorType<A> {
   public boolean alwaysReadsBack() {
     return type.alwaysReadsBack();
   }
+
+  @Override
+  public boolean onlyReads(int methodId) {
+    return type.onlyReads(methodId);
+  }
 }
