@@ -101,6 +101,8 @@ class WrappedMemoryErrorTest {
             switch (method) {
               case "name" -> "Glutton";
               case "id" -> 1;
+              case "hashCode" -> 1;
+              case "equals" -> true;
               case "method" ->
                   fake(
                       ActorMethod.class,
