@@ -8,8 +8,6 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Check;
-import dev.tern.core.Limits;
-import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Location;
 import dev.tern.core.effects.Affairs;
@@ -19,18 +17,15 @@ import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
-import dev.tern.core.shard.Memory.Term;
 import dev.tern.core.shard.Passes;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.SlowCalls;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Stop;
-import dev.tern.core.state.Update;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +34,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
   /** Flags for the parts that a header may have. */
   private static final int HAS_SEQUENCER = 1;
 
-  private static final int HAS_AFFAIRS = 2;
+  static final int HAS_AFFAIRS = 2;
 
   /**
    * Calls that would take longer together run as they arrive, where the host's intake sees what
@@ -49,10 +44,6 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
 
   /** That is a guess from earlier calls. This bounds a run of calls that prove much slower. */
   private static final long LONGEST_PASS_NANOS = 100_000_000;
-
-  private static final Answer TOO_MUCH_AT_ONCE =
-      new Answer.Refused(
-          Answer.Cause.OVERLOADED, "the calls before this one returned too much; try again");
 
   private final Home home;
   private final Shard shard;
@@ -74,6 +65,9 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
   private @Nullable LiveState live;
   private List<Attempt> queued = new ArrayList<>(1);
   private long savedInCommit = -1;
+
+  /** Whether the queued calls wait for {@link SlowCalls}. */
+  private boolean delayed;
 
   /** What the calls of the last run of several took, without the encoding that they shared. */
   private long nanosACall;
@@ -126,6 +120,10 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
 
   boolean hasMemories() {
     return memoriesUntilS >= shard.clockS() || clientele.hasAnnex() || sequencer != null;
+  }
+
+  void hasMemoriesUntil(long untilS) {
+    memoriesUntilS = Math.max(memoriesUntilS, untilS);
   }
 
   /**
@@ -189,6 +187,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       sequencer.retire();
     }
     runQueued();
+    refuseQueued();
     if (affairs != null) {
       affairs.retire();
     }
@@ -297,25 +296,16 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       attempt.answer(Stop.REFUSAL);
       return;
     }
-    if (attempt.isQuery() && queued.isEmpty() && sequencer == null && live().unreadable() == null) {
-      CallMessage.Call call = attempt.call();
-      if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
-        attempt.answer(banned);
-        return;
-      }
-      Answer answer = query(call, shard.site().loop().wallMs());
-      if (live().stop() instanceof Stop stop) {
-        revert();
-        shard.stoppedRuns().pause(id, false, true);
-        boolean guilty = shard.stoppedRuns().convicts(stop.error(), attempt);
-        attempt.answerAfterCommit(guilty ? answer : Stop.REFUSAL);
-      } else if (!home.settled()) {
-        attempt.answerAfterCommit(answer);
-      } else if (shard.tenure().leased()) {
-        attempt.answer(answer);
+    SlowCalls slow = shard.site().slowCalls();
+    if (attempt.isQuery() && queued.isEmpty() && sequencer == null && !slow.delays(attempt)) {
+      long beganNanos = shard.site().loop().nanos();
+      if (live().unreadable() instanceof Answer refusal) {
+        decodingStopped();
+        attempt.answer(refusal);
       } else {
-        attempt.answerAfterCheck(answer);
+        queryAtOnce(attempt);
       }
+      slow.ran(attempt, beganNanos);
       return;
     }
     if (sequencer == null && decodingStopped()) {
@@ -336,8 +326,29 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     }
   }
 
+  private void queryAtOnce(Attempt attempt) {
+    CallMessage.Call call = attempt.call();
+    if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
+      attempt.answer(banned);
+      return;
+    }
+    Answer answer = query(call, shard.site().loop().wallMs());
+    if (live().stop() instanceof Stop stop) {
+      revert();
+      shard.stoppedRuns().pause(id, false, true);
+      boolean guilty = shard.stoppedRuns().convicts(stop.error(), attempt);
+      attempt.answerAfterCommit(guilty ? answer : Stop.REFUSAL);
+    } else if (!home.settled()) {
+      attempt.answerAfterCommit(answer);
+    } else if (shard.tenure().leased()) {
+      attempt.answer(answer);
+    } else {
+      attempt.answerAfterCheck(answer);
+    }
+  }
+
   /** A caller that is told what a query threw must not then be shown an older copy. */
-  private Answer query(CallMessage.Call call, long wallMs) {
+  Answer query(CallMessage.Call call, long wallMs) {
     LiveState state = live();
     Answer answer = state.query(call.method(), call.arguments(), wallMs);
     return answer instanceof Answer.Rejected it
@@ -359,12 +370,52 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
   }
 
   private void runQueued() {
-    if (queued.isEmpty()) {
+    if (delayed) {
       return;
     }
+    for (Attempt attempt : queued) {
+      if (shard.site().slowCalls().delays(attempt)) {
+        delayed = true;
+        shard.site().slowCalls().await(attempt, home.<Boolean>pinned(this::delayEnded));
+        return;
+      }
+    }
+    runTimed();
+  }
+
+  private void delayEnded(boolean mayRun) {
+    delayed = false;
+    if (!mayRun) {
+      refuseQueued();
+    } else if (sequencer == null) {
+      runTimed();
+    } else if (!queued.isEmpty()) {
+      sequencer.requestPublication();
+    }
+  }
+
+  private void refuseQueued() {
+    takeQueued().forEach(attempt -> attempt.answer(SlowCalls.TOO_MANY));
+  }
+
+  private List<Attempt> takeQueued() {
     List<Attempt> attempts = queued;
     queued = new ArrayList<>(1);
     attempts.removeIf(Attempt::answered);
+    return attempts;
+  }
+
+  private void runTimed() {
+    List<Attempt> attempts = queued.isEmpty() ? List.of() : takeQueued();
+    if (!attempts.isEmpty()) {
+      long beganNanos = shard.site().loop().nanos();
+      Passes passes = new Passes(shard, id, LONGEST_PASS_NANOS);
+      run(attempts, passes);
+      shard.site().slowCalls().ran(attempts.get(passes.latest()), beganNanos);
+    }
+  }
+
+  private void run(List<Attempt> attempts, Passes passes) {
     boolean paused = shard.stoppedRuns().pauseMs(id, false) > 0;
     Answer refusal =
         shard.batchFull() ? shard.backlog() : paused ? Stop.REFUSAL : live().unreadable();
@@ -374,14 +425,13 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       return;
     }
     long beganNanos = attempts.size() > 1 ? shard.site().loop().nanos() : 0;
-    Passes passes = new Passes(shard, id, LONGEST_PASS_NANOS);
-    Run run = new Run(attempts, passes);
+    CallRun run = new CallRun(this, shard, clientele, attempts, passes);
     if (attempts.size() > 1) {
       nanosACall = (shard.site().loop().nanos() - beganNanos) / attempts.size();
     }
     while (passes.again(live(), i -> attempts.get(i).caller())) {
       revert();
-      run = new Run(attempts, passes);
+      run = new CallRun(this, shard, clientele, attempts, passes);
     }
     if (passes.culprit() >= 0) {
       passes.convict(attempts.get(passes.culprit()).caller());
@@ -395,86 +445,6 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
         attempts.get(i).expose();
       }
       attempts.get(i).answerAfterCommit(run.answers[i]);
-    }
-  }
-
-  /** Some calls run in order. Only the running state is touched, so that they can be run again. */
-  private final class Run {
-    final Answer[] answers;
-    private final List<Attempt> attempts;
-
-    /** For each update that ran, its index among the attempts. */
-    private final Map<CallId, Integer> ran;
-
-    Run(List<Attempt> attempts, Passes passes) {
-      this.attempts = attempts;
-      this.answers = new Answer[attempts.size()];
-      this.ran = new LinkedHashMap<>(2 * attempts.size());
-      long wallMs = shard.site().loop().wallMs();
-      long resultBytes = 0;
-      for (int i = 0; i < answers.length; i++) {
-        if (resultBytes > Limits.RESULT_BYTES) {
-          answers[i] = TOO_MUCH_AT_ONCE;
-          continue;
-        }
-        CallMessage.Call call = attempts.get(i).call();
-        Answer withheld = passes.withheld(i, live());
-        withheld =
-            withheld != null ? withheld : shard.site().quarantine().objection(attempts.get(i));
-        answers[i] =
-            !attempts.get(i).isQuery()
-                ? update(i, Update.of(call, wallMs), passes, withheld)
-                : withheld != null ? withheld : query(call, wallMs);
-        resultBytes += Answers.payloadBytes(answers[i]);
-      }
-    }
-
-    private Answer update(int index, Update update, Passes passes, @Nullable Answer withheld) {
-      Answer earlier = update.id().named() ? null : clientele.recall(update.id());
-      Integer twin = earlier == null ? ran.putIfAbsent(update.id(), index) : null;
-      if (earlier == null && twin == null) {
-        if (withheld != null) {
-          return withheld;
-        }
-        if (!update.id().named()
-            && clientele.refusal(attempts.get(index).call()) instanceof Answer refusal) {
-          return refusal;
-        }
-        LiveState running = live();
-        if (running.unwritable() instanceof Answer.Refused refusal) {
-          return refusal;
-        }
-        return passes.apply(running, update, attempts.get(index));
-      }
-      shard.site().stats().add(Stats.Event.CALL_REPEATED);
-      return earlier != null
-          ? earlier
-          : new Memory(0, attempts.get(twin).call().method(), answers[twin])
-              .answerTo(attempts.get(index).call());
-    }
-
-    /** Records the outcomes of the updates that ran, and returns whether there are any. */
-    boolean remember() {
-      boolean any = false;
-      long nowS = ran.isEmpty() ? 0 : shard.clockS();
-      for (int index : ran.values()) {
-        CallMessage.Call call = attempts.get(index).call();
-        if (answers[index] instanceof Answer.Refused
-            || Answers.turnedAway(answers[index])
-            || (answers[index] instanceof Answer.Invalid it
-                && it.flaw() == Answer.Flaw.MALFORMED)) {
-          continue;
-        }
-        any = true;
-        if (call.id().named()) {
-          shard.memories().keep(outcomeKey(call.id()), Memory.of(call, answers[index], nowS));
-          memoriesUntilS = Math.max(memoriesUntilS, nowS + Term.of(call.id()).lengthS());
-        } else {
-          clientele.add(call, answers[index], nowS);
-        }
-      }
-      clientele.save();
-      return any;
     }
   }
 }

@@ -66,4 +66,7 @@ public interface Operations {
 
   /** An operator's word that the region's store is no old copy, while no other region can say. */
   CompletableFuture<Progress> vouch();
+
+  /** False from the node's start until it is fit to answer calls in time. */
+  boolean warm();
 }
