@@ -3,6 +3,7 @@ import assert from 'node:assert/strict';
 import { describe, test } from 'node:test';
 import { brokenRules, expectedToMiss, history, plant, run } from './planting.mjs';
 import { checkService, Timeline } from './service.mjs';
+import { failuresOf } from './verdict.mjs';
 
 const list = (entries) => ({ status: 'confirmed', version: entries.length, result: [...entries] });
 const log = { type: 'MultiLog', key: 'k' };
@@ -70,9 +71,33 @@ describe('views that go back', () => {
     assert.deepEqual(brokenRules({ ...sound, again: read('confirmed', '') }, stall), ['region-never-back']);
     assert.deepEqual(brokenRules(back, [{ nodes: ['east-2'], silent: true, startMs: 0, endMs: 1e6 }]), ['region-never-back']);
   });
-  // The old view comes through east-1, which has not heard from east-2 for 35 s.
-  expectedToMiss('T5', 'a sound node that takes back a verdict while another is cut off', 'region-never-back', () =>
-    brokenRules({ ...sound, again: read('confirmed', '') }, [{ what: 'isolate east-2', nodes: ['east-2'], startMs: 15_000, endMs: 55_000 }]));
+  test('a sound node may take back a verdict only as the isolation of another begins or ends', () => {
+    // The old view comes through east-1, at 50 s.
+    const during = (node, startMs, endMs) => brokenRules({ ...sound, again: read('confirmed', '') }, [{ nodes: [node], startMs, endMs }]);
+    const excused = ['note: older view in a failover'];
+    assert.deepEqual(during('east-2', 15_000, 55_000), ['region-never-back']);
+    assert.deepEqual(during('east-1', 15_000, 55_000), excused);
+    assert.deepEqual(during('east-2', 48_000, 55_000), excused);
+    assert.deepEqual(during('east-2', 15_000, 51_000), excused);
+  });
+});
+
+describe('what fails a run', () => {
+  const call = (tookMs) => ({ ...read('latest', ''), startMs: 56_000, endMs: 56_000 + tookMs });
+  const countersAfter = { checksum_mismatch: 0, shard_crashed: 0 };
+  const failures = (calls, { timed = true, logs } = {}) =>
+    failuresOf(checkService(history(calls), new Timeline({ ...run, countersAfter, rejoins: true }, []), logs), timed).map(({ name }) => name);
+
+  test('an alarm of a node that has since been restarted', () => {
+    assert.deepEqual(failures([call(5)], { logs: 'INFO shard 7 is open in epoch 3' }), []);
+    assert.deepEqual(failures([call(5)], { logs: 'ERROR shard 7 failed in epoch 3, and will be reloaded from the store' }), ['no-alarm']);
+    assert.deepEqual(failures([call(5)], { logs: "ERROR the copy of MultiLog 'k' differs from its sequencer at version 4; reloading it" }), ['no-alarm']);
+  });
+  test('one late answer among 20,000', () => {
+    const counts = Array(20_000).fill({ ...call(5), type: 'Counter' });
+    assert.deepEqual(failures([...counts, call(2001)]), ['answered-in-2s']);
+  });
+  expectedToMiss('T5', 'a late answer in the quick audit', 'answered-in-2s', () => failures([call(2001)], { timed: false }));
 });
 
 describe('tasks', () => {

@@ -14,6 +14,8 @@ const GRACE_MS = 4000;
 const RECOVER_MS = 10_000;
 const WARM_UP_MS = 5000;
 const FAILOVER_MS = 3000;
+// A fault's span includes the commands that begin and end it.
+const COMMAND_MS = 3000;
 const JOURNAL_LATE_MS = 1000;
 // Crafting takes 5 s, and a reminder may be a second late.
 const LANTERN_DUE_MS = 6000;
@@ -53,19 +55,25 @@ export class Timeline {
     return this.hurtNodes(span.region, span, FAILOVER_MS).size > 0;
   }
 
-  /** Only a node that runs can answer after it was replaced: one that is hurt, or has just been resumed. */
-  mayBeFromReplacedHost(answer) {
-    const runsAgain = (f) => f.frozenUntilMs && !f.dies && { startMs: f.frozenUntilMs - JOURNAL_LATE_MS, endMs: f.endMs };
+  /** The spans in which a node of the answer's region ran though it was hurt, or had just been resumed. */
+  #runningHurt(answer) {
+    const runsAgain = (f) => f.frozenUntilMs && !f.dies && { ...f, startMs: f.frozenUntilMs - JOURNAL_LATE_MS };
     return this.faults
       .filter(({ nodes = [] }) => nodes.some((node) => node.startsWith(`${answer.region}-`)))
       .map((f) => (f.silent ? runsAgain(f) : f))
-      .some((running) => running && overlaps(answer, running, FAILOVER_MS));
+      .filter((running) => running && overlaps(answer, running, FAILOVER_MS));
+  }
+
+  /** Only such a node can answer after it was replaced. A sound node passes its answers on only as the fault begins or ends. */
+  mayBeFromReplacedHost(answer) {
+    const isInTheMiddle = (f) => answer.startMs > f.startMs + COMMAND_MS + FAILOVER_MS && answer.endMs < f.endMs - COMMAND_MS;
+    return this.#runningHurt(answer).some((f) => f.silent || f.nodes.includes(answer.node) || !isInTheMiddle(f));
   }
 
   /** An answer waits for the journal, say the documents, "unless the store is slow or a second late". */
   mayPrecedeJournal(answer) {
     const lacksMajority = this.#exceedsAZone(answer.region, this.hurtNodes(answer.region, answer, FAILOVER_MS));
-    return answer.endMs - answer.startMs >= JOURNAL_LATE_MS || lacksMajority || this.mayBeFromReplacedHost(answer);
+    return answer.endMs - answer.startMs >= JOURNAL_LATE_MS || lacksMajority || this.#runningHurt(answer).length > 0;
   }
 
   /** A state whose save is over a second late is shown unsaved. That takes most of a region's disks. */
@@ -101,7 +109,7 @@ function answeredInTime(calls, stalls, timeline) {
   const worstMs = percentile(sortNumbers(due.map((call) => timeline.heldMs(call))), 1);
   return {
     name: 'answered-in-2s',
-    met: late.length <= due.length / 10_000,
+    met: late.length === whileStalled.length && late.length <= due.length / 10_000,
     figures: `${late.length} of ${due.length} late (${whileStalled.length} while the caller itself stalled), worst ${worstMs} ms`,
     examples: late.filter((_, i) => i % Math.ceil(late.length / 20) === 0),
   };
@@ -174,6 +182,14 @@ function warmCopiesServe(fault, fresh) {
   };
 }
 
+/** A restart resets a node's counters, but not its log. Logs are at hand only if the cluster was local. */
+function noAlarm(run, logs) {
+  const count = (counter, line) => Math.max(run.countersAfter[counter], logs.split(line).length - 1);
+  const mismatches = count('checksum_mismatch', /differs from its sequencer at version/);
+  const crashes = count('shard_crashed', /shard \d+ failed in epoch/);
+  return { name: 'no-alarm', progress: true, met: mismatches + crashes === 0, figures: `${mismatches} checksum mismatches, ${crashes} shard crashes` };
+}
+
 /** Only a request may move an actor. Restarts reset the counters, which can only hide moves. */
 function noPingPong(run, calls) {
   const moves = run.countersAfter.handover_started - run.countersBefore.handover_started;
@@ -189,12 +205,11 @@ function crowdSize(run, calls) {
 }
 
 /** Returns one finding for each check. Those marked `progress` hold on however slow a machine. */
-export function checkService(records, timeline) {
+export function checkService(records, timeline, logs = '') {
   const { run, faults } = timeline;
   const calls = records.filter((record) => isCall(record) && !record.readBack && !record.witness);
   const toDeletedNode = (c) => c.status === 'unsent' && faults.some((f) => f.deletes && f.deletes === c.node && c.endMs > f.endMs);
   const fresh = calls.filter((c) => c.op !== 'receipt' && !c.retry && !run.heirs?.[c.region] && !toDeletedNode(c));
-  const { checksum_mismatch: mismatches, shard_crashed: crashes } = run.countersAfter;
   const local = fresh.filter((call) => needsOnlyItsRegion(call) && timeline.mustServe(call));
   const during = (f) => local.filter((c) => c.startMs > f.startMs + GRACE_MS && c.endMs < f.endMs);
   return [
@@ -205,7 +220,7 @@ export function checkService(records, timeline) {
     ...faults.filter(({ absent }) => !absent).map((fault) => served(`serves-during ${fault.what}`, during(fault), 0.995)),
     ...faults.filter(({ stalls }) => stalls).map((fault) => warmCopiesServe(fault, fresh)),
     served('serves-at-the-end', fresh.filter((call) => call.startMs > run.stopMs - 5000), 0.5, true),
-    { name: 'no-alarm', progress: true, met: mismatches + crashes === 0, figures: `${mismatches} checksum mismatches, ${crashes} shard crashes` },
+    noAlarm(run, logs),
     ...(Object.keys(run.heirs ?? {}).length || run.rejoins ? [] : [noPingPong(run, calls)]),
     ...(run.leastCrowd ? [crowdSize(run, calls)] : []),
   ];

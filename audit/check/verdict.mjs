@@ -69,18 +69,23 @@ function describeCoverage(records) {
 }
 
 /** With `timed` false, misses of time and availability are printed but do not fail the run. */
+export const failuresOf = (service, timed) => service.filter(({ met, progress }) => !met && (timed || progress));
+
+const readLogs = (folder) =>
+  fs.readdirSync(folder).filter((name) => name.endsWith('.log')).map((name) => fs.readFileSync(`${folder}/${name}`, 'utf8')).join('\n');
+
 export async function judge(folder, { timed = true, mishaps = [] } = {}) {
   const run = readJson(`${folder}/run.json`);
   const faults = fs.existsSync(`${folder}/faults.json`) ? readJson(`${folder}/faults.json`) : [];
   const records = await readRecords(folder);
   const timeline = new Timeline(run, faults);
   const safety = checkSafety(records, timeline);
-  const service = checkService(records, timeline);
+  const service = checkService(records, timeline, readLogs(folder));
   const calls = records.filter(isCall);
   const statuses = [...groupBy(calls, (c) => (c.lost ? 'lost' : c.status))].map(([s, all]) => `${all.length} ${s}`);
   const coverage = describeCoverage(records);
   const violations = Object.keys(safety).filter((rule) => !rule.startsWith('note'));
-  const missed = service.filter(({ met, progress }) => !met && (timed || progress));
+  const missed = failuresOf(service, timed);
   const passed = violations.length + missed.length + mishaps.length === 0;
   const load = Math.max(0, ...run.loads);
 

@@ -1,13 +1,19 @@
-# T5. The audit passes runs that break promises 2 and 3, and forgets crashes at a restart
+# T5. The audit passed runs that break promises 2 and 3, and forgot crashes at a restart
 
-**Shows** `./tern audit --quick` passed on overloaded cores, with 1,459 answers over 2 s. By reading, a view that goes back is only a note if any node of its
-region is hurt. And a crash of a shard is never seen if its node is killed later.
+Partly fixed. The quick audit still enforces no bound of time.
 
-**Cause** The quick audit enforces no bound of time. `mayBeFromReplacedHost` does not ask which node answered. The alarms are counters that are read at the end,
-and a restart resets them.
+**Showed** `./tern audit --quick` passed on overloaded cores, with 1,459 answers over 2 s, and a whole audit allowed one late answer in 10,000. A view that went back was only a note if any node of its
+region was hurt. And a crash of a shard was never seen if its node was killed later.
 
-**Fix** Not tried yet. Search the nodes' logs for alarms, and excuse an old view only if the shard's owner was the hurt node.
+**Cause** The quick audit enforces no bound of time. `mayBeFromReplacedHost` did not ask which node answered. The alarms were counters that are read at the end, and a restart resets them.
 
-**Test** A case in `audit/check/rare.test.mjs` is marked with `expectedToMiss`: a sound node takes back a verdict while another is isolated, and the checker
-only notes it. No case shows the missing bound of time or the forgotten crashes.
-[The check of the promises](../../audit/promises/check/README.md) judges those promises by rules of its own.
+**Fix** `no-alarm` also searches the nodes' logs, which outlast restarts and cover the read-back. An old view is excused only if it came through the hurt node, or as that node's fault began or ended, or around the end of a pause:
+from outside, the audit cannot see which node owned a shard. A late answer fails a whole audit unless its own caller stalled meanwhile, and those stay bounded by one in 10,000.
+
+**Left** The quick audit prints misses of time and availability, and does not fail on them. It runs in `./tern test`, on whatever machine there is, and would fail by chance while [L9](L9-late-answers-at-a-restart-and-in-a-flood.md) is open.
+[The check of the promises](../../audit/promises/check/README.md) holds every answer to the bound.
+
+**Test** In `audit/check/rare.test.mjs`: "a sound node may take back a verdict only as…", which was marked as missed, and the cases of "what fails a run". The last of those is marked with `expectedToMiss`, for what is left.
+No whole audit has been run under the new rules.
+
+**Cost** A whole audit will fail more often while L9 is open.
