@@ -1,10 +1,16 @@
-# T4. Three planted bugs are caught by nothing, and `./tern mutate` cannot pass
+# T4. Planted bugs were caught by nothing, and `./tern mutate` could not pass
 
-**Shows** No test and no seed up to 5,000 caught `store-damage-comes-back`, `store-lone-leaver-votes` or `copy-takes-successors-verdicts`. Eighteen other
-patches are caught, but name no test that does so.
+Partly fixed.
 
-**Cause** The cases of the first two in `StoreRegressionTest` pass with the bug in place. The third has no test.
+**Showed** No test and no seed up to 5,000 caught `store-damage-comes-back`, `store-lone-leaver-votes` or `copy-takes-successors-verdicts`. Eighteen other
+patches were caught, but named no test that does so.
 
-**Fix** Not tried yet. Make those cases reach their moment again, or mark a patch harmless if a later defence covers it. Add the missing `Test:` lines.
+**Cause** The case for the first cuts the power long after the damage is forgotten, when a later sync has made up for the missing one. The case for the second no longer reached its moment. The third has no test.
 
-**Test** `./tern mutate store-damage-comes-back store-lone-leaver-votes copy-takes-successors-verdicts`. It has not been run since the other bugs were mended.
+**Fix** `MendedDamageTest` cuts the power at once, and catches the first in 9 of its 10 timings. The second is caught again by its old case in `StoreRegressionTest`, which was not changed. Fourteen more patches
+now name a test, and one a command. `./tern mutate` tries a patch's test before the seeds.
+
+**Left** `copy-takes-successors-verdicts` still has no test. `copy-lost-skips-gate` is no longer caught by `RepeatedKeyTest`, and was not tried on the seeds. `B1-sent-out-of-turn` and `staged-leftovers-join` were caught only by seeds.
+
+**Test** Each of those 16 patches was applied, and its test was seen to fail. The command of `C5-long-refused-pipeline` was not run, and nor was the whole of `./tern mutate`.
+`./tern mutate copy-takes-successors-verdicts` shows what is left.

@@ -111,10 +111,10 @@ async function judge(bug) {
     if (!compiled.ok) throw new Error(compiled.output.trim());
     if (options['compile-only']) return ['compiles', ''];
     if (bug.harmless) return ['harmless', bug.harmless];
-    const bySeed = await trySeeds(work);
-    if (bySeed) return ['caught', bySeed];
     const byTest = bug.test && !options['seeds-only'] && (await tryTest(bug, work));
     if (byTest) return ['caught', byTest];
+    const bySeed = await trySeeds(work);
+    if (bySeed) return ['caught', bySeed];
     return bug.command ? ['not run', bug.command] : ['MISSED', ''];
   } catch (error) {
     return ['BROKEN', error.message];
