@@ -7,11 +7,14 @@ import { judge } from "./judge/judge.mjs";
 import { buildActors } from "./record/cluster.mjs";
 import { SCENARIOS } from "./record/scenarios.mjs";
 import { recordScenario } from "./record/play.mjs";
+import { WIDER_SCENARIOS } from "./record/wider/scenarios.mjs";
 import { report } from "./report.mjs";
 import { selfTest } from "./self-test.mjs";
 
+const NAMES = Object.keys({ ...SCENARIOS, ...WIDER_SCENARIOS });
+
 const USAGE = `Usage:
-  ./tern promises [--out FOLDER] [SCENARIO...]   record and judge; the scenarios are ${Object.keys(SCENARIOS).join(", ")}
+  ./tern promises [--out FOLDER] [SCENARIO...]   record and judge; the scenarios are ${NAMES.join(", ")}
   ./tern promises --judge FOLDER [SCENARIO...]   judge the records of an earlier run again
   ./tern promises --self-test                    see that the judge finds each flaw in a doctored record
 BASE_PORT (7101) is the first of 100 ports. LOAD (1) multiplies the rate of calls.
@@ -23,12 +26,12 @@ async function main(args) {
   const option = (name) => (args.includes(name) ? args.splice(args.indexOf(name), 2)[1] : undefined);
   const [out, again] = [option("--out"), option("--judge")];
   if (args[0] === "--self-test") return selfTest(console.log) ? 0 : 2;
-  if (args.some((name) => !Object.hasOwn(SCENARIOS, name))) throw new Error(USAGE);
+  if (args.some((name) => !NAMES.includes(name))) throw new Error(USAGE);
   if (!selfTest(() => {})) throw new Error("the judge fails its own test; see ./tern promises --self-test");
 
   const folder = path.resolve(again ?? out ?? fs.mkdtempSync(path.join(os.tmpdir(), "tern-promises-")));
   const recordOf = (name) => path.join(folder, name, "record.jsonl");
-  const names = args.length > 0 ? args : Object.keys(SCENARIOS).filter((name) => !again || fs.existsSync(recordOf(name)));
+  const names = args.length > 0 ? args : NAMES.filter((name) => !again || fs.existsSync(recordOf(name)));
   if (names.length === 0) throw new Error(`${folder} holds no record`);
   const settings = again ? null : await prepare(folder, names);
   const judged = new Map();
@@ -60,6 +63,7 @@ async function prepare(folder, names) {
     scale: Number(process.env.LOAD ?? 1),
     build: await buildActors(path.join(folder, "first-build")),
     secondBuild: names.includes("upgrade") ? await buildActors(path.join(folder, "second-build"), { second: true }) : undefined,
+    widerBuild: names.some((name) => name in WIDER_SCENARIOS) ? await buildActors(path.join(folder, "wider-build"), { wider: true }) : undefined,
     cleanUps,
   };
 }

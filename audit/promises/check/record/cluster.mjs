@@ -3,8 +3,10 @@
 import { spawn } from "node:child_process";
 import fs from "node:fs";
 import http from "node:http";
+import https from "node:https";
 import path from "node:path";
 import { fileURLToPath } from "node:url";
+import { Tokens } from "./tokens.mjs";
 
 export const TERN = fileURLToPath(new URL("../../../../tern", import.meta.url));
 const ACTORS = fileURLToPath(new URL("../actors", import.meta.url));
@@ -27,8 +29,8 @@ export function execute(program, args, seconds = 150) {
   });
 }
 
-/** Builds the actors as a user would. The second build has one more field in Ledger and Board. */
-export async function buildActors(folder, { second = false } = {}) {
+/** Builds the actors as a user would. The second build has one more field in Ledger and Board. The wider one has more methods. */
+export async function buildActors(folder, { second = false, wider = false } = {}) {
   const project = path.join(folder, "probes");
   const sources = path.join(project, "src/main/java/probes");
   fs.rmSync(folder, { recursive: true, force: true });
@@ -36,12 +38,25 @@ export async function buildActors(folder, { second = false } = {}) {
   await execute(TERN, ["new", project], 900);
   fs.rmSync(path.join(project, "src"), { recursive: true });
   fs.mkdirSync(sources, { recursive: true });
-  for (const name of fs.readdirSync(ACTORS)) {
+  for (const name of fs.readdirSync(ACTORS).filter((it) => it.endsWith(".java"))) {
     const text = fs.readFileSync(path.join(ACTORS, name), "utf8");
     fs.writeFileSync(path.join(sources, name), second ? text.replaceAll("// second build: ", "") : text);
   }
+  if (wider) widen(sources);
   await execute(TERN, ["types", "--app", project], 600);
   return path.join(project, "target/probes.jar");
+}
+
+/** Adds the classes of actors/wider, and puts each file of members into the classes that it is named for. */
+function widen(sources) {
+  for (const name of fs.readdirSync(path.join(ACTORS, "wider"))) {
+    const text = fs.readFileSync(path.join(ACTORS, "wider", name), "utf8");
+    if (name.endsWith(".java")) fs.writeFileSync(path.join(sources, name), text);
+    for (const type of name.endsWith(".members") ? path.parse(name).name.split("+") : []) {
+      const file = path.join(sources, `${type}.java`);
+      fs.writeFileSync(file, fs.readFileSync(file, "utf8").replace(/}\s*$/, () => `\n${text}}\n`));
+    }
+  }
 }
 
 export class Cluster {
@@ -58,9 +73,13 @@ export class Cluster {
     return execute(TERN, [command, "--dir", this.dir, ...args], command === "upgrade" ? 400 : 150);
   }
 
-  async up(basePort, jar) {
+  async up(basePort, jar, ...options) {
     await this.tern("up", "--regions", 3, "--nodes", 3, "--loops", 2, "--heap-mib", 512, "--fault-shim",
-      "--base-port", basePort, "--app", jar);
+      "--base-port", basePort, "--app", jar, ...options);
+    if (options.includes("--rules")) {
+      this.ca = fs.readFileSync(path.join(this.dir, "security/ca.pem"));
+      this.tokens = new Tokens(path.join(this.dir, "security/token-signing.key"));
+    }
     for (const region of this.#described()) this.admit(region.name);
   }
 
@@ -82,7 +101,9 @@ export class Cluster {
       region: label,
       port: Number(new URL(node.http).port),
       dataDir: node.dataDir,
-      agent: new http.Agent({ keepAlive: true }),
+      agent: this.ca ? new https.Agent({ keepAlive: true, ca: this.ca }) : new http.Agent({ keepAlive: true }),
+      ca: this.ca,
+      tokens: this.tokens,
       open: 0,
     }));
     this.regions.push({ name, label, nodes });

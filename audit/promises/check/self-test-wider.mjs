@@ -1,0 +1,138 @@
+// The self-test's records for the wider scenarios, each with the flaws that are planted in it.
+
+import { digestOf, fingerprint } from "./digest.mjs";
+
+const set = Object.assign;
+const at = (start, region, fields) => ({ event: "call", node: `${region}-1`, region, start, end: start + 10, ...fields });
+const confirmed = (...entries) => ({ status: "confirmed", version: entries.length, result: { length: entries.length, digest: digestOf(entries) } });
+const failed = (status) => ({ status, version: undefined, result: undefined });
+const append = (actor, update, more) => ({ ...actor, method: "append", args: [update], update, ...more });
+const last = (actor, result, method = "entries") =>
+  at(90_000, "east", { ...actor, method, view: "latest", final: true, status: "confirmed", version: result.length, result });
+const endsAs = (read, result) => set(read, { result, version: result.length });
+const operation = (command, sound, from) => ({ event: "operation", command, sound, succeeded: sound, from, until: from + 100, output: "" });
+const [ledger, board] = [{ type: "Ledger", key: "l" }, { type: "Board", key: "b" }];
+const finished = { event: "finished" };
+
+function clientsRecord() {
+  const [java, typescript] = [{ library: "java", deadlineMs: 1700 }, { library: "typescript", deadlineMs: 5000 }];
+  return {
+    doubt: at(100, "east", append(ledger, 1, { ...java, idempotencyKey: "k", status: "in_doubt" })),
+    stillInDoubt: at(200, "east", append(ledger, 1, { ...java, idempotencyKey: "k", status: "in_doubt" })),
+    retry: at(300, "east", append(ledger, 1, { ...java, idempotencyKey: "k", ...confirmed(1) })),
+    refusal: at(400, "east", append(ledger, 2, { ...java, status: "refused" })),
+    slow: at(500, "east", append(board, 3, { ...typescript, status: "tentative", version: 0, receipt: "r", end: 4000 })),
+    verdict: at(500, "east", { event: "verdict", ...board, update: 3, ...confirmed(3), end: 4100 }),
+    early: at(4200, "east", append(board, 4, { ...java, place: 1, idempotencyKey: "e", status: "in_doubt" })),
+    later: at(4300, "east", append(board, 5, { ...java, place: 2, status: "in_doubt" })),
+    earlyAgain: at(4400, "east", append(board, 4, { ...java, place: 3, idempotencyKey: "e", ...confirmed(3, 4) })),
+    where: { event: "client-region", ...typescript, node: "t", at: 600, home: "1", found: "1" },
+    cut: { event: "fault", kind: "cut", nodes: [], regions: ["west"], from: 0, on: 0, off: 5000, until: 5000 },
+    lastLedger: last(ledger, [1]),
+    lastBoard: last(board, [3, 4, 5]),
+    finished,
+  };
+}
+
+const CLIENT_FLAWS = [
+  ["R32", "a repeated key takes a later place", (r) => endsAs(r.lastBoard, [3, 5, 4])],
+  ["R56", "a client answers after its deadline", (r) => (r.refusal.end += 2100)],
+  ["R56", "a client says refused of an update that was applied", (r) => endsAs(r.lastLedger, [1, 2])],
+  ["R56", "a client says refused of a key that is in doubt", (r) => (r.stillInDoubt.status = "refused")],
+  ["R57", "a client has an update applied twice", (r) => endsAs(r.lastBoard, [3, 3])],
+  ["R57", "a client sends another argument than it was given", (r) => endsAs(r.lastBoard, [-3])],
+  ["R57", "a client gives no verdict", (r) => delete r.verdict],
+  ["R57", "a client changes region", (r) => (r.where.found = "2")],
+];
+
+function ordealsRecord() {
+  const ordeal = (line, from) => ({ event: "ordeal", line, name: "an ordeal", from, until: from + 1000, ended: [] });
+  const trespass = (who) => ({ event: "trespass", who, what: "a call", code: 403 });
+  return {
+    largest: at(100, "east", append(ledger, 1, { tag: "largest", args: [1, 4], text: "ab", times: 3, ...confirmed(1) })),
+    overfilling: at(200, "east", append(ledger, 2, { tag: "overfilling", status: "rejected" })),
+    texts: { event: "texts", ...ledger, at: 300, texts: { 1: fingerprint("abab") } },
+    spinning: at(400, "east", append(ledger, 3, { tag: "hostile", chore: "SPIN", status: "rejected" })),
+    throwing: at(500, "east", append(ledger, 4, { tag: "hostile", chore: "THROW", status: "rejected", reason: "bug-1" })),
+    honest: at(600, "east", append(ledger, 5, { tag: "honest", ...confirmed(1, 5) })),
+    banned: at(700, "east", append(ledger, 6, { tag: "banned", status: "invalid" })),
+    released: at(800, "east", append(ledger, 6, { tag: "banned", ...confirmed(1, 5, 6) })),
+    sharedKey: at(900, "east", append(ledger, 7, { tag: "shared-key", ...confirmed(1, 5, 6, 7) })),
+    flood: ordeal("R83", 1000),
+    bystander: at(1100, "east", { ...ledger, method: "mark", ...confirmed(1, 5, 6, 7) }),
+    backlog: ordeal("R38", 3000),
+    stranger: trespass("stranger"),
+    player: trespass("player"),
+    expired: trespass("expired"),
+    rate: { event: "rate", who: "mallory", from: 0, until: 5000, served: 340, weight: 1, connections: 3 },
+    lastLedger: last(ledger, [1, 5, 6, 7]),
+    finished,
+  };
+}
+
+const ORDEAL_FLAWS = [
+  ["R27", "the largest argument is turned away", (r) => set(r.largest, failed("invalid"))],
+  ["R27", "an actor is overfilled", (r) => set(r.overfilling, { status: "confirmed" })],
+  ["R27", "the largest result cannot be read", (r) => delete r.texts.texts],
+  ["R1.a", "other text is stored than was confirmed", (r) => (r.texts.texts[1] = fingerprint("aba?"))],
+  ["R38", "a backlog ends a node", (r) => r.backlog.ended.push("east-1")],
+  ["R75", "a stopped run keeps its change", (r) => endsAs(r.lastLedger, [1, 5, 6, 7, 3])],
+  ["R75", "a spinning update never gets a verdict", (r) => (r.spinning.status = "tentative")],
+  ["R76", "an honest player is banned", (r) => set(r.honest, failed("invalid"))],
+  ["R76", "a ban uses up a key", (r) => set(r.released, failed("rejected"))],
+  ["R77", "an exception's text is given away", (r) => (r.throwing.reason = "the password is swordfish")],
+  ["R80", "a stranger is served", (r) => (r.stranger.code = 200)],
+  ["R81", "a player's call is run against the rules", (r) => (r.player.code = 409)],
+  ["R81", "a player uses up another's key", (r) => endsAs(r.lastLedger, [1, 5, 6])],
+  ["R82", "an expired token works", (r) => (r.expired.code = 200)],
+  ["R83", "a player gets past his rate", (r) => (r.rate.served = 400)],
+  ["R83", "a player costs bystanders their service", (r) => set(r.bystander, failed("refused"))],
+];
+
+function backupRecord() {
+  const restored = (call) => ({ ...call, event: "restored-call" });
+  return {
+    before: at(100, "east", append(ledger, 1, confirmed(1))),
+    backup: operation("backup", true, 200),
+    after: at(400, "east", append(ledger, 2, confirmed(1, 2))),
+    lastLedger: last(ledger, [1, 2]),
+    damaged: operation("restore from a damaged backup", false, 91_000),
+    repeat: restored(at(92_000, "east", append(ledger, 1, confirmed(1)))),
+    newLedger: restored(last(ledger, [1])),
+    newAna: restored(last({ type: "Purse", key: "ana" }, [{ what: "sent", id: 60, other: "bo" }], "diary")),
+    newBo: restored(last({ type: "Purse", key: "bo" }, [{ what: "received", id: 60, other: "Purse/ana" }], "diary")),
+    finished,
+  };
+}
+
+const BACKUP_FLAWS = [
+  ["R73", "a backup lacks an earlier update", (r) => endsAs(r.newLedger, [])],
+  ["R73", "a backup holds a state that never was", (r) => endsAs(r.newLedger, [1, 9])],
+  ["R73", "a backup lacks an outcome", (r) => set(r.repeat, confirmed(1, 1))],
+  ["R73", "a backup lacks a letter", (r) => r.newBo.result.pop()],
+  ["R73", "a restored actor cannot be read", (r) => set(r.newLedger, failed("refused"))],
+  ["R73", "a damaged backup is taken", (r) => (r.damaged.succeeded = true)],
+];
+
+function lossRecord() {
+  return {
+    before: at(100, "west", append(ledger, 1, confirmed(1))),
+    backup: operation("backup", true, 200),
+    undone: at(400, "west", append(ledger, 2, confirmed(1, 2))),
+    elsewhere: at(500, "east", append(board, 3, confirmed(3))),
+    loss: { event: "fault", kind: "loss", nodes: [], regions: ["west"], from: 1000, on: 1000, off: 2000, until: 2000 },
+    repeat: at(3000, "east", append(ledger, 2, { status: "in_doubt" })),
+    lastLedger: last(ledger, [1]),
+    lastBoard: last(board, [3]),
+    finished,
+  };
+}
+
+const LOSS_FLAWS = [
+  ["R73", "a restore gives the lost region's actors up", (r) => endsAs(r.lastLedger, [])],
+  ["R74", "an actor elsewhere goes back", (r) => endsAs(r.lastBoard, [])],
+  ["R74", "an update is applied twice", (r) => endsAs(r.lastBoard, [3, 3])],
+  ["R74", "a repeat is confirmed for an update that was undone", (r) => set(r.repeat, confirmed(1, 2))],
+];
+
+export const WIDER_RECORDS = [[clientsRecord, CLIENT_FLAWS], [ordealsRecord, ORDEAL_FLAWS], [backupRecord, BACKUP_FLAWS], [lossRecord, LOSS_FLAWS]];
