@@ -59,18 +59,19 @@ export const large = {
     })));
 
     const many = range(40).map((i) => `heavy-${i}`);
-    await share(ordeals, virginia, oregon, ["sink", ...many]);
+    await share(ordeals, virginia, oregon, ["sink", "swelling", ...many]);
     await ordeals.insist(virginia, "Board", "sink", "appendAndGrow", [32_000]);
     await ordeals.undergo("R38", "large updates in a cut", async () => {
       const cut = await faults.cut(["oregon"]);
       const send = (key, chars) => ordeals.update(oregon, "Board", key, "appendAndKeep", [chars], { text: "0123456789", times: 10_000, tag: "hostile" });
-      const [sink, heavy] = await together([
+      const [sink, heavy, swelling] = await together([
         ordeals.pileUp(oregon, { count: 6000, width: 3, seconds: 15 }, () => send("sink", 0)),
         ordeals.pileUp(oregon, { count: 800, width: 1, seconds: 15 }, (i) => send(many[i % many.length], 100_000)),
+        ordeals.pileUp(oregon, { count: 150, width: 1, seconds: 15 }, () => ordeals.update(oregon, "Board", "swelling", "appendAndGrow", [100_000], { tag: "hostile" })),
         wait(5).then(() => faults.kill("frankfurt-2")).then((it) => it.last(1)),
       ]);
       await cut.end();
-      await Promise.all([sink(), heavy()]);
+      await Promise.all([sink(), heavy(), swelling()]);
     });
     for (const [type, key] of [["Ledger", "full"], ["Board", "full"], ["Board", many[0]]]) await ordeals.readTexts(type, key);
   },
