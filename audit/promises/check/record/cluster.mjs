@@ -7,6 +7,7 @@ import https from "node:https";
 import path from "node:path";
 import { fileURLToPath } from "node:url";
 import { Tokens } from "./tokens.mjs";
+import { until } from "./tools.mjs";
 
 export const TERN = fileURLToPath(new URL("../../../../tern", import.meta.url));
 const ACTORS = fileURLToPath(new URL("../actors", import.meta.url));
@@ -59,6 +60,14 @@ function widen(sources) {
   }
 }
 
+function threadsOf(pid) {
+  try {
+    return fs.readdirSync(`/proc/${pid}/task`).length;
+  } catch {
+    return 0;
+  }
+}
+
 export class Cluster {
   /** The regions that take calls. A region that joins again under its name gets the label NAME#2. */
   regions = [];
@@ -86,9 +95,10 @@ export class Cluster {
   async down() {
     if (!fs.existsSync(path.join(this.dir, "cluster.json"))) return;
     // Nothing here is needed again, and a frozen node would only make `down` wait.
-    for (const node of this.#described().flatMap((region) => region.nodes)) {
-      if (this.#runs(node.pid)) process.kill(node.pid, "SIGKILL");
-    }
+    const pids = this.#described().flatMap((region) => region.nodes).map((node) => node.pid).filter((pid) => this.#runs(pid));
+    for (const pid of pids) process.kill(pid, "SIGKILL");
+    // A process holds its ports until its last thread has ended.
+    await until(10, () => pids.every((pid) => threadsOf(pid) <= 1), 0.05);
     await this.tern("down");
   }
 
