@@ -4,6 +4,7 @@ Open. It is a cost of the fix of [M4](M4-many-copies-fill-the-heap.md), before w
 
 **Showed** In the scenario `large` of [the check of the promises](../../audit/promises/check/README.md), 40 boards of a cut-off region grew to about 1 MB each. An update of one number to a small, busy
 board was then refused: "this host has no memory for more that awaits a sequencer". None of the large updates was. Nothing is lost, and reads are served. It breaks promise 5 (R5.a).
+In [the run that was recorded](../../audit/promises/RESULTS.md#run-5-8843670c), 51 of 797 such calls were refused.
 
 **Cause** `CopyMemory.refusalToGrow` asks whether all the *other* copies hold over three quarters of the budget. That is soonest true for the copy that holds least. Copies that are being called do not fall dormant.
 
