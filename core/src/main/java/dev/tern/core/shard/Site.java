@@ -1,6 +1,8 @@
 package dev.tern.core.shard;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.RegionCheck;
@@ -8,6 +10,7 @@ import dev.tern.core.link.Links;
 import dev.tern.core.port.Loop;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.state.ActorFailures;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.store.Store;
 
 /**
@@ -17,8 +20,12 @@ import dev.tern.core.store.Store;
  * @param resting holds the actors that are idle in memory
  * @param keyFilters bounds the filters of stored keys, which take their room from the idle actors
  * @param copyMemory bounds the copies that cannot rest, which take their room from them too
+ * @param work is all the budgets below, and those of calls and watches. What they take beyond its
+ *     limit they take from the idle actors, so that the host as a whole keeps to its memory.
  * @param lingering bounds the large actors that stay decoded between calls
+ * @param updating bounds the large actors whose updates await the store; beyond it more are refused
  * @param queued bounds the tentative updates held in memory; beyond it they spill to the journal
+ * @param inboxes bounds the batches that sequencers have yet to save; beyond it more are dropped
  * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
  * @param tracking bounds the tracks that wait, and the verdicts on their way to clients; beyond it
  *     tracks are dropped
@@ -38,6 +45,7 @@ public record Site(
     RegionCheck regionCheck,
     ServingTime servingTime,
     SharedTime effectsTime,
+    SlowCalls slowCalls,
     StopQueue sequencerStops,
     WallClocks wallClocks,
     Stats stats,
@@ -46,10 +54,19 @@ public record Site(
     Shelf resting,
     Budget keyFilters,
     CopyMemory copyMemory,
+    Budget work,
     Budget lingering,
+    Budget updating,
     Budget queued,
+    Budget inboxes,
     Budget unconfirmed,
     Budget tracking,
     Output scratch,
     long leaseMs,
-    Thresholds thresholds) {}
+    Thresholds thresholds) {
+  /** A state as an object that runs on this host. */
+  public LiveState instantiate(ActorType<?> type, ActorId id, byte[] state, long version) {
+    long secret = cluster.topology().schemas().secret();
+    return new LiveState(type, id, state, version, secret, scratch, failures);
+  }
+}

@@ -99,7 +99,10 @@ public final class SimNode {
     loops.clear();
     refusal = "";
     NodeBuild build =
-        new MarkedBuild(cluster.checksBuilds ? lastServed : cluster.catalog.schema().fingerprint());
+        new MarkedBuild(
+            cluster.checksBuilds
+                ? lastServed
+                : cluster.catalog.schema().fingerprint() ^ cluster.digest);
     for (int i = 0; i < region.shape.loops(); i++) {
       Loop loop = process.newLoop();
       Internet.Endpoint network = cluster.internet.bind(process, address(i));
@@ -184,6 +187,14 @@ public final class SimNode {
     return process.alive() ? loops.stream().mapToLong(it -> it.host().deadLetters()).sum() : 0;
   }
 
+  public long queuedBytes() {
+    return process.alive() ? loops.stream().mapToLong(it -> it.host().queuedBytes()).sum() : 0;
+  }
+
+  public long restingBytes() {
+    return process.alive() ? loops.stream().mapToLong(it -> it.host().restingBytes()).sum() : 0;
+  }
+
   /** The actors that hold them, each as {@code Type/key}. */
   public List<String> deadLetterSenders() {
     return loops.stream()
@@ -208,19 +219,25 @@ public final class SimNode {
 
   private final class MarkedBuild implements NodeBuild {
     private final long marked;
+    private final long digest = cluster.digest;
 
     MarkedBuild(long marked) {
       this.marked = marked;
     }
 
     @Override
-    public boolean lastServed(long fingerprint) {
-      return fingerprint == marked;
+    public boolean lastServed(long mark) {
+      return mark == marked;
     }
 
     @Override
-    public void admitted(long fingerprint) {
-      lastServed = fingerprint;
+    public long digest() {
+      return digest;
+    }
+
+    @Override
+    public void admitted(long mark) {
+      lastServed = mark;
     }
 
     @Override
