@@ -22,9 +22,11 @@ record Assignment(
     List<Member> members,
     ShardMap owners,
     ShardMap givers,
-    ShardNumbers ownedSince) {
+    ShardNumbers ownedSince,
+    Rivals rivals) {
   static final Assignment NONE =
-      new Assignment(0, 0, List.of(), ShardMap.EMPTY, ShardMap.EMPTY, ShardNumbers.ZEROS);
+      new Assignment(
+          0, 0, List.of(), ShardMap.EMPTY, ShardMap.EMPTY, ShardNumbers.ZEROS, Rivals.NONE);
 
   @Nullable Member owner(int shard) {
     return member(owners.get(shard));
@@ -58,6 +60,11 @@ record Assignment(
   }
 
   static Assignment read(Input in) {
+    return read(in, true);
+  }
+
+  /** The first format of a charter had no rivals. */
+  static Assignment read(Input in, boolean withRivals) {
     int region = in.readVarInt();
     long number = in.readVarLong();
     List<Member> members = in.readList(Member::read);
@@ -67,7 +74,8 @@ record Assignment(
         members,
         ShardMap.read(in, members.size()),
         ShardMap.read(in, members.size()),
-        ShardNumbers.read(in, number));
+        ShardNumbers.read(in, number),
+        withRivals ? Rivals.read(in) : Rivals.NONE);
   }
 
   void write(Output out) {
@@ -75,5 +83,6 @@ record Assignment(
     owners.write(out);
     givers.write(out);
     ownedSince.write(out);
+    rivals.write(out);
   }
 }

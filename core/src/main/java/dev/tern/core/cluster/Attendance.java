@@ -2,21 +2,17 @@ package dev.tern.core.cluster;
 
 import dev.tern.core.cluster.ClusterMessage.Ask;
 import dev.tern.core.cluster.ClusterMessage.Heartbeat;
+import dev.tern.core.cluster.ClusterMessage.Lease;
 import dev.tern.core.cluster.ClusterMessage.Load;
 import dev.tern.core.cluster.ClusterMessage.Relay;
 import dev.tern.core.cluster.ClusterMessage.Report;
-import dev.tern.core.directory.Directory;
-import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
-import dev.tern.core.port.Network;
-import dev.tern.core.store.Store;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A running host's side of the conversation with its coordinator, which may be itself. */
 final class Attendance {
-  private static final long LOAD_MS = 1000;
   private static final long SUMMON_MS = 400;
   private static final long EXTRA_HEARTBEAT_GAP_MS = 100;
 
@@ -28,23 +24,12 @@ final class Attendance {
   /** Time for a connection within the region to be declined. */
   private static final long REDIAL_MS = 15;
 
-  /** The ports and parts that {@link Membership} shares with this class. */
-  record Parts(
-      Loop loop,
-      Network network,
-      Store store,
-      Directory directory,
-      MembershipSettings settings,
-      Member self,
-      Chart chart,
-      Abroad abroad) {}
-
   private final Parts parts;
   private final Loop loop;
   private final Address self;
   private final Chart chart;
   private final Tenant tenant;
-  private final Holdings holdings;
+  private final LoadSamples samples;
   private final BuildGate gate;
   private final WakingClock clock;
   private final Election election;
@@ -56,10 +41,8 @@ final class Attendance {
   private boolean draining;
   private long coordinatorsTopology;
   private long dropDueInMs;
-  private List<Load> sample = List.of();
   private long beatAtMs = Pace.NEVER;
   private long extraBeatAtMs = Pace.NEVER;
-  private long sampledAtMs = Pace.NEVER;
   private long summonedAtMs = Pace.NEVER;
 
   Attendance(Parts parts, Tenant tenant, Holdings holdings, BuildGate gate) {
@@ -69,11 +52,11 @@ final class Attendance {
     this.self = parts.self().address();
     this.chart = parts.chart();
     this.tenant = tenant;
-    this.holdings = holdings;
+    this.samples = new LoadSamples(loop, chart, holdings);
     this.clock = new WakingClock(loop);
     this.election = new Election(clock, parts.network(), parts.settings(), chart);
     this.uplink = new Uplink(loop, parts.network(), parts.self());
-    this.deputy = new Deputy(loop, parts.network(), self, chart, election);
+    this.deputy = new Deputy(loop, clock, parts.network(), self, chart, election);
     this.touch = new Touch(loop, clock);
   }
 
@@ -141,7 +124,7 @@ final class Attendance {
   private void attend() {
     if (loop.millis() - beatAtMs >= Pace.HEARTBEAT_MS - SEARCH_TICK_MS / 2) {
       beatAtMs = loop.millis();
-      beat(sampleIfDue());
+      beat(samples.takeIfDue());
       parts.abroad().pingAll();
       parts.abroad().keepConnected();
     } else if (coordinator == null
@@ -157,26 +140,10 @@ final class Attendance {
     }
   }
 
-  private List<Load> sampleIfDue() {
-    if (loop.millis() - sampledAtMs < LOAD_MS - SEARCH_TICK_MS) {
-      return List.of();
-    }
-    sampledAtMs = loop.millis();
-    sample = holdings.sample(chart.topology().is(chart.region(), Topology.Standing.LEAVING));
-    return sample;
-  }
-
-  /**
-   * For a new coordinator, which must place its predecessor's shards at once. By their number
-   * alone, it would give them all to the host that has few because one of them is hot.
-   */
-  private List<Load> lastWork() {
-    return sample.stream().map(it -> new Load(it.shard(), it.workPerS(), false, "")).toList();
-  }
-
   private void stand() {
     if (election.backedByMost()) {
       touch.wasInTouchAt(clock.nowMs());
+      touch.leasedAt(clock.uptimeMs() - election.sinceCanvassMs());
     }
     Coordinator reign =
         new Coordinator(
@@ -190,8 +157,8 @@ final class Attendance {
             election.highestEpoch());
     coordinator = reign;
     dropDueInMs = Coordinator.LAST_CHANCE_MS;
-    reign.start(election.missing());
-    beat(lastWork());
+    reign.start(election.missing(), election.sinceLastWordMs());
+    beat(samples.lastWork());
     summon(reign);
   }
 
@@ -203,6 +170,7 @@ final class Attendance {
     }
     dropDueInMs = reign.tick();
     touch.wasInTouchAt(reign.inTouchAtMs());
+    touch.leasedAt(reign.backedAtMs());
     parts.abroad().scout();
     if (clock.since(summonedAtMs) >= SUMMON_MS) {
       summon(reign);
@@ -234,10 +202,10 @@ final class Attendance {
   }
 
   Report report(Known known) {
-    return report(known, List.of());
+    return report(known, List.of(), Lease.NONE);
   }
 
-  private Report report(Known known, List<Assignment> abroad) {
+  private Report report(Known known, List<Assignment> abroad, Lease lease) {
     int officeAgeMs = coordinator != null ? 0 : election.silenceMs();
     return new Report(
         self,
@@ -248,7 +216,8 @@ final class Attendance {
         chart.topology().version(),
         chart.assignment().number(),
         chart.newsFor(known),
-        abroad);
+        abroad,
+        lease);
   }
 
   /** Asks the coordinator for news ahead of the next heartbeat. */
@@ -276,11 +245,15 @@ final class Attendance {
   }
 
   private Heartbeat heartbeat(List<Load> loads) {
+    Office heard = coordinator != null ? coordinator.office() : election.office();
     boolean deaf = isolated() && office() == null;
     News news =
         new News(chart.topology().version() > coordinatorsTopology ? chart.topology() : null, null);
     return new Heartbeat(
         parts.self(),
+        clock.uptimeMs(),
+        heard == null ? Office.NO_TAG : Office.tagOf(heard.holder()),
+        heard == null ? 0 : heard.spokenAtMs(),
         chart.known(),
         news,
         draining,
@@ -294,17 +267,24 @@ final class Attendance {
 
   void heard(Heartbeat heartbeat) {
     chart.learn(heartbeat.news());
+    Address host = heartbeat.from().address();
+    Lease lease;
     if (coordinator != null) {
       coordinator.heard(heartbeat);
       catchUpWith(heartbeat);
+      lease =
+          Lease.isEarnedBy(heartbeat, chart)
+              ? grant(heartbeat.sentMs(), Member.sameProcess(host, self), false)
+              : Lease.NONE;
     } else {
       deputy.pass(heartbeat);
+      lease = deputy.leaseOf(host);
     }
     // Answered by address, not down the sender's connection, so that its death breaks one of ours.
     parts
         .network()
-        .peer(heartbeat.from().address())
-        .send(report(heartbeat.known(), parts.abroad().newerThan(heartbeat.wanted())));
+        .peer(host)
+        .send(report(heartbeat.known(), parts.abroad().newerThan(heartbeat.wanted()), lease));
   }
 
   void heard(Relay relay) {
@@ -313,7 +293,17 @@ final class Attendance {
       relay.heartbeats().forEach(this::catchUpWith);
       relay.broken().forEach(this::disconnected);
     }
-    tell(List.of(relay.from()), report(relay.known()));
+    tell(
+        List.of(relay.from()),
+        report(relay.known(), List.of(), grant(relay.sentMs(), false, true)));
+  }
+
+  private Lease grant(long sentMs, boolean toOwnProcess, boolean forWards) {
+    if (coordinator == null) {
+      return Lease.NONE;
+    }
+    touch.leasedAt(coordinator.backedAtMs());
+    return touch.grant(sentMs, toOwnProcess, forWards);
   }
 
   /** A heartbeat carries no assignment, and a coordinator without its store has no other source. */
@@ -329,6 +319,11 @@ final class Attendance {
     if (report.news().assignment() != null
         || report.assignmentNumber() <= chart.assignment().number()) {
       touch.wasInTouchAt(clock.nowMs() - report.outOfTouchMs());
+      if (report.lease().forWards()) {
+        deputy.keep(report.lease());
+      } else {
+        touch.leasedAt(report.lease().sentMs() - report.lease().lessMs());
+      }
     }
     Office theirs = report.office();
     if (theirs != null && theirs.holder().equals(report.from())) {
@@ -367,7 +362,7 @@ final class Attendance {
     coordinatorsTopology = report.topologyVersion();
     if (election.follow(theirs, report.officeAgeMs())) {
       uplink.trust(false);
-      beat(lastWork());
+      beat(samples.lastWork());
     }
   }
 

@@ -15,36 +15,49 @@ import java.util.List;
  * @param homes for each shard, the position in {@code homeHosts} of the host it goes back to
  */
 record Charter(
-    long token, Topology topology, Assignment assignment, List<Address> homeHosts, ShardMap homes) {
+    long token,
+    Topology topology,
+    Assignment assignment,
+    List<Address> homeHosts,
+    ShardMap homes,
+    Voters voters) {
   static final Charter BLANK =
-      new Charter(0, Topology.EMPTY, Assignment.NONE, List.of(), ShardMap.EMPTY);
+      new Charter(0, Topology.EMPTY, Assignment.NONE, List.of(), ShardMap.EMPTY, Voters.NONE);
 
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+  private static final int FORMAT_WITHOUT_VOTERS = 1;
 
   Charter withToken(long drawn) {
-    return new Charter(drawn, topology, assignment, homeHosts, homes);
+    return new Charter(drawn, topology, assignment, homeHosts, homes, voters);
   }
 
   Charter withTopology(Topology newer) {
-    return new Charter(token, newer, assignment, homeHosts, homes);
+    return new Charter(token, newer, assignment, homeHosts, homes, voters);
+  }
+
+  Charter withVoters(Voters next) {
+    return new Charter(token, topology, assignment, homeHosts, homes, next);
   }
 
   static Charter read(Input in) {
     int format = in.readByte();
-    if (format != FORMAT) {
+    if (format != FORMAT && format != FORMAT_WITHOUT_VOTERS) {
       throw new Malformed(
           "the region's charter has format " + format + "; run the version of Tern that wrote it");
     }
     long token = in.readLong();
     Topology topology = Topology.read(in);
-    Assignment assignment = Assignment.read(in);
+    Assignment assignment = Assignment.read(in, format == FORMAT);
     List<Address> homeHosts = in.readList(Address::read);
-    return new Charter(token, topology, assignment, homeHosts, ShardMap.read(in, homeHosts.size()));
+    ShardMap homes = ShardMap.read(in, homeHosts.size());
+    Voters voters = format == FORMAT ? Voters.read(in) : Voters.NONE;
+    return new Charter(token, topology, assignment, homeHosts, homes, voters);
   }
 
   void write(Output out) {
     topology.write(out.writeByte(FORMAT).writeLong(token));
     assignment.write(out);
     homes.write(out.writeList(homeHosts, Address::write));
+    voters.write(out);
   }
 }

@@ -39,4 +39,10 @@ public interface Cluster extends Routes {
    * assignment.
    */
   long doubtedAtMs();
+
+  /** Whether an earlier owner of a shard that this host holds may still give tentative answers. */
+  boolean rivalled(int shard);
+
+  /** Empty, or why that is so of all the shards until an operator acts or a split ends. */
+  String lastingRivalry();
 }

@@ -16,6 +16,9 @@ sealed interface ClusterMessage extends Message {
   /**
    * From a host to its coordinator or deputy, which answers with a {@link Report}.
    *
+   * @param sentMs the host's uptime
+   * @param heardTag the {@link Office#tagOf} of the coordinator that the host last heard
+   * @param heardMs its {@link Office#spokenAtMs}, or 0
    * @param news a topology that the host heard of before the coordinator did
    * @param deaf whether the host has long heard from nobody
    * @param unadmitted whether its build is refused, or has long waited to be recorded
@@ -24,6 +27,9 @@ sealed interface ClusterMessage extends Message {
    */
   record Heartbeat(
       Member from,
+      long sentMs,
+      int heardTag,
+      long heardMs,
       Known known,
       News news,
       boolean draining,
@@ -34,15 +40,24 @@ sealed interface ClusterMessage extends Message {
       List<Load> loads,
       List<Known> wanted)
       implements ClusterMessage {
+    private static final int DRAINING = 1;
+    private static final int UNADMITTED = 2;
+    private static final int STALLED = 4;
+    private static final int DEAF = 8;
+
     static Heartbeat read(Input in) {
+      int flags = in.readByte();
       return new Heartbeat(
           Member.read(in),
+          in.readVarLong(),
+          in.readVarInt(),
+          in.readVarLong(),
           Known.read(in),
           News.read(in),
-          in.readBoolean(),
-          in.readBoolean(),
-          in.readBoolean(),
-          in.readBoolean(),
+          (flags & DRAINING) != 0,
+          (flags & UNADMITTED) != 0,
+          (flags & STALLED) != 0,
+          (flags & DEAF) != 0,
           in.readEnum(Headroom.ALL),
           in.readList(Load::read),
           in.readList(Known::read));
@@ -54,10 +69,15 @@ sealed interface ClusterMessage extends Message {
     }
 
     private void writeFields(Output out) {
+      out.writeByte(
+          (draining ? DRAINING : 0)
+              | (unadmitted ? UNADMITTED : 0)
+              | (stalled ? STALLED : 0)
+              | (deaf ? DEAF : 0));
       from.write(out);
+      out.writeVarLong(sentMs).writeVarLong(heardTag).writeVarLong(heardMs);
       known.write(out);
       news.write(out);
-      out.writeBoolean(draining).writeBoolean(unadmitted).writeBoolean(stalled).writeBoolean(deaf);
       out.writeByte(headroom.ordinal());
       out.writeList(loads, Load::write).writeList(wanted, Known::write);
     }
@@ -68,11 +88,13 @@ sealed interface ClusterMessage extends Message {
    *
    * @param broken wards whose connections have just broken
    */
-  record Relay(Address from, Known known, List<Heartbeat> heartbeats, List<Address> broken)
+  record Relay(
+      Address from, long sentMs, Known known, List<Heartbeat> heartbeats, List<Address> broken)
       implements ClusterMessage {
     static Relay read(Input in) {
       return new Relay(
           Address.read(in),
+          in.readVarLong(),
           Known.read(in),
           in.readList(Relay::readHeartbeat),
           in.readList(Address::read));
@@ -89,8 +111,35 @@ sealed interface ClusterMessage extends Message {
     @Override
     public void write(Output out) {
       from.write(out.writeByte(5));
-      known.write(out);
+      known.write(out.writeVarLong(sentMs));
       out.writeList(heartbeats, Heartbeat::writeFields).writeList(broken, Address::write);
+    }
+  }
+
+  /**
+   * A coordinator's answer to a heartbeat: for {@link Pace#UNSURE_MS} no other host will give a
+   * tentative answer for this one's shards.
+   *
+   * @param sentMs that of the heartbeat, so that no delay on the way can lengthen the lease
+   * @param lessMs by how much it is shorter, because the coordinator's own is not fresh
+   * @param forWards whether it answers a {@link Relay}, and is for each heartbeat in that
+   */
+  record Lease(long sentMs, int lessMs, boolean forWards) {
+    static final Lease NONE = new Lease(0, 0, false);
+
+    /** A deaf host is not kept on the roll, and one that knows more may have been replaced. */
+    static boolean isEarnedBy(Heartbeat heartbeat, Chart granters) {
+      return !heartbeat.deaf() && !granters.isBehind(heartbeat.known());
+    }
+
+    static Lease read(Input in) {
+      long sentMs = in.readVarLong();
+      int rest = in.readVarInt();
+      return new Lease(sentMs, rest >> 1, (rest & 1) != 0);
+    }
+
+    void write(Output out) {
+      out.writeVarLong(sentMs).writeVarLong(2L * lessMs + (forWards ? 1 : 0));
     }
   }
 
@@ -135,7 +184,8 @@ sealed interface ClusterMessage extends Message {
       long topologyVersion,
       long assignmentNumber,
       News news,
-      List<Assignment> abroad)
+      List<Assignment> abroad,
+      Lease lease)
       implements ClusterMessage {
     private static final int MOST_REGIONS = 100;
 
@@ -149,7 +199,8 @@ sealed interface ClusterMessage extends Message {
           in.readVarLong(),
           in.readVarLong(),
           News.read(in),
-          readAbroad(in));
+          readAbroad(in),
+          Lease.read(in));
     }
 
     /** Nine bytes can decode to two tables of all the shards, so the length alone is no bound. */
@@ -170,7 +221,7 @@ sealed interface ClusterMessage extends Message {
       }
       out.writeVarLong(officeAgeMs).writeVarLong(outOfTouchMs).writeVarLong(servedMs);
       news.write(out.writeVarLong(topologyVersion).writeVarLong(assignmentNumber));
-      out.writeList(abroad, Assignment::write);
+      lease.write(out.writeList(abroad, Assignment::write));
     }
   }
 

@@ -1,14 +1,17 @@
 package dev.tern.core.cluster;
 
 import dev.tern.core.cluster.ClusterMessage.Heartbeat;
+import dev.tern.core.cluster.ClusterMessage.Lease;
 import dev.tern.core.cluster.ClusterMessage.Relay;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A host's part in passing others' heartbeats on to the coordinator, several in a message. Its
@@ -18,15 +21,20 @@ final class Deputy {
   private static final long GATHER_MS = Pace.HEARTBEAT_MS / 2;
 
   private final Loop loop;
+  private final WakingClock clock;
   private final Network network;
   private final Address self;
   private final Chart chart;
   private final Election election;
   private final Map<Address, Long> wardHeardAtMs = new LinkedHashMap<>();
+  private final Map<Address, Lease> leases = new HashMap<>();
+  private @Nullable Relay lastRelay;
   private List<Heartbeat> gathered = new ArrayList<>();
 
-  Deputy(Loop loop, Network network, Address self, Chart chart, Election election) {
+  Deputy(
+      Loop loop, WakingClock clock, Network network, Address self, Chart chart, Election election) {
     this.loop = loop;
+    this.clock = clock;
     this.network = network;
     this.self = self;
     this.chart = chart;
@@ -35,7 +43,23 @@ final class Deputy {
 
   List<Address> wards() {
     wardHeardAtMs.values().removeIf(atMs -> loop.millis() - atMs > Pace.DEAD_MS);
+    leases.keySet().retainAll(wardHeardAtMs.keySet());
     return List.copyOf(wardHeardAtMs.keySet());
+  }
+
+  /** Keeps each ward's part of the answer to the last relay, until its next heartbeat. */
+  void keep(Lease granted) {
+    if (lastRelay != null && lastRelay.sentMs() == granted.sentMs()) {
+      for (Heartbeat it : lastRelay.heartbeats()) {
+        if (Lease.isEarnedBy(it, chart)) {
+          leases.put(it.from().address(), new Lease(it.sentMs(), granted.lessMs(), false));
+        }
+      }
+    }
+  }
+
+  Lease leaseOf(Address ward) {
+    return leases.getOrDefault(ward, Lease.NONE);
   }
 
   void pass(Heartbeat heartbeat) {
@@ -57,7 +81,8 @@ final class Deputy {
   private void relay(List<Address> broken) {
     Office office = election.liveOffice();
     if (office != null && !(gathered.isEmpty() && broken.isEmpty())) {
-      network.peer(office.holder()).send(new Relay(self, chart.known(), gathered, broken));
+      lastRelay = new Relay(self, clock.uptimeMs(), chart.known(), gathered, broken);
+      network.peer(office.holder()).send(lastRelay);
     }
     gathered = new ArrayList<>();
   }

@@ -46,6 +46,10 @@ final class Election {
   private boolean officeGivenUp;
   private long highestEpoch;
   private long heardAtMs;
+
+  /** The same, but never put back by a broken connection. */
+  private long lastWordAtMs = Pace.NEVER;
+
   private long vouchedAtMs = Pace.NEVER;
   private long askedAtMs = Pace.NEVER;
   private long canvassedAtMs = Pace.NEVER;
@@ -83,6 +87,11 @@ final class Election {
         : office.holder();
   }
 
+  /** How long ago any coordinator was heard. */
+  long sinceLastWordMs() {
+    return clock.since(lastWordAtMs);
+  }
+
   /** How long ago the coordinator was heard, up to the time at which it is given up. */
   int silenceMs() {
     return (int) Math.min(clock.since(heardAtMs), Pace.DEAD_MS);
@@ -102,6 +111,7 @@ final class Election {
     officeGivenUp = false;
     highestEpoch = Math.max(highestEpoch, heard.epoch());
     heardAtMs = Math.max(same ? heardAtMs : Pace.NEVER, clock.nowMs() - ageMs);
+    lastWordAtMs = Math.max(lastWordAtMs, heardAtMs);
     answered.clear();
     if (clock.since(reignEndedAtMs) > SHORT_REIGN_MS
         && !Member.sameProcess(heard.holder(), settings.self())) {
@@ -141,6 +151,7 @@ final class Election {
     highestEpoch = Math.max(highestEpoch, last.epoch());
     heardAtMs = clock.nowMs() - Pace.DEAD_MS;
     reignEndedAtMs = clock.nowMs();
+    lastWordAtMs = clock.nowMs();
     answered.clear();
     if (deposed) {
       boolean duel = mayHaveRival && reignMs < SHORT_REIGN_MS;
@@ -151,6 +162,10 @@ final class Election {
   /** Whether half the region has answered the open canvass. */
   private boolean backed() {
     return !answered.isEmpty() && 2 * answered.size() >= electorate().size();
+  }
+
+  long sinceCanvassMs() {
+    return clock.since(canvassedAtMs);
   }
 
   /** Whether over half has. Half may elect, but cannot know what the other half has done. */

@@ -37,6 +37,9 @@ final class Holdings {
   /** The word of release can overtake the assignment that it is about. */
   private final long[] releasedIn = new long[Limits.SHARDS];
 
+  /** By when the shard's last owner will have stopped giving tentative answers. */
+  private final long[] rivalledUntilMs = new long[Limits.SHARDS];
+
   private final long[] workAtSample = new long[Limits.SHARDS];
   private final boolean[] sampled = new boolean[Limits.SHARDS];
   private final Map<Address, List<Integer>> toTell = new LinkedHashMap<>();
@@ -50,13 +53,16 @@ final class Holdings {
     this.self = self;
     this.tenant = tenant;
     Arrays.fill(states, State.NONE);
+    Arrays.fill(rivalledUntilMs, Pace.NEVER);
   }
 
   void apply(Assignment next) {
+    Assignment before = assignment;
     assignment = next;
     boolean expecting = false;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       if (wanted(shard)) {
+        awaitLeases(shard, before);
         take(shard);
         expecting |= expectedIn[shard] == next.number();
       } else {
@@ -128,6 +134,27 @@ final class Holdings {
     return !closed && self.equals(assignment.owner(shard));
   }
 
+  /** Whether another host may still be giving tentative answers for a shard that this one holds. */
+  boolean rivalled(int shard) {
+    return loop.millis() < rivalledUntilMs[shard] || !assignment.rivals().nodes().isEmpty();
+  }
+
+  private void awaitLeases(int shard, Assignment before) {
+    long since = assignment.ownedSince().get(shard);
+    boolean given = since > before.number();
+    if (given && since < assignment.number()) {
+      // The assignment that said how long to wait was missed.
+      rivalledFor(shard, Pace.UNSURE_MS);
+    }
+    if (given || states[shard] != State.HELD || !before.rivals().nodes().isEmpty()) {
+      rivalledFor(shard, assignment.rivals().leaseMs());
+    }
+  }
+
+  private void rivalledFor(int shard, long ms) {
+    rivalledUntilMs[shard] = Math.max(rivalledUntilMs[shard], loop.millis() + ms);
+  }
+
   private void take(int shard) {
     switch (states[shard]) {
       case NONE -> {
@@ -159,6 +186,7 @@ final class Holdings {
   private void stopExpecting(long number) {
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       if (states[shard] == State.EXPECTED && expectedIn[shard] == number) {
+        rivalledFor(shard, Pace.UNSURE_MS - EXPECT_MS);
         acquire(shard);
       }
     }

@@ -59,7 +59,7 @@ final class Layout {
     return rehomed || IntStream.range(0, Limits.SHARDS).anyMatch(this::moved);
   }
 
-  private boolean moved(int shard) {
+  boolean moved(int shard) {
     return !Objects.equals(owners[shard], last.assignment().ownerAddress(shard));
   }
 
@@ -68,7 +68,8 @@ final class Layout {
    *
    * @param letsGo the members that can be trusted to release a shard and say so
    */
-  Charter toCharter(int region, long number, List<Member> members, List<Member> letsGo) {
+  Charter toCharter(
+      int region, long number, List<Member> members, List<Member> letsGo, Rivals rivals) {
     List<Address> hosts = members.stream().map(Member::address).toList();
     ShardMap givers = positions(hosts, shard -> giver(shard, letsGo));
     ShardMap positions = positions(hosts, this::owner);
@@ -78,10 +79,16 @@ final class Layout {
               int at = positions.get(shard);
               return ownedSince(shard, at == ShardMap.NONE ? null : members.get(at), number);
             });
-    Assignment next = new Assignment(region, number, members, positions, givers, ownedSince);
+    Assignment next =
+        new Assignment(region, number, members, positions, givers, ownedSince, rivals);
     List<Address> homeHosts = Arrays.stream(homes).filter(Objects::nonNull).distinct().toList();
     return new Charter(
-        last.token(), last.topology(), next, homeHosts, positions(homeHosts, this::home));
+        last.token(),
+        last.topology(),
+        next,
+        homeHosts,
+        positions(homeHosts, this::home),
+        last.voters());
   }
 
   /** An accepted loss may have taken assignments with it, and any shard may have moved in those. */

@@ -35,7 +35,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
   private final Member self;
   private final Abroad abroad;
   private final Watchers watchers;
-  private final Attendance.Parts parts;
+  private final Parts parts;
   private @Nullable Running running;
   private boolean servedAll;
 
@@ -46,8 +46,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
         new Member(settings.self(), loop.random().nextLong(), settings.node(), settings.zone());
     this.abroad = new Abroad(loop, network, self, chart, this::tellListeners);
     this.watchers = new Watchers(loop);
-    this.parts =
-        new Attendance.Parts(loop, network, store, directory, settings, self, chart, abroad);
+    this.parts = new Parts(loop, network, store, directory, settings, self, chart, abroad);
   }
 
   /** As {@link #start(Tenant, NodeBuild)}, in a process that remembers no build. */
@@ -128,7 +127,9 @@ public final class Membership extends ChartedRoutes implements Cluster {
     if (running != null && !running.gate().problem().isEmpty()) {
       return running.gate().problem();
     }
-    return office == null || office.problem().isEmpty() ? null : office.problem();
+    String problem =
+        office == null || office.problem().isEmpty() ? lastingRivalry() : office.problem();
+    return problem.isEmpty() ? null : problem;
   }
 
   private List<MembershipStatus.Host> hosts() {
@@ -212,6 +213,16 @@ public final class Membership extends ChartedRoutes implements Cluster {
   @Override
   public long doubtedAtMs() {
     return running == null ? Long.MIN_VALUE : running.attendance().touch().doubtedAtMs();
+  }
+
+  @Override
+  public boolean rivalled(int shard) {
+    return running != null && running.holdings().rivalled(shard);
+  }
+
+  @Override
+  public String lastingRivalry() {
+    return chart.assignment().rivals().problem();
   }
 
   /** Whether this host has lost touch with its region for longer than any failover takes. */

@@ -9,6 +9,7 @@ import dev.tern.core.port.Address;
  *
  * @param epoch its epoch of the system shard or, until it has fenced, the highest it has heard of
  * @param vacancy whether any host could take the shards of one that drains
+ * @param spokenAtMs its uptime when it said this
  * @param problem why the region cannot join, leave or serve, or empty
  */
 record Office(
@@ -17,7 +18,11 @@ record Office(
     boolean fenced,
     boolean vacancy,
     int emptiedShards,
+    long spokenAtMs,
     String problem) {
+  /** No holder has it. */
+  static final int NO_TAG = 1 << 14;
+
   /** A total order, so that of two coordinators that meet exactly one gives way. */
   boolean outranks(Office other) {
     if (epoch != other.epoch) {
@@ -29,6 +34,11 @@ record Office(
         : Member.ADDRESS_ORDER.compare(holder, other.holder) < 0;
   }
 
+  /** Tells one holder's clock from another's, in two bytes. */
+  static int tagOf(Address holder) {
+    return holder.hashCode() & (NO_TAG - 1);
+  }
+
   static Office read(Input in) {
     return new Office(
         Address.read(in),
@@ -36,12 +46,13 @@ record Office(
         in.readBoolean(),
         in.readBoolean(),
         in.readVarInt(),
+        in.readVarLong(),
         in.readString());
   }
 
   void write(Output out) {
     holder.write(out);
     out.writeVarLong(epoch).writeBoolean(fenced).writeBoolean(vacancy);
-    out.writeVarLong(emptiedShards).writeString(problem);
+    out.writeVarLong(emptiedShards).writeVarLong(spokenAtMs).writeString(problem);
   }
 }

@@ -12,8 +12,20 @@ final class Pace {
   /** Bears a pause of 600 ms, and leaves 700 ms of the 1.5 s allowed for a failover. */
   static final long DEAD_MS = 800;
 
-  /** Just short of {@link #DEAD_MS}, so that a host's copies fall silent before others speak. */
+  /**
+   * The length of a lease. Just short of {@link #DEAD_MS}, so that a host's copies fall silent
+   * before others speak.
+   */
   static final long UNSURE_MS = 750;
+
+  /** A relayed heartbeat tells of older news, so it backs its coordinator for this much longer. */
+  static final long RELAY_GRACE_MS = HEARTBEAT_MS;
+
+  /** The leases that a coordinator grants to other processes outlast its own by this much. */
+  static final long FOLLOWER_GRACE_MS = 2 * HEARTBEAT_MS;
+
+  /** From when a coordinator was last heard until no lease that it granted is left. */
+  static final long LONGEST_LEASE_MS = UNSURE_MS + RELAY_GRACE_MS + FOLLOWER_GRACE_MS;
 
   /** For those who hear less than half their region: the fault is then probably their own. */
   static final long MINORITY_WAIT_MS = 3000;

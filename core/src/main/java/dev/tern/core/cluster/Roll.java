@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The hosts that a coordinator believes to be alive, in order of address. */
@@ -40,6 +41,15 @@ final class Roll {
 
     /** When it was last heard knowing no later assignment than the coordinator's. */
     long vouchedAtMs = Pace.NEVER;
+
+    /** The coordinator's uptime when it said what the host then had last heard. */
+    long backedAtMs = Pace.NEVER;
+
+    /** The number of the latest assignment that it is known to have. */
+    long assignment;
+
+    /** By when it will have stopped giving tentative answers, unless it is heard again. */
+    long leaseEndsAtMs = Pace.NEVER;
 
     boolean relayed;
     boolean disconnected;
@@ -74,6 +84,7 @@ final class Roll {
 
   private final Map<Address, Long> processIndulgedAtMs = new HashMap<>();
   private long changedAtMs;
+  private long struckLeasesEndAtMs = Pace.NEVER;
 
   Roll(WakingClock clock) {
     this.clock = clock;
@@ -105,11 +116,22 @@ final class Roll {
   }
 
   /** Lists a host that has not been heard yet, and gives it so long to answer. */
-  void presume(Member member, long graceMs) {
-    entries.putIfAbsent(member.address(), new Entry(member, clock.nowMs() - ALLOWED_MS + graceMs));
+  void presume(Member member, long graceMs, long leaseLeftMs) {
+    Entry entry = new Entry(member, clock.nowMs() - ALLOWED_MS + graceMs);
+    entry.leaseEndsAtMs = clock.nowMs() + leaseLeftMs;
+    entries.putIfAbsent(member.address(), entry);
   }
 
-  void heard(Heartbeat heartbeat, boolean relayed, boolean vouches) {
+  boolean heardLately(Entry entry) {
+    return entry.answered && clock.since(entry.heardAtMs) < Pace.DEAD_MS;
+  }
+
+  /** How long a host that was struck off may yet have a lease. A broken connection ends none. */
+  long struckLeaseLeftMs() {
+    return Math.max(0, struckLeasesEndAtMs - clock.nowMs());
+  }
+
+  void heard(Heartbeat heartbeat, boolean relayed, boolean vouches, long backedAtMs) {
     if (heartbeat.deaf()) {
       return; // It can speak but not hear, so it is no use as an owner.
     }
@@ -129,6 +151,9 @@ final class Roll {
     }
     entry.heardAtMs = clock.nowMs();
     entry.vouchedAtMs = vouches ? clock.nowMs() : entry.vouchedAtMs;
+    entry.backedAtMs = vouches ? Math.max(entry.backedAtMs, backedAtMs) : entry.backedAtMs;
+    entry.assignment = heartbeat.known().assignment();
+    entry.leaseEndsAtMs = Math.max(entry.leaseEndsAtMs, clock.nowMs() + Pace.UNSURE_MS);
     entry.answered = true;
     entry.relayed = relayed;
     entry.disconnected = false;
@@ -182,14 +207,23 @@ final class Roll {
    * is not enough, for the other half may have the store and a coordinator of its own.
    */
   long mostVouchedAtMs(List<Address> processes) {
+    return ofMost(processes, entry -> entry.vouchedAtMs);
+  }
+
+  /** The same, as an uptime, for when they are known to have heard the coordinator. */
+  long mostBackedAtMs(List<Address> processes) {
+    return ofMost(processes, entry -> entry.backedAtMs);
+  }
+
+  private long ofMost(List<Address> processes, ToLongFunction<Entry> atMs) {
     Set<Address> voters = Set.copyOf(processes);
-    Map<Address, Long> processVouchedAtMs = new HashMap<>();
+    Map<Address, Long> processAtMs = new HashMap<>();
     for (Entry entry : entries.values()) {
       if (voters.isEmpty() || voters.contains(entry.process())) {
-        processVouchedAtMs.merge(entry.process(), entry.vouchedAtMs, Math::max);
+        processAtMs.merge(entry.process(), atMs.applyAsLong(entry), Math::max);
       }
     }
-    return processVouchedAtMs.values().stream()
+    return processAtMs.values().stream()
         .sorted(Comparator.reverseOrder())
         .skip(voters.size() / 2)
         .findFirst()
@@ -216,6 +250,7 @@ final class Roll {
       if (clock.since(entry.heardAtMs) >= BUSY_LOOP_MS + extraMs
           || processSilenceMs >= allowedMs + extraMs) {
         entries.remove(entry.address());
+        struckLeasesEndAtMs = Math.max(struckLeasesEndAtMs, entry.leaseEndsAtMs);
         struckHeardAtMs.put(entry.member, entry.heardAtMs);
         changedAtMs = clock.nowMs();
       } else {

@@ -1,8 +1,13 @@
 package dev.tern.core.cluster;
 
+import dev.tern.core.cluster.ClusterMessage.Lease;
 import dev.tern.core.port.Loop;
 
-/** When this host last had evidence of being with the bulk of its region. */
+/**
+ * When this host last had evidence of being with the bulk of its region, and since when it holds
+ * its lease. Any peer's word is evidence. A lease takes a coordinator that hears this host, and
+ * that most of the region hears.
+ */
 final class Touch {
   /**
    * What a host first hears on its return may have been sent before it was replaced. Evidence that
@@ -14,8 +19,11 @@ final class Touch {
   private final WakingClock clock;
   private long inTouchAtMs;
 
-  /** The same moment by the loop's clock, which a pause does not stop. */
-  private long inTouchAtLoopMs;
+  /** By the loop's clock, which a pause does not stop. */
+  private long leasedAtMs;
+
+  /** For how long the host had been paused in all when it got that lease. */
+  private long pausedBeforeLeaseMs;
 
   private long backInTouchAtMs = Long.MIN_VALUE;
   private long waryUntilMs = Pace.NEVER;
@@ -24,7 +32,7 @@ final class Touch {
     this.loop = loop;
     this.clock = clock;
     this.inTouchAtMs = clock.nowMs();
-    this.inTouchAtLoopMs = loop.millis();
+    this.leasedAtMs = loop.millis();
   }
 
   /** Not counting pauses of this host. */
@@ -32,8 +40,18 @@ final class Touch {
     return Math.clamp(clock.since(inTouchAtMs), 0, Integer.MAX_VALUE);
   }
 
+  /** A coordinator passes its own lease on. Its own process is replaced along with it. */
+  Lease grant(long sentMs, boolean toOwnProcess, boolean forWards) {
+    long lessMs = leaseAgeMs() - (toOwnProcess ? 0 : Pace.FOLLOWER_GRACE_MS);
+    return new Lease(sentMs, Math.clamp(lessMs, 0, (int) Pace.DEAD_MS), forWards);
+  }
+
+  private long leaseAgeMs() {
+    return loop.millis() - leasedAtMs;
+  }
+
   boolean mayBeReplaced() {
-    return loop.millis() - inTouchAtLoopMs > Pace.UNSURE_MS || loop.millis() < waryUntilMs;
+    return leaseAgeMs() > Pace.UNSURE_MS || loop.millis() < waryUntilMs;
   }
 
   /** See {@link Cluster#doubtedAtMs}. */
@@ -41,25 +59,28 @@ final class Touch {
     if (mayBeReplaced()) {
       return Long.MAX_VALUE;
     }
-    return settled() ? Long.MIN_VALUE : backInTouchAtMs;
-  }
-
-  private boolean settled() {
-    return inTouchAtLoopMs >= backInTouchAtMs + SETTLE_MS;
+    return leasedAtMs >= backInTouchAtMs + SETTLE_MS ? Long.MIN_VALUE : backInTouchAtMs;
   }
 
   void wasInTouchAt(long atMs) {
-    if (atMs > inTouchAtMs) {
-      long silenceMs = loop.millis() - inTouchAtLoopMs;
-      if (silenceMs > Pace.UNSURE_MS) {
-        backInTouchAtMs = loop.millis();
-      }
-      if (silenceMs > Pace.UNSURE_MS && silenceMs > clock.since(inTouchAtMs)) {
+    inTouchAtMs = Math.max(inTouchAtMs, atMs);
+  }
+
+  /** An uptime that is yet to come was meant for an earlier run. */
+  void leasedAt(long uptimeMs) {
+    long atMs = loop.millis() - clock.uptimeMs() + uptimeMs;
+    if (atMs <= leasedAtMs || atMs > loop.millis()) {
+      return;
+    }
+    long pausedMs = loop.millis() - clock.nowMs();
+    if (leaseAgeMs() > Pace.UNSURE_MS) {
+      backInTouchAtMs = loop.millis();
+      if (pausedMs > pausedBeforeLeaseMs) {
         // What arrives first after a pause was sent before it. Newer news gets time to follow.
         waryUntilMs = loop.millis() + Pace.HEARTBEAT_MS;
       }
-      inTouchAtMs = atMs;
-      inTouchAtLoopMs = loop.millis() - clock.since(atMs);
     }
+    pausedBeforeLeaseMs = pausedMs;
+    leasedAtMs = atMs;
   }
 }

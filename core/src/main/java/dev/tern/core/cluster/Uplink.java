@@ -73,7 +73,11 @@ final class Uplink {
   }
 
   void send(Heartbeat heartbeat, Address coordinator) {
-    if (deputy == null || deputy.equals(coordinator) || heartbeat.draining()) {
+    // The coordinator's own process gets the shortest leases, which would not bear a detour.
+    if (deputy == null
+        || deputy.equals(coordinator)
+        || heartbeat.draining()
+        || Member.sameProcess(coordinator, self.address())) {
       network.peer(coordinator).send(heartbeat);
       return;
     }

@@ -10,16 +10,23 @@ final class WakingClock {
   private static final long SLACK_MS = 30;
 
   private final Loop loop;
+  private final long startedAtMs;
   private long stopsAtMs;
   private long sleptMs;
 
   WakingClock(Loop loop) {
     this.loop = loop;
+    this.startedAtMs = loop.millis();
     this.stopsAtMs = loop.millis();
   }
 
   long nowMs() {
     return Math.min(loop.millis(), stopsAtMs) - sleptMs;
+  }
+
+  /** Counting pauses too. Leases are stated on this, which is short to write. */
+  long uptimeMs() {
+    return loop.millis() - startedAtMs;
   }
 
   long since(long thenMs) {

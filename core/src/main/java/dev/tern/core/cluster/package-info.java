@@ -1,6 +1,7 @@
 /**
- * Membership: which host should own each shard, here and in other regions. All of it is advice. It
- * may be wrong, doubled or absent, and the store's epochs still keep every answer right.
+ * Membership: which host should own each shard, here and in other regions. It may be wrong, doubled
+ * or absent, and the store's epochs still keep every confirmed answer right. A tentative answer
+ * passes no fence, so it needs a lease ({@code Touch}) and no {@code Rivals}.
  *
  * <p>Start at {@link dev.tern.core.cluster.Membership}. Every host has an {@code Attendance}
  * (heartbeats and the {@code Election}), {@code Holdings} (what its tenant must do) and {@code

@@ -11,12 +11,14 @@ public final class Tenure {
   private static final double TRUSTED_SHARE = 0.95;
 
   private final Site site;
+  private final int shard;
   private final Runnable checkFence;
   private final long leaseNanos;
   private long confirmedNanos;
   private boolean ending;
 
-  Tenure(Site site, Runnable checkFence) {
+  Tenure(Site site, int shard, Runnable checkFence) {
+    this.shard = shard;
     this.site = site;
     this.checkFence = checkFence;
     this.leaseNanos = (long) (site.leaseMs() * 1e6 * TRUSTED_SHARE);
@@ -25,10 +27,13 @@ public final class Tenure {
 
   /**
    * Whether a tentative answer may leave, which passes no fence. It may unless the host's region
-   * casts doubt on the epoch, and the store has not vouched for it since, or the epoch is ending.
+   * casts doubt on the epoch, and the store has not vouched for it since, or the epoch is ending,
+   * or the last owner's lease is not over.
    */
   public boolean uncontested() {
-    return !ending && Math.floorDiv(confirmedNanos, 1_000_000) > site.cluster().doubtedAtMs();
+    return !ending
+        && !site.cluster().rivalled(shard)
+        && Math.floorDiv(confirmedNanos, 1_000_000) > site.cluster().doubtedAtMs();
   }
 
   /**

@@ -57,9 +57,22 @@ final class ClusterMessageTest {
     ShardMap owners = ShardMap.of(shard -> shard * hosts / Limits.SHARDS);
     News news =
         new News(
-            null, new Assignment(1, 1, members, owners, ShardMap.EMPTY, ShardNumbers.of(_ -> 1)));
+            null,
+            new Assignment(
+                1, 1, members, owners, ShardMap.EMPTY, ShardNumbers.of(_ -> 1), Rivals.NONE));
     Output out = new Output();
-    new Report(members.getFirst().address(), null, 0, 0, 0, 1, 0, news, List.of()).write(out);
+    new Report(
+            members.getFirst().address(),
+            null,
+            0,
+            0,
+            0,
+            1,
+            0,
+            news,
+            List.of(),
+            ClusterMessage.Lease.NONE)
+        .write(out);
     return out.toBytes();
   }
 }

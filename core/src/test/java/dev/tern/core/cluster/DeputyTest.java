@@ -105,9 +105,9 @@ final class DeputyTest {
                 != group.stream().anyMatch(it -> it.has(to));
     store.unreachableFrom = from -> group.stream().anyMatch(it -> it.has(from));
 
-    world.throughout(
-        3000,
-        () -> store.fences() == Limits.SHARDS || hosts(group).stream().allMatch(this::inDoubt));
+    // Each was last heard at its own time, and is replaced at its own time.
+    world.throughout(3000, () -> hosts(group).stream().allMatch(it -> inDoubt(it) || isMember(it)));
+    assertThat(hosts(group)).noneMatch(this::isMember);
     assertThat(store.fences()).isGreaterThan(Limits.SHARDS);
   }
 
@@ -120,6 +120,11 @@ final class DeputyTest {
       world.run(300);
     }
     assertThat(store.fences()).isEqualTo(Limits.SHARDS);
+  }
+
+  private boolean isMember(FakeHost host) {
+    return leader.first().membership.status().hosts().stream()
+        .anyMatch(it -> it.address().equals(host.address()));
   }
 
   private boolean inDoubt(FakeHost host) {

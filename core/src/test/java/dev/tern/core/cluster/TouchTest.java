@@ -21,7 +21,7 @@ final class TouchTest {
   private void hearFromPeers(int heartbeats) {
     for (int i = 0; i < heartbeats; i++) {
       passMs(Pace.HEARTBEAT_MS);
-      touch.wasInTouchAt(clock.nowMs());
+      touch.leasedAt(clock.uptimeMs());
     }
   }
 

@@ -7,6 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
@@ -23,7 +24,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class TwoCopiesInOneRegionTest {
   /** The overlap is short, and shows only at some moments between two heartbeats. */
   @Test
-  @ExpectedToFail("M10")
   void theHostsHeartbeatsStopReachingTheCoordinator() {
     loseHeartbeats(new Stage(false), 0);
     for (int afterMs = 0; afterMs < 400; afterMs += 25) {
@@ -34,7 +34,6 @@ final class TwoCopiesInOneRegionTest {
 
   /** As with PostgreSQL, or with more hosts than a group has replicas. */
   @Test
-  @ExpectedToFail("M10")
   void aRegionSplitsAndItsStoreIsOnTheSmallerSide() {
     Stage it = new Stage(false);
     Set<SimProcess> withStore =
@@ -50,6 +49,47 @@ final class TwoCopiesInOneRegionTest {
             "stale views, from %s to %s ms",
             stale.stream().findFirst(), stale.reversed().stream().findFirst())
         .isZero();
+  }
+
+  @Test
+  void aCoordinatorHearsItsRegionAndIsNotHeard() {
+    for (int afterMs = 0; afterMs < 200; afterMs += 50) {
+      Stage it = new Stage(true, true);
+      it.ticker.world.runForMs(afterMs);
+      it.pinReader();
+      it.ticker.cut((from, to) -> from == it.host && it.isNode(to));
+
+      assertThat(it.staleViewsAtMs(5000)).isEmpty();
+    }
+  }
+
+  @Test
+  void aNodeThatIsLeftAloneServesCopiesOnceAnotherIsBack() {
+    Stage it = new Stage(false);
+    List<SimNode> lost = it.ticker.near.nodes().subList(1, 3);
+    lost.forEach(SimNode::crash);
+    it.ticker.world.runForMs(20_000);
+    assertThat(it.ticker.call(it.writer, TickerRef.Requests.publish(it.key, 1)).getFirst())
+        .isInstanceOfSatisfying(
+            Answer.Refused.class,
+            refusal -> assertThat(refusal.reason()).contains(lost.getFirst().name()));
+
+    lost.getFirst().start();
+    it.ticker.world.runForMs(3000);
+    assertThat(it.ticker.call(it.writer, TickerRef.Requests.publish(it.key, 2)).getFirst())
+        .isInstanceOf(Answer.Tentative.class);
+  }
+
+  @Test
+  void aRegionThatLosesItsNodesOneByOneServesOn() {
+    Stage it = new Stage(false);
+    for (SimNode node : it.ticker.near.nodes().subList(1, 3)) {
+      node.crash();
+      it.ticker.world.runForMs(5000);
+    }
+
+    assertThat(it.ticker.call(it.writer, TickerRef.Requests.publish(it.key, 1)).getFirst())
+        .isInstanceOf(Answer.Tentative.class);
   }
 
   @Test
@@ -73,10 +113,9 @@ final class TwoCopiesInOneRegionTest {
   }
 
   private static void loseHeartbeats(Stage it, int afterMs) {
-    SimProcess reader = it.reader.process();
     it.ticker.world.runForMs(afterMs);
     it.ticker.cut((from, to) -> from == it.host && to == it.coordinator);
-    it.ticker.cut((from, to) -> from == reader ? to != it.host : to == reader && from != it.host);
+    it.pinReader();
 
     assertThat(it.staleViewsAtMs(5000)).isEmpty();
   }
@@ -87,20 +126,35 @@ final class TwoCopiesInOneRegionTest {
     private final SimClient reader = ticker.client;
     private final SimProcess coordinator =
         nodeNamed(requireNonNull(ticker.near.nodes().getFirst().status().coordinator()).host());
-    private final String key =
-        Stream.iterate("t", it -> it + "t")
-            .filter(it -> hostOf(it) != coordinator)
-            .findFirst()
-            .orElseThrow();
-    private final SimProcess host = hostOf(key);
+    private final String key;
+    private final SimProcess host;
     private long acknowledged;
 
-    /** Both regions have a copy. */
     Stage(boolean sequencerIsNear) {
+      this(sequencerIsNear, false);
+    }
+
+    /** Both regions have a copy. */
+    Stage(boolean sequencerIsNear, boolean hostCoordinates) {
+      key =
+          Stream.iterate("t", it -> it + "t")
+              .filter(it -> (hostOf(it) == coordinator) == hostCoordinates)
+              .findFirst()
+              .orElseThrow();
+      host = hostOf(key);
       ticker.call(sequencerIsNear ? writer : ticker.farClient, TickerRef.Requests.publish(key, 0));
       ticker.world.runForMs(2000);
       ticker.call(reader, TickerRef.Requests.headline(key));
       ticker.world.runForMs(2000);
+    }
+
+    private void pinReader() {
+      SimProcess pinned = reader.process();
+      ticker.cut((from, to) -> from == pinned ? to != host : to == pinned && from != host);
+    }
+
+    private boolean isNode(SimProcess process) {
+      return ticker.near.nodes().stream().anyMatch(it -> it.process() == process);
     }
 
     private List<Long> staleViewsAtMs(long forMs) {
