@@ -32,13 +32,15 @@ final class Deliveries {
 
   private final Shard shard;
   private final ActorId id;
+  private final ViewGate gate;
   private final Conveyor conveyor;
   private final Map<CallId, List<Peer>> watchers = new HashMap<>();
   private int numberedWatchers;
   private List<Unsent> unsent = new ArrayList<>();
   private boolean held;
 
-  Deliveries(Shard shard, ActorId id) {
+  Deliveries(Shard shard, ActorId id, ViewGate gate) {
+ this.gate = gate;
     this.shard = shard;
     this.id = id;
     this.conveyor = new Conveyor(shard, BYTES_A_MS);
@@ -82,7 +84,7 @@ final class Deliveries {
     }
     List<Unsent> released = unsent;
     unsent = new ArrayList<>();
-    shard.afterCommit(
+    gate.hold(
         () -> released.forEach(it -> conveyor.add(weightBytes(it.run()), () -> deliver(it))));
     long bytes = 0;
     for (Unsent it : released) {

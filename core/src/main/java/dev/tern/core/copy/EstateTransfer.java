@@ -25,7 +25,7 @@ public final class EstateTransfer {
   public static final Answer PENDING =
       new Answer.Refused(
           Answer.Cause.REGION_UNREACHABLE,
-          "this region has joined again, and is fetching its idempotency keys and receipts from its heir; try again");
+          "this region has joined again, and is fetching its receipts from its heir; try again");
 
   private static final int PAGE_BYTES = 512 << 10;
 
@@ -55,7 +55,7 @@ public final class EstateTransfer {
     }
   }
 
-  /** Whether the shard cannot yet tell a repeated key from a new one. */
+  /** Whether the shard cannot yet answer for that region's receipts. */
   public boolean pending() {
     return pending;
   }

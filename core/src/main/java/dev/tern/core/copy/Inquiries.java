@@ -44,7 +44,7 @@ record Inquiries(
     if (shard.clockS() >= untilS) {
       return Estate.FORGOTTEN;
     }
-    return shard.sealed() ? null : teller.withdraw(receipt.id(), receipt.method());
+    return shard.meta().copiesClosed() ? null : teller.withdraw(receipt.id(), receipt.method());
   }
 
   private @Nullable Answer standing(UpdateReceipt receipt, @Nullable Runs archived) {
@@ -62,7 +62,7 @@ record Inquiries(
     } else if (standing instanceof Answer.Refused) {
       attempt.answer(standing);
     } else if (standing != null && call.named()) {
-      attempt.answerAfterCommit(standing);
+      saves.tell(attempt, standing);
     } else if (standing != null) {
       saves.then(() -> attempt.answer(standing));
     } else if (call.named()) {

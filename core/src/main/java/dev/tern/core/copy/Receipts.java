@@ -17,17 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Issues the receipts for a region's updates of one actor, and records how each ended. */
 final class Receipts {
-  /** Longer than a host takes to notice that it may have been replaced. */
-  private static final int JOURNAL_WAIT_MS = 1000;
-
   private final Shard shard;
   private final ActorId id;
   private final Copy copy;
   private final Bookkeeper numbered;
   private final Deliveries deliveries;
-
-  /** How many updates have an answer that waits for the journal. */
-  private int unanswered;
+  private final TentativeAnswers answers;
 
   Receipts(Shard shard, ActorId id, Copy copy, Bookkeeper numbered, Deliveries deliveries) {
     this.shard = shard;
@@ -35,6 +30,7 @@ final class Receipts {
     this.copy = copy;
     this.numbered = numbered;
     this.deliveries = deliveries;
+    this.answers = new TentativeAnswers(shard);
   }
 
   /** Where a named update's outcome is remembered. */
@@ -47,54 +43,26 @@ final class Receipts {
   }
 
   /**
-   * Gives an update its tentative answer. A named one may be sent again by anyone, and if this host
-   * died unjournaled the next could not tell the repeat from a new update. So its answer waits for
-   * the journal, unless the store is so slow that serving on matters more.
+   * Gives an update its tentative answer. That waits for the journal, so that the update outlives
+   * this host, unless the store is so slow that serving on matters more.
    */
   void issue(Attempt attempt, Answer tentative, long issuedAtS) {
     CallId call = attempt.call().id();
     if (call.named()) {
       deliveries.watch(call, attempt.from());
     }
-    if (!call.named() || shard.storeSlow()) {
-      attempt.answer(tentative, issuedAtS);
-      return;
-    }
-    attempt.expose();
-    unanswered++;
-    shard.afterCommit(() -> unanswered--);
-    answerOnceJournaled(attempt, tentative, issuedAtS);
+    answers.giveToUpdate(attempt, tentative, issuedAtS);
   }
 
   /**
    * Answers a query. A view must not show an update whose own answer waits, and may yet be retried.
    */
   void show(Attempt query, Answer answer) {
-    boolean tentative = Answers.basisOf(answer) instanceof Answer.Basis it && it.tentative();
-    if (unanswered > 0 && tentative && !shard.storeSlow()) {
-      answerOnceJournaled(query, answer, 0);
+    if (Answers.basisOf(answer) instanceof Answer.Basis it && it.tentative()) {
+      answers.giveToQuery(query, answer);
     } else {
       query.answer(answer);
     }
-  }
-
-  private void answerOnceJournaled(Attempt attempt, Answer tentative, long issuedAtS) {
-    Loop.Timer patience =
-        shard
-            .site()
-            .loop()
-            .scheduleMs(
-                JOURNAL_WAIT_MS,
-                () -> {
-                  if (!shard.closed() && shard.tenure().uncontested()) {
-                    attempt.answer(tentative, issuedAtS);
-                  }
-                });
-    shard.afterCommit(
-        () -> {
-          patience.cancel();
-          attempt.answer(tentative, issuedAtS);
-        });
   }
 
   /** Records the ends of a page of updates. The copy must be saved afterwards. */

@@ -34,6 +34,7 @@ final class Saves {
 
   private final Shard shard;
   private final Deliveries deliveries;
+  private final ViewGate gate;
   private final IntSupplier write;
   private final Activation activation;
   private final Prefix prefix;
@@ -47,9 +48,10 @@ final class Saves {
 
   /** {@code write} adds the copy as it stands to the open batch, and gives its header's size. */
   Saves(
-      Shard shard, Activation activation, Deliveries deliveries, IntSupplier write, Prefix prefix) {
+      Shard shard, Activation activation, Deliveries deliveries, ViewGate gate, IntSupplier write, Prefix prefix) {
     this.shard = shard;
     this.deliveries = deliveries;
+    this.gate = gate;
     this.write = write;
     this.activation = activation;
     this.prefix = prefix;
@@ -80,7 +82,7 @@ final class Saves {
     if (deliveries.held()) {
       then(() -> attempt.answer(verdict));
     } else {
-      attempt.answerAfterCommit(verdict);
+      gate.answer(attempt, verdict);
     }
   }
 
@@ -91,7 +93,7 @@ final class Saves {
     headerBytes = write.getAsInt();
     deliveries.hold(false);
     deliveries.release();
-    waiting.forEach(shard::afterCommit);
+    waiting.forEach(gate::hold);
     waiting.clear();
   }
 
@@ -114,7 +116,7 @@ final class Saves {
     if (dirty) {
       waiting.add(output);
     } else {
-      shard.afterCommit(output);
+      gate.hold(output);
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.tern.core.ownership;
 
+import dev.tern.core.directory.Topology;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.shard.Flags;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
 import dev.tern.core.copy.Estate;
@@ -18,7 +22,7 @@ import java.util.function.Consumer;
 
 /**
  * Empties one shard of a leaving region into its heir: seals it, hands over every actor, awake or
- * not, and every pointer, waits for the journals to drain, and bequeaths the receipts. Each step is
+ * not, and every pointer, closes its copies, waits for their journals to drain, and bequeaths the receipts. Each step is
  * harmless to repeat, so after a crash the next owner simply starts again.
  */
 public final class Departure {
@@ -34,17 +38,30 @@ public final class Departure {
   private final Shard shard;
   private final Ownership ownership;
   private final BooleanSupplier journalsDrained;
+  private final BooleanSupplier journalsStranded;
   private final Exodus exodus;
+  private boolean askingHeir;
+  private boolean bequeathing;
   private boolean emptied;
   private String awaited = "";
   private long awaitedSinceMs;
 
   public Departure(
-      Shard shard, Ownership ownership, BooleanSupplier journalsDrained, Exodus exodus) {
+      Shard shard, Ownership ownership, BooleanSupplier journalsDrained, BooleanSupplier journalsStranded, Exodus exodus) {
     this.shard = shard;
     this.ownership = ownership;
     this.journalsDrained = journalsDrained;
+    this.journalsStranded = journalsStranded;
     this.exodus = exodus;
+  }
+
+  /** What a copy's callers are told once their region has left. */
+  public static Answer refusalOnceLeft(Cluster cluster) {
+    Topology topology = cluster.topology();
+    Topology.Region heir = topology.region(topology.successor(cluster.region()));
+    return new Answer.Refused(
+        Answer.Cause.REGION_LEAVING,
+        "this region has left; call its heir" + (heir == null ? "" : ", " + heir.name()));
   }
 
   public void start(int heir) {
@@ -149,14 +166,39 @@ public final class Departure {
     }
   }
 
+  /** The copies serve on for as long as the leave could not end anyway. */
   private void awaitJournals() {
-    if (journalsDrained.getAsBoolean()) {
-      await("");
-      shard.afterCommit(() -> ownership.readClockOf(shard.heir(), this::bequeathReceipts));
-    } else {
+    if (bequeathing) {
+      return;
+    }
+    if (closeIfDue() && !askingHeir) {
+      askingHeir = true;
+      ownership.readClockOf(shard.heir(), this::heirAnswered);
+    }
+    shard.schedule(LOOK_AGAIN_MS, this::awaitJournals);
+  }
+
+  /** Returns whether the copies are closed, and their journals empty. */
+  private boolean closeIfDue() {
+    boolean heirAway = !shard.reaches(shard.site().cluster().topology().successor(shard.heir()));
+    boolean stranded = journalsStranded.getAsBoolean();
+    boolean due = exodus.over() && !heirAway && !stranded;
+    shard.meta().holdCopies(due);
+    if ((due || stranded) && !journalsDrained.getAsBoolean()) {
       await(
           "some tentative updates have no verdict; check that their sequencers are within reach, and that this build has their type");
-      shard.schedule(LOOK_AGAIN_MS, this::awaitJournals);
+      return false;
+    }
+    await(heirAway ? "the heir has not taken the receipts; check that it is within reach" : "");
+    return due;
+  }
+
+  private void heirAnswered(long heirsClockS) {
+    askingHeir = false;
+    bequeathing = closeIfDue();
+    if (bequeathing) {
+      shard.flags().lower(Flags.Flag.COPIES_STAY);
+      shard.afterCommit(() -> bequeathReceipts(heirsClockS));
     }
   }
 

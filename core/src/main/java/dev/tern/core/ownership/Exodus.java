@@ -60,6 +60,11 @@ public final class Exodus {
     }
   }
 
+  /** Whether no shard of this host has actors left to move. */
+  boolean over() {
+    return unfinished.isEmpty();
+  }
+
   /** Runs the start of one handover in its turn. Steps run in the order given. */
   void pace(Runnable step) {
     steps.add(step);

@@ -1,5 +1,6 @@
 package dev.tern.core.quarantine;
 
+import dev.tern.core.shard.Flags;
 import dev.tern.api.spi.Input;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
@@ -29,7 +30,7 @@ final class BanKeeper {
   BanKeeper(Shard shard, Network network, long build) {
     this.shard = shard;
     this.network = network;
-    loaded = !shard.hasQuarantine();
+    loaded = !shard.flags().has(Flags.Flag.QUARANTINE);
     if (loaded) {
       return;
     }
@@ -67,7 +68,8 @@ final class BanKeeper {
 
   private void answer(Peer to, List<Offence> counted, boolean changed) {
     if (changed) {
-      shard.putQuarantine(log.toBytes());
+      shard.flags().raise(Flags.Flag.QUARANTINE);
+ shard.put(Keys.quarantine(), log.toBytes());
       startAnnouncing();
     }
     QuarantineMessage bans = bans(counted);

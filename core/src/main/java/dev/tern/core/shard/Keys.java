@@ -34,9 +34,6 @@ public final class Keys {
   /** Sorts just before the outbox, so that opening a shard takes one scan. */
   static final byte[] META = {'w'};
 
-  /** Says that the shard has {@link #quarantine}. The scan that opens it finds this too. */
-  static final byte[] HAS_QUARANTINE = {'w', 'q'};
-
   static final byte[] OUTBOX_END = {OUTBOX + 1};
 
   private Keys() {}

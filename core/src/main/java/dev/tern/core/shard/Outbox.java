@@ -73,8 +73,7 @@ public final class Outbox {
               meta = ShardMeta.Stored.read(new Input(entry.value()));
               continue;
             }
-            if (Arrays.equals(entry.key(), Keys.HAS_QUARANTINE)) {
-              shard.hasQuarantine = true;
+            if (shard.flags().restore(entry.key())) {
               continue;
             }
             Sender sender = new Sender(Keys.roleOf(entry.key()), Keys.actorOf(entry.key()));

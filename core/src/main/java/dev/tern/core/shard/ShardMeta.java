@@ -99,6 +99,7 @@ public final class ShardMeta {
   private final LetterHolds letterHolds;
   private Stored stored = Stored.FRESH;
   private boolean savedInEpoch;
+  private boolean copiesHeld;
 
   ShardMeta(Shard shard, ShardClock clock) {
     this.shard = shard;
@@ -119,10 +120,21 @@ public final class ShardMeta {
     }
   }
 
-  /**
-   * From this batch on, and in every later epoch, the shard takes no new actor or tentative update.
-   */
+  /** Whether the copies take no update, because their region is about to have left. */
+  public boolean copiesClosed() {
+    return heir() != 0 && (copiesHeld || !shard.flags().has(Flags.Flag.COPIES_STAY));
+  }
+
+  /** Closes a sealed shard's copies or opens them again, for this epoch only. */
+  public void holdCopies(boolean held) {
+    copiesHeld = held;
+  }
+
+  /** From this batch on, and in every later epoch, the shard takes no new actor. */
   public void seal(int heir) {
+    if (heir() == 0) {
+      shard.flags().raise(Flags.Flag.COPIES_STAY);
+    }
     save(stored.hasMemories(), heir, stored.topologyVersion());
   }
 

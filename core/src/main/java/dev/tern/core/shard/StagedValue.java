@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * through one log, so a megabyte in one of them would hold up every player's.
  *
  * <p>The pieces lie under a key that nothing reads, and count for nothing until the save joins them
- * to their header. Those of an epoch that ended first stay until the shard next stages a state.
+ * to their header. Those of an epoch that ended first are deleted by the next.
  */
 public final class StagedValue {
   private static final int MOST_PIECES = 16;
@@ -43,6 +43,7 @@ public final class StagedValue {
   public void write(byte[] state, Runnable save) {
     Check.that(!inUse, "a shard staged two states at once");
     inUse = true;
+    shard.flags().raise(Flags.Flag.STAGING);
     writePiece(state, 0, save);
   }
 
@@ -78,7 +79,14 @@ public final class StagedValue {
     complete = state;
     save.run();
     complete = null;
-    shard.delete(Commit.stagingKey());
+    dropLeftovers();
     inUse = false;
+  }
+
+  void dropLeftovers() {
+    if (shard.flags().has(Flags.Flag.STAGING)) {
+      shard.flags().lower(Flags.Flag.STAGING);
+      shard.delete(Commit.stagingKey());
+    }
   }
 }

@@ -200,6 +200,11 @@ final class Topic {
       if (ofHome) {
         topics.ownership.locate(question.actor(), this::located);
       }
+    } else if (!ofHome
+        && answer instanceof Answer.Refused it
+        && it.cause() == Answer.Cause.REGION_LEAVING) {
+      // A copy refuses queries so only once its region has left, and it will never change again.
+      end(answer);
     } else if (answer instanceof Answer.Refused || answer instanceof Answer.InDoubt) {
       outdated = true;
       watchers.forEach(this::offer);

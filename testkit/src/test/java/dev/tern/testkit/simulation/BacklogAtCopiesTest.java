@@ -78,7 +78,6 @@ final class BacklogAtCopiesTest {
 
   /** Many updates are open all the while, as in any busy lobby. */
   @Test
-  @ExpectedToFail("M16")
   void aViewDoesNotShowAnUpdateWhoseCallerHasBeenToldThatItIsRejected() {
     // Whether one round shows it depends on where its rejection falls among the rebases.
     for (int round = 0; round < 5; round++) {

@@ -44,7 +44,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
   /** A refusal would do, or a view with the update. One stop is chance: the machine was busy. */
   @Test
-  @ExpectedToFail("M17")
   void anUpdateThatWasStoppedOnceIsEitherRefusedOrInTheView() {
     scenario.deploy(new Catalog(List.of(new StoppableType<>(MultiProbeType.INSTANCE, this))));
     scenario.partition();
@@ -57,7 +56,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   }
 
   @Test
-  @ExpectedToFail("M12")
   void aLeavingRegionThatIsCutOffStillTakesTentativeUpdates() {
     join("north");
     Links.Cut noHeir = (from, to) -> from.region().equals("east") && to.region().equals("north");
@@ -73,7 +71,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
   /** The update has no key of its caller's, so it can be no repeat. */
   @Test
-  @ExpectedToFail("M13")
   void aRegionThatHasJoinedAgainTakesTentativeUpdatesWhileItsHeirIsCutOff() {
     SimRegion north = join("north");
     north.nodes().getFirst().requestLeave("west");
@@ -94,7 +91,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
   /** Any word would do: the new value, the old one marked as stale, or the end of the watch. */
   @Test
-  @ExpectedToFail("M7")
   void aWatchInARegionThatHasLeftDoesNotFallSilent() {
     List<Answer> pushed = new ArrayList<>();
     scenario.inEast.caller().watch(MultiProbeRef.Requests.look("m"), pushed::add);
@@ -111,7 +107,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
   /** The store is well, and the client is there to send the update again. */
   @Test
-  @ExpectedToFail("M15")
   void anUpdateThatWasAnsweredOutlivesItsHost() {
     List<List<Answer>> calls = new ArrayList<>();
     for (int tag = 1; tag <= 20; tag++) {
@@ -124,7 +119,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   }
 
   @Test
-  @ExpectedToFail("M19")
   void aReceiptDoesNotSayTentativeOnceItsUpdateWasAcknowledgedAsConfirmed() {
     scenario.partition();
     List<List<Answer>> calls = new ArrayList<>();
@@ -195,7 +189,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   }
 
   @Test
-  @ExpectedToFail("M21")
   void thePiecesOfAStateThatWasBeingStagedAreDeletedAfterACrash() {
     scenario.cluster.useThresholds(new Thresholds(4 << 20, 32 << 10, 60 << 10, 512, 1));
     restart(scenario.west);
