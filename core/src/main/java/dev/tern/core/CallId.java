@@ -19,6 +19,11 @@ public record CallId(boolean named, long client, long sequence) {
   /** The id of a query, which needs none. */
   public static final CallId NONE = numbered(0, 0);
 
+  /** The low bits of the sequence of a {@link #drawn} id. They leave it 88 bits of its own. */
+  private static final long DRAWN_MARK = 0xD7A3B1C95EL;
+
+  private static final int DRAWN_BITS = 40;
+
   public static CallId numbered(long client, long sequence) {
     return new CallId(false, client, sequence);
   }
@@ -41,7 +46,12 @@ public record CallId(boolean named, long client, long sequence) {
   public static CallId namedOrRandom(@Nullable String idempotencyKey, RandomGenerator random) {
     return idempotencyKey != null
         ? named(idempotencyKey)
-        : new CallId(true, random.nextLong(), random.nextLong());
+        : new CallId(true, random.nextLong(), random.nextLong() << DRAWN_BITS | DRAWN_MARK);
+  }
+
+  /** Whether it was drawn for one call, so that only a retry of that call can repeat it. */
+  public boolean drawn() {
+    return named && (sequence & ((1L << DRAWN_BITS) - 1)) == DRAWN_MARK;
   }
 
   public CallId withClient(long other) {
@@ -56,7 +66,8 @@ public record CallId(boolean named, long client, long sequence) {
     for (byte b : parent.bytes()) {
       derived = mix(derived + b);
     }
-    return new CallId(named, derived, sequence);
+    // Each run of the task makes this id again, so it is not drawn.
+    return new CallId(named, derived, drawn() ? ~sequence : sequence);
   }
 
   public static CallId read(Input in) {

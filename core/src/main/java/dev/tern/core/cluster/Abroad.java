@@ -69,7 +69,7 @@ final class Abroad {
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       ownShards.set(shard, self.equals(chart.assignment().owner(shard)));
     }
-    others().forEach(far -> far.match(ownShards, loop.millis()));
+    others().forEach(far -> far.match(ownShards, false, loop.millis()));
     pingAll();
   }
 
@@ -141,7 +141,7 @@ final class Abroad {
     FarRegion far = region(heard.region());
     if (far != null && far.id != chart.region() && far.learn(heard)) {
       List<Counterpart> before = far.pinged();
-      far.match(ownShards, loop.millis());
+      far.match(ownShards, true, loop.millis());
       far.pinged().stream()
           .filter(host -> !before.contains(host))
           .forEach(host -> ping(far, host, false));

@@ -40,9 +40,10 @@ final class Counterpart {
     return pinged;
   }
 
-  void setPinged(boolean now, long nowMs) {
+  /** One that was not pinged until now counts as silent from {@code silentSinceMs}. */
+  void setPinged(boolean now, long silentSinceMs) {
     if (now && !pinged) {
-      echoedAtMs = nowMs; // It cannot have been silent before it was spoken to.
+      echoedAtMs = silentSinceMs;
     }
     pinged = now;
   }

@@ -110,8 +110,8 @@ final class FarRegion {
     return true;
   }
 
-  /** Works out whom to ping, given this host's shards. */
-  void match(BitSet ownShards, long nowMs) {
+  /** Works out whom to ping, given this host's shards, and whether news of the region just came. */
+  void match(BitSet ownShards, boolean heardOf, long nowMs) {
     List<Counterpart> next =
         ownShards.stream()
             .mapToObj(shard -> owners[shard])
@@ -122,7 +122,9 @@ final class FarRegion {
     if (pinged.stream().anyMatch(host -> host.outOfReach(nowMs))) {
       outageEndedAtMs = nowMs;
     }
-    hosts.values().forEach(host -> host.setPinged(next.contains(host), nowMs));
+    // A host cannot have been silent before it was spoken to, but its whole region can.
+    boolean cutOff = !heardOf && !pinged.isEmpty() && nowMs - echoedAtMs >= Cluster.OUTAGE_MS;
+    hosts.values().forEach(host -> host.setPinged(next.contains(host), cutOff ? echoedAtMs : nowMs));
     pinged = next;
   }
 }

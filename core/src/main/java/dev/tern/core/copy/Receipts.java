@@ -1,5 +1,7 @@
 package dev.tern.core.copy;
 
+import dev.tern.core.port.Peer;
+import dev.tern.core.call.CallMessage;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
@@ -38,6 +40,15 @@ final class Receipts {
     return Keys.memory(id, shard.site().cluster().region(), call);
   }
 
+  /** Whether no attempt before this one can have borne its named id. */
+  static boolean unheardOf(CallMessage.Call call) {
+    return call.id().drawn() && !call.repeated();
+  }
+
+  void recall(CallMessage.Call named, Consumer<@Nullable Memory> then) {
+    shard.memories().recall(key(named.id()), unheardOf(named), copy.pinned(then));
+  }
+
   void recall(CallId named, Consumer<@Nullable Memory> then) {
     shard.memories().recall(key(named), copy.pinned(then));
   }
@@ -47,11 +58,15 @@ final class Receipts {
    * this host, unless the store is so slow that serving on matters more.
    */
   void issue(Attempt attempt, Answer tentative, long issuedAtS) {
-    CallId call = attempt.call().id();
-    if (call.named()) {
-      deliveries.watch(call, attempt.from());
-    }
+    watch(attempt.call().id(), attempt.from());
     answers.giveToUpdate(attempt, tentative, issuedAtS);
+  }
+
+  /** The verdict on a numbered update goes to its account's client anyway. */
+  void watch(CallId call, Peer caller) {
+    if (call.named()) {
+      deliveries.watch(call, caller);
+    }
   }
 
   /**

@@ -58,6 +58,9 @@ final class Subscription {
   /** From the push that ends a doubt until it is shown, when what is shown was last current. */
   private long shownCurrentAtWallS = NOT_BEHIND;
 
+  /** Whether the region's own shard has said that it neither has the sequencer nor knows where. */
+  private boolean notHere;
+
   private long askedUnder;
   private long askedAtMs;
   private @Nullable Peer askedHost;
@@ -97,6 +100,7 @@ final class Subscription {
 
   /** Returns whether the hint was news. */
   boolean learn(Location location) {
+    notHere |= location.region() == 0;
     boolean news = location.generation() > sequencer.generation();
     sequencer = news ? location : sequencer;
     return news;
@@ -185,8 +189,14 @@ final class Subscription {
     if (!current && currentAtWallS == 0 && FirstContact.underWay(shard, sequencer.region())) {
       return true;
     }
-    return (settling || ((!current || mayHaveGoneBack) && reachable()))
+    return (settling || ((!current || mayHaveGoneBack) && mayAnswer()))
         && shard.site().loop().millis() - askedAtMs < COLD_WAIT_MS;
+  }
+
+  private boolean mayAnswer() {
+    return sequencer.region() == 0
+        ? !notHere || !shard.site().links().cutOff(shard.number())
+        : reachable();
   }
 
   /** At most for how long what the copy shows has been missing confirmed updates. */

@@ -1,5 +1,7 @@
 package dev.tern.core.link;
 
+import dev.tern.core.directory.Topology;
+import java.util.List;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
@@ -33,6 +35,19 @@ public final class Links {
 
   public boolean reachable(int region, int shard) {
     return outageMs(region, shard) == 0;
+  }
+
+  /** Whether there are other regions, and none of them is within reach. */
+  public boolean cutOff(int shard) {
+    List<Topology.Region> others = others();
+    return !others.isEmpty() && others.stream().noneMatch(it -> reachable(it.id(), shard));
+  }
+
+  /** The other regions that have neither left nor been lost. */
+  public List<Topology.Region> others() {
+    return cluster.topology().regions().stream()
+        .filter(it -> it.id() != cluster.region() && !it.standing().gone())
+        .toList();
   }
 
   /** For how long a region has been out of reach, or 0 if it is within reach. */

@@ -104,6 +104,8 @@ public final class Ownership {
           visitFor(from, it.actor(), home -> transfers.unborn(home, from));
       case ShardMessage.ToSequencer it ->
           visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
+      case ShardMessage.Glance it ->
+          visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
         LongConsumer then = bequests.remove(it.ticket());
@@ -116,6 +118,7 @@ public final class Ownership {
           ShardMessage.Relay _,
           ShardMessage.Relayed _,
           ShardMessage.ToCopy _,
+          ShardMessage.Glimpse _,
           ShardMessage.AwaitJournals _,
           ShardMessage.JournalsResolved _,
           ShardMessage.FetchEstate _,

@@ -40,7 +40,7 @@ public final class Reads {
   }
 
   /** Whether the loop, and not the store, is too far behind to take on another cold actor. */
-  boolean swamped() {
+  public boolean swamped() {
     long owedNanos = outstanding * nanosARead;
     if (owedNanos <= (shedding ? OWED_WHILE_SHEDDING_NANOS : SHED_FROM_NANOS)
         || (!shedding

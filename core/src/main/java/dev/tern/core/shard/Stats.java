@@ -107,6 +107,7 @@ public final class Stats {
     SPILLED_BATCH_REBASED,
     SERVED_ON_PEERS_WORD,
     COLD_COPY_SERVED,
+    STAND_IN_SERVED,
     UNSUBSCRIBED
   }
 

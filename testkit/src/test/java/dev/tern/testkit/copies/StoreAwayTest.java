@@ -24,7 +24,6 @@ final class StoreAwayTest {
   private final World world = ticker.world;
 
   @Test
-  @ExpectedToFail("M11")
   void anActorThatTheRegionHasNotUsedIsServed() {
     ticker.call(ticker.farClient, TickerRef.Requests.publish("other", 7));
     world.runForMs(2000);
@@ -38,7 +37,6 @@ final class StoreAwayTest {
 
   /** The copy was idle, so its journal is empty, and the shard's owner knows that. */
   @Test
-  @ExpectedToFail("M11")
   void aCopyThatWasEvictedIsServed() {
     ticker.call(ticker.client, ticker.tick(false));
     world.runForMs(33 * 60_000);
@@ -49,7 +47,6 @@ final class StoreAwayTest {
 
   /** As over HTTP with no Idempotency-Key. The id was drawn for this call, so it is no repeat. */
   @Test
-  @ExpectedToFail("M11")
   void anUpdateWithoutAKeyIsServedBeforeANewOwnerHasReadTheKeys() {
     ticker.storeKeys(200_000);
     long loads = ticker.cluster.count(Stats.Event.ACTOR_LOADED);

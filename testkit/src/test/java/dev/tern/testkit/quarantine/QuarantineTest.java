@@ -102,8 +102,8 @@ final class QuarantineTest {
       call(abroad, enter(true));
     }
 
-    // In each region three are let in. Each is stopped by its copy, and by the sequencer.
-    assertThat(stops()).isEqualTo(12);
+    // In each region three are let in. Each is stopped by its copy, and goes no further.
+    assertThat(stops()).isEqualTo(6);
     assertQuarantined(call(abroad, enter(false)));
     assertThat(call(honest, enter(false))).isInstanceOf(Answer.Confirmed.class);
     assertThat(call(connect(away, "other"), enter(false))).isInstanceOf(Answer.Confirmed.class);

@@ -119,7 +119,7 @@ final class ReceiptRecordTest {
     scenario.inWest.caller().call(append(2), lost::add);
     world.runForMs(100);
     cutOffStore();
-    world.runForMs(600);
+    assertThat(world.runUntil(() -> !lost.isEmpty(), 1400)).isTrue();
     scenario.west.store().slowDown(-400);
     restartWest();
     world.runForMs(5000);

@@ -291,7 +291,7 @@ final class RejoinTest {
   }
 
   @Test
-  void aNamesakeThatCannotReachTheHeirTakesNoKeyAndIsNotReady() {
+  void aNamesakeThatCannotReachTheHeirAppliesNoKeyTwiceAndIsNotReady() {
     join("north");
     join("south");
     Request paid = append(2).withIdempotencyKey("paid");
@@ -302,7 +302,7 @@ final class RejoinTest {
     SimRegion again = join("west");
     SimClient client = connect(again);
 
-    assertThat(scenario.settled(client, paid)).isInstanceOf(Answer.Refused.class);
+    assertThat(version(scenario.settled(client, paid))).isEqualTo(2);
     assertThat(again.nodes()).noneMatch(SimNode::ready);
     assertThat(version(scenario.settled(client, append(3)))).isEqualTo(3);
     scenario.cluster.links().remove(noHeir);
@@ -341,7 +341,7 @@ final class RejoinTest {
   }
 
   @Test
-  void aNamesakeWhoseHeirStaysAwayTakesKeysOnceTheOldOnesHaveExpired() {
+  void aNamesakeWhoseHeirStaysAwayIsReadyOnceTheOldReceiptsHaveExpired() {
     join("north");
     join("south");
     leave(scenario.west, "north");
@@ -354,7 +354,8 @@ final class RejoinTest {
     Request keyed = append(2).withIdempotencyKey("new");
 
     world.runForMs(15 * 60_000);
-    assertThat(scenario.settled(client, keyed)).isInstanceOf(Answer.Refused.class);
+    assertThat(again.nodes()).noneMatch(SimNode::ready);
+    assertThat(version(scenario.settled(client, keyed))).isEqualTo(2);
     world.runForMs(6 * 60_000);
     assertThat(again.nodes()).allMatch(SimNode::ready);
     assertThat(version(scenario.settled(client, keyed))).isEqualTo(2);

@@ -1,0 +1,340 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.CallId;
+import dev.tern.core.call.Answers;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.StreamPosition;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.link.ShardMessage.Glance;
+import dev.tern.core.link.ShardMessage.Glimpse;
+import dev.tern.core.link.ShardMessage.Step;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.ShardClock;
+import dev.tern.core.shard.Stats;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.Stop;
+import dev.tern.core.state.Update;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers for a copy that cannot be loaded, because the region's store is away.
+ *
+ * <p>The copy is known to have no journal. So the sequencer's state, which is no older than any that
+ * the region has shown, is all that a view needs. Updates are kept in memory, and nothing is written
+ * or submitted until the copy has been loaded and has judged them.
+ */
+public final class StandIn {
+  private static final int LOOKS_EVERY_MS = 100;
+
+  /** A commit that takes so long shows that the load is not merely waiting its turn. */
+  private static final int STORE_AWAY_MS = 900;
+
+  private static final int GLANCES_EVERY_MS = 500;
+  private static final int GLANCES_FOR_MS = 30_000;
+  private static final int FIRST_GLIMPSE_WITHIN_MS = 900;
+
+  /** They all go into the journal in one turn. */
+  private static final int MOST_BYTES = 2 << 20;
+
+  private static final int UPDATE_BYTES = 400;
+  private static final long NOT_YET = Long.MAX_VALUE;
+
+  private static final Answer NO_STATE =
+      storeAway("and no other region within reach has this actor's state");
+  private static final Answer MAY_BE_REPEAT = storeAway("and must say whether this call is a repeat");
+  private static final Answer FULL = storeAway("and this actor's updates cannot wait for it in memory");
+
+  /** An update that has had its tentative answer. */
+  record Accepted(CallMessage.Call call, Peer caller, Update update, Answer.Tentative answer) {}
+
+  private final Shard shard;
+  private final Loop loop;
+  private final Copy copy;
+  private final Journal journal;
+  private final Receipts receipts;
+  private final Teller teller;
+  private final Footprint footprint;
+  private final Prefix prefix;
+  private final List<Attempt> waiting = new ArrayList<>(1);
+  private final Map<CallId, Accepted> accepted = new LinkedHashMap<>(0);
+  private final StreamMarks marks = new StreamMarks();
+  private long acceptedBytes;
+  private @Nullable Glimpse glimpse;
+  private @Nullable StandInView view;
+
+  /** Whether a later state has come to nothing, so that asking again would only cost as much. */
+  private boolean stuck;
+
+  private boolean looking;
+  private long calledAtMs;
+  private long probedAtMs = NOT_YET;
+  private long firstGlanceAtMs = NOT_YET;
+  private long nextGlanceAtMs = Long.MIN_VALUE;
+  private long glimpsedAtMs;
+
+  StandIn(
+      Shard shard,
+      ActorType<?> type,
+      Copy copy,
+      Journal journal,
+      Receipts receipts,
+      Teller teller,
+      Footprint footprint) {
+    this.shard = shard;
+    this.loop = shard.site().loop();
+    this.copy = copy;
+    this.journal = journal;
+    this.receipts = receipts;
+    this.teller = teller;
+    this.footprint = footprint;
+    this.prefix = new Prefix(type, copy.id(), shard.site().scratch(), shard.site().failures());
+  }
+
+  /** Whether there is room for one more. The copies that were in memory come first. */
+  public static boolean fitsIn(Shard shard) {
+    return !shard.site().reads().swamped()
+        && shard.backlog() == null
+        && !shard.site().copyMemory().awake().halfUsed();
+  }
+
+  /** Answers a call and returns true, or returns false if it should wait for the copy as well. */
+  boolean serves(Attempt attempt) {
+    calledAtMs = loop.millis();
+    waiting.add(attempt);
+    if (firstGlanceAtMs != NOT_YET || shard.storeTrouble() != null) {
+      glanceIfDue();
+      serveWaiting();
+    }
+    lookSoon();
+    return attempt.answered();
+  }
+
+  void take(Glimpse next) {
+    boolean restored = glimpse != null && next.sequencer().era() != glimpse.sequencer().era();
+    if (stuck || restored || (glimpse != null && next.version() < glimpse.version())) {
+      return;
+    }
+    if (glimpse == null || next.version() > glimpse.version()) {
+      if (next.state() == null || !rebase(next, next.state())) {
+        return;
+      }
+    }
+    glimpsedAtMs = loop.millis();
+    serveWaiting();
+  }
+
+  /** Gives the copy, which has been loaded, all that callers were told. */
+  void handOver(PushedState pushed) {
+    if (glimpse != null) {
+      copy.learn(glimpse.sequencer());
+      copy.follow();
+      if (glimpse.sequencer().era() == copy.sequencer().era()) {
+        pushed.catchUpWith(glimpse.version(), glimpse.position(), prefix.state());
+      }
+      accepted.values().forEach(teller::adopt);
+    }
+  }
+
+  private boolean rebase(Glimpse next, byte[] state) {
+    byte[] before = prefix.state();
+    prefix.restore(next.version(), state);
+    StandInView rebased = StandInView.of(loop, prefix.instantiate(), accepted.values());
+    if (rebased == null) {
+      prefix.restore(glimpse == null ? 0 : glimpse.version(), before);
+      stuck = true;
+      return false;
+    }
+    view = rebased;
+    glimpse = next;
+    charge();
+    copy.changed();
+    return true;
+  }
+
+  private void lookSoon() {
+    if (!looking) {
+      looking = true;
+      shard.schedule(LOOKS_EVERY_MS, this::look);
+    }
+  }
+
+  private void look() {
+    looking = false;
+    if (copy.loaded()) {
+      return;
+    }
+    if (firstGlanceAtMs != NOT_YET || loop.millis() - STORE_AWAY_MS >= probedAtMs) {
+      glanceIfDue();
+    } else if (probedAtMs == NOT_YET) {
+      probedAtMs = loop.millis();
+      shard.afterCommit(() -> probedAtMs = NOT_YET);
+    }
+    serveWaiting();
+    if (!waiting.isEmpty() || (view != null && loop.millis() - calledAtMs < GLANCES_FOR_MS)) {
+      lookSoon();
+    }
+  }
+
+  private void glanceIfDue() {
+    long nowMs = loop.millis();
+    if (nowMs < nextGlanceAtMs || stuck || (view == null && !fitsIn(shard))) {
+      return;
+    }
+    nextGlanceAtMs = nowMs + GLANCES_EVERY_MS;
+    firstGlanceAtMs = Math.min(firstGlanceAtMs, nowMs);
+    charge();
+    Glance glance = new Glance(copy.id(), glimpse == null ? Step.NO_BASE : glimpse.version());
+    shard.send(shard.site().cluster().region(), glance);
+    shard.site().links().others().stream()
+        .filter(region -> shard.reaches(region.id()))
+        .forEach(region -> shard.send(region.id(), glance));
+  }
+
+  private void serveWaiting() {
+    if (view != null && shard.tenure().uncontested()) {
+      List<Attempt> due = List.copyOf(waiting);
+      waiting.clear();
+      due.forEach(this::serve);
+    } else if (view == null
+        && shard.storeTrouble() != null
+        && (firstGlanceAtMs == NOT_YET || loop.millis() - FIRST_GLIMPSE_WITHIN_MS >= firstGlanceAtMs)) {
+      waiting.forEach(it -> it.answer(NO_STATE));
+    }
+    waiting.removeIf(Attempt::answered);
+  }
+
+  private void serve(Attempt attempt) {
+    if (attempt.answered()) {
+      return;
+    }
+    shard.site().stats().add(Stats.Event.STAND_IN_SERVED);
+    Answer answer = attempt.isQuery() ? query(attempt) : update(attempt);
+    if (attempt.isQuery() || !(answer instanceof Answer.Tentative)) {
+      attempt.answer(answer);
+    } else {
+      attempt.answer(answer, shard.clock().receiptTimeS(shard.clockS()));
+    }
+  }
+
+  private Answer query(Attempt attempt) {
+    if (objection(attempt) instanceof Answer objection) {
+      return objection;
+    }
+    CallMessage.Call call = attempt.call();
+    boolean tentative = call.view() == View.TENTATIVE && !accepted.isEmpty();
+    LiveState source = tentative ? view().state() : prefix.live();
+    Answer answer = source.unreadable();
+    if (answer == null) {
+      answer = source.query(call.method(), call.arguments(), loop.wallMs());
+    }
+    teller.pauseIfStopped(source, attempt);
+    return switch (answer) {
+      case Answer.Confirmed it -> shown(it.result(), tentative);
+      case Answer.Rejected it when source.stop() == null ->
+          new Answer.Rejected(it.reason(), false, Answers.basisOf(shown(null, tentative)));
+      default -> answer;
+    };
+  }
+
+  private Answer shown(byte @Nullable [] result, boolean tentative) {
+    return tentative
+        ? tentative(result, null, accepted.size())
+        : new Answer.Confirmed(prefix.version(), result, staleMs());
+  }
+
+  private Answer update(Attempt attempt) {
+    CallMessage.Call call = attempt.call();
+    if (accepted.get(call.id()) instanceof Accepted earlier) {
+      return earlier.call().method() == call.method() ? earlier.answer() : MAY_BE_REPEAT;
+    }
+    if (!surelyNew(call)) {
+      return MAY_BE_REPEAT;
+    }
+    if (acceptedBytes > MOST_BYTES || view().full() || footprint.refusal() != null) {
+      return FULL;
+    }
+    Answer objection = journal.refusal() instanceof Answer it ? it : objection(attempt);
+    if (objection != null) {
+      return objection;
+    }
+    Update update = Update.of(call, loop.wallMs());
+    LiveState state = view().state();
+    Answer outcome = state.unreadable();
+    outcome = outcome != null ? outcome : state.refusalOfArguments(update);
+    outcome = outcome != null ? outcome : view().apply(update);
+    teller.pauseIfStopped(state, attempt);
+    return switch (Teller.refusalIfStopped(state) instanceof Answer it ? it : outcome) {
+      case Answer.Confirmed it -> accept(attempt, update, it.result(), null);
+      case Answer.Rejected it -> accept(attempt, update, null, it.reason());
+      case Answer other -> other;
+    };
+  }
+
+  /** A task numbers its calls anew in each run, and gives them no place in a stream. */
+  private boolean surelyNew(CallMessage.Call call) {
+    StreamPosition position = call.position();
+    if (position != null && marks.overtaken(position)) {
+      return false;
+    }
+    return call.id().named()
+        ? shard.memories().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
+        : position != null && !call.repeated();
+  }
+
+  private Answer accept(Attempt attempt, Update update, byte @Nullable [] result, @Nullable String objection) {
+    CallMessage.Call call = attempt.call();
+    Answer.Tentative answer = tentative(result, objection, accepted.size() + 1);
+    accepted.put(call.id(), new Accepted(call, attempt.from(), update, answer));
+    acceptedBytes += UPDATE_BYTES + call.weightBytes() + 2L * Answers.payloadBytes(answer);
+    if (call.position() instanceof StreamPosition position) {
+      marks.raise(position, shard.clockS());
+    }
+    if (shard.clock().pastSlack()) {
+      shard.meta().saveClockIfAheadS(ShardClock.SLACK_S);
+    }
+    charge();
+    copy.changed();
+    return answer;
+  }
+
+  private @Nullable Answer objection(Attempt attempt) {
+    return shard.site().quarantine().objection(attempt) instanceof Answer banned
+        ? banned
+        : teller.paused() ? Stop.REFUSAL : null;
+  }
+
+  private Answer.Tentative tentative(byte @Nullable [] result, @Nullable String objection, int count) {
+    long position = Objects.requireNonNull(glimpse).position() + count;
+    return new Answer.Tentative(prefix.version(), result, objection, shard.epoch(), position, staleMs(), null);
+  }
+
+  private long staleMs() {
+    long ageMs = loop.millis() - glimpsedAtMs;
+    return ageMs < Cluster.OUTAGE_MS ? 0 : ageMs;
+  }
+
+  private void charge() {
+    footprint.charge(3L * prefix.state().length + acceptedBytes);
+  }
+
+  private StandInView view() {
+    return Objects.requireNonNull(view);
+  }
+
+  private static Answer storeAway(String consequence) {
+    return new Answer.Refused(
+        Answer.Cause.STORE_UNAVAILABLE,
+        "the region's store is not answering, " + consequence + "; try again shortly");
+  }
+}

@@ -1,0 +1,134 @@
+package dev.tern.testkit.copies;
+
+import static dev.tern.testkit.copies.TickerCluster.KEY;
+import static dev.tern.testkit.copies.TickerCluster.valueOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A copy has been evicted, and then its region's store goes away. */
+final class StandInTest {
+  private final TickerCluster ticker = new TickerCluster(1, 3);
+  private final World world = ticker.world;
+
+  @BeforeEach
+  void theCopyIsOnlyInTheStore() {
+    ticker.call(ticker.client, TickerRef.Requests.publish(KEY, 7));
+    world.runForMs(33 * 60_000);
+  }
+
+  @Test
+  void aCallIsServedThoughItIsTheFirstToFindTheStoreAway() {
+    ticker.cutOff(ticker.near.store().process());
+
+    assertThat(valueOf(read(TickerRef.Requests.headline(KEY)))).isEqualTo(7);
+  }
+
+  @Test
+  void updatesAreShownAtOnceAndConfirmedInOrderWhenTheStoreIsBack() {
+    Links.Cut stall = storeGoesAway();
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int i = 1; i <= 200; i++) {
+      calls.add(ticker.call(ticker.client, ticker.tick(i % 3 == 0)));
+      assertThat(valueOf(read(TickerRef.Requests.ticks(KEY)))).isEqualTo(i);
+    }
+    ticker.cluster.links().remove(stall);
+    for (int i = 0; i < 100; i++) {
+      assertThat(valueOf(read(TickerRef.Requests.ticks(KEY)))).isEqualTo(200);
+      world.runForMs(50);
+    }
+
+    assertThat(calls)
+        .allSatisfy(
+            it ->
+                assertThat(it)
+                    .hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class));
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(200);
+    assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
+  }
+
+  @Test
+  void aKeyThatIsRepeatedIsShownAndAppliedOnce() {
+    Links.Cut stall = storeGoesAway();
+    Request keyed = ticker.tick(true);
+    ticker.call(ticker.client, keyed);
+    ticker.call(ticker.client, keyed);
+    assertThat(valueOf(read(TickerRef.Requests.ticks(KEY)))).isOne();
+    ticker.cluster.links().remove(stall);
+    world.runForMs(5000);
+
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isOne();
+  }
+
+  @Test
+  void newsFromAbroadIsShownAndNotTakenBackByTheStoredCopy() {
+    Links.Cut stall = storeGoesAway();
+    Request confirmed = TickerRef.Requests.headline(KEY).withView(View.CONFIRMED);
+    read(confirmed);
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 8));
+    world.runForMs(1500);
+    assertThat(valueOf(read(confirmed))).isEqualTo(8);
+
+    ticker.cut((from, to) -> !from.region().equals(to.region()));
+    world.runForMs(3000);
+    assertThat(((Answer.Confirmed) read(confirmed)).staleMs()).isBetween(3000L, 4000L);
+    ticker.cluster.links().remove(stall);
+    world.runForMs(5000);
+    assertThat(valueOf(read(confirmed))).isEqualTo(8);
+  }
+
+  @Test
+  void anUpdateThatDiesWithItsHostIsRejected() {
+    Links.Cut stall = storeGoesAway();
+    List<Answer> answers = ticker.call(ticker.client, ticker.tick(false));
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    ticker.cluster.links().remove(stall);
+    world.runForMs(10_000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Rejected.class);
+  }
+
+  /** The empty actor would take back what the region has shown. */
+  @Test
+  void itIsRefusedIfItsSequencerIsOutOfReachToo() {
+    ticker.cut((from, to) -> !from.region().equals(to.region()));
+    storeGoesAway();
+
+    assertThat(read(TickerRef.Requests.headline(KEY))).isInstanceOf(Answer.Refused.class);
+  }
+
+  /** A host that knew which copies its shard has stored could start from the empty actor. */
+  @Test
+  @ExpectedToFail("M11")
+  void anActorThatNobodyHasUsedIsServed() {
+    storeGoesAway();
+
+    assertThat(ticker.call(ticker.client, TickerRef.Requests.publish("new", 1)).getFirst())
+        .isInstanceOf(Answer.Tentative.class);
+  }
+
+  /** As over HTTP, where no client remembers what it has seen. */
+  private Answer read(Request query) {
+    List<Answer> answers = new ArrayList<>();
+    ticker.client.caller().callOnce(query, false, answers::add);
+    assertThat(world.runUntil(() -> !answers.isEmpty(), 2000)).isTrue();
+    return answers.getFirst();
+  }
+
+  private Links.Cut storeGoesAway() {
+    Links.Cut stall = ticker.cutOff(ticker.near.store().process());
+    world.runForMs(5000);
+    return stall;
+  }
+}
