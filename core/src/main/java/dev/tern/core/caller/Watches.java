@@ -149,7 +149,9 @@ final class Watches {
           routes.doubt(shard());
           awaitAfterMs(RETRY_MS);
         }
-        case Answer.Refused it when it.cause() != Answer.Cause.OVERLOADED && it.cause() != Answer.Cause.REGION_LEAVING ->
+        case Answer.Refused it
+            when it.cause() != Answer.Cause.OVERLOADED
+                && it.cause() != Answer.Cause.REGION_LEAVING ->
             awaitAfterMs(SLOW_RETRY_MS);
         case Answer.Rejected it when it.basis() != null -> endUnlessAhead(change);
         default -> end(change.answer());

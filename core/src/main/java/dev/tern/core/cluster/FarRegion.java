@@ -124,7 +124,9 @@ final class FarRegion {
     }
     // A host cannot have been silent before it was spoken to, but its whole region can.
     boolean cutOff = !heardOf && !pinged.isEmpty() && nowMs - echoedAtMs >= Cluster.OUTAGE_MS;
-    hosts.values().forEach(host -> host.setPinged(next.contains(host), cutOff ? echoedAtMs : nowMs));
+    hosts
+        .values()
+        .forEach(host -> host.setPinged(next.contains(host), cutOff ? echoedAtMs : nowMs));
     pinged = next;
   }
 }

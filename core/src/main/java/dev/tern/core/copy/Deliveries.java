@@ -40,7 +40,7 @@ final class Deliveries {
   private boolean held;
 
   Deliveries(Shard shard, ActorId id, ViewGate gate) {
- this.gate = gate;
+    this.gate = gate;
     this.shard = shard;
     this.id = id;
     this.conveyor = new Conveyor(shard, BYTES_A_MS);
@@ -84,8 +84,7 @@ final class Deliveries {
     }
     List<Unsent> released = unsent;
     unsent = new ArrayList<>();
-    gate.hold(
-        () -> released.forEach(it -> conveyor.add(weightBytes(it.run()), () -> deliver(it))));
+    gate.hold(() -> released.forEach(it -> conveyor.add(weightBytes(it.run()), () -> deliver(it))));
     long bytes = 0;
     for (Unsent it : released) {
       bytes += weightBytes(it.run());

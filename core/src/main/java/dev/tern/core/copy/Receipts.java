@@ -1,13 +1,12 @@
 package dev.tern.core.copy;
 
-import dev.tern.core.port.Peer;
-import dev.tern.core.call.CallMessage;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.Answers;
+import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.VerdictRun;
-import dev.tern.core.port.Loop;
+import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.Verdicts;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;

@@ -48,7 +48,12 @@ final class Saves {
 
   /** {@code write} adds the copy as it stands to the open batch, and gives its header's size. */
   Saves(
-      Shard shard, Activation activation, Deliveries deliveries, ViewGate gate, IntSupplier write, Prefix prefix) {
+      Shard shard,
+      Activation activation,
+      Deliveries deliveries,
+      ViewGate gate,
+      IntSupplier write,
+      Prefix prefix) {
     this.shard = shard;
     this.deliveries = deliveries;
     this.gate = gate;

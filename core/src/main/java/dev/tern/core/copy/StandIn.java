@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers for a copy that cannot be loaded, because the region's store is away.
  *
- * <p>The copy is known to have no journal. So the sequencer's state, which is no older than any that
- * the region has shown, is all that a view needs. Updates are kept in memory, and nothing is written
- * or submitted until the copy has been loaded and has judged them.
+ * <p>The copy is known to have no journal. So the sequencer's state, which is no older than any
+ * that the region has shown, is all that a view needs. Updates are kept in memory, and nothing is
+ * written or submitted until the copy has been loaded and has judged them.
  */
 public final class StandIn {
   private static final int LOOKS_EVERY_MS = 100;
@@ -52,8 +52,10 @@ public final class StandIn {
 
   private static final Answer NO_STATE =
       storeAway("and no other region within reach has this actor's state");
-  private static final Answer MAY_BE_REPEAT = storeAway("and must say whether this call is a repeat");
-  private static final Answer FULL = storeAway("and this actor's updates cannot wait for it in memory");
+  private static final Answer MAY_BE_REPEAT =
+      storeAway("and must say whether this call is a repeat");
+  private static final Answer FULL =
+      storeAway("and this actor's updates cannot wait for it in memory");
 
   /** An update that has had its tentative answer. */
   record Accepted(CallMessage.Call call, Peer caller, Update update, Answer.Tentative answer) {}
@@ -208,7 +210,8 @@ public final class StandIn {
       due.forEach(this::serve);
     } else if (view == null
         && shard.storeTrouble() != null
-        && (firstGlanceAtMs == NOT_YET || loop.millis() - FIRST_GLIMPSE_WITHIN_MS >= firstGlanceAtMs)) {
+        && (firstGlanceAtMs == NOT_YET
+            || loop.millis() - FIRST_GLIMPSE_WITHIN_MS >= firstGlanceAtMs)) {
       waiting.forEach(it -> it.answer(NO_STATE));
     }
     waiting.removeIf(Attempt::answered);
@@ -292,7 +295,8 @@ public final class StandIn {
         : position != null && !call.repeated();
   }
 
-  private Answer accept(Attempt attempt, Update update, byte @Nullable [] result, @Nullable String objection) {
+  private Answer accept(
+      Attempt attempt, Update update, byte @Nullable [] result, @Nullable String objection) {
     CallMessage.Call call = attempt.call();
     Answer.Tentative answer = tentative(result, objection, accepted.size() + 1);
     accepted.put(call.id(), new Accepted(call, attempt.from(), update, answer));
@@ -314,9 +318,11 @@ public final class StandIn {
         : teller.paused() ? Stop.REFUSAL : null;
   }
 
-  private Answer.Tentative tentative(byte @Nullable [] result, @Nullable String objection, int count) {
+  private Answer.Tentative tentative(
+      byte @Nullable [] result, @Nullable String objection, int count) {
     long position = Objects.requireNonNull(glimpse).position() + count;
-    return new Answer.Tentative(prefix.version(), result, objection, shard.epoch(), position, staleMs(), null);
+    return new Answer.Tentative(
+        prefix.version(), result, objection, shard.epoch(), position, staleMs(), null);
   }
 
   private long staleMs() {

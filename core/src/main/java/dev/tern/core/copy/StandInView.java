@@ -21,14 +21,17 @@ final class StandInView {
   }
 
   /** Null if the updates cannot be applied to this prefix, or not soon enough. */
-  static @Nullable StandInView of(Loop loop, LiveState prefix, Collection<StandIn.Accepted> accepted) {
+  static @Nullable StandInView of(
+      Loop loop, LiveState prefix, Collection<StandIn.Accepted> accepted) {
     StandInView view = new StandInView(loop, prefix);
     if (prefix.unreadable() != null) {
       return null;
     }
     for (StandIn.Accepted each : accepted) {
       Answer outcome = view.apply(each.update());
-      if (outcome instanceof Answer.Refused || prefix.stop() != null || view.spentNanos > 2 * MOST_NANOS) {
+      if (outcome instanceof Answer.Refused
+          || prefix.stop() != null
+          || view.spentNanos > 2 * MOST_NANOS) {
         return null;
       }
     }

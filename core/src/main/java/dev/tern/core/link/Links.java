@@ -1,10 +1,10 @@
 package dev.tern.core.link;
 
-import dev.tern.core.directory.Topology;
-import java.util.List;
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** One host's way to the owners of its shards in every region, its own included. */

@@ -1,14 +1,14 @@
 package dev.tern.core.ownership;
 
-import dev.tern.core.directory.Topology;
-import dev.tern.core.cluster.Cluster;
-import dev.tern.api.spi.Answer;
-import dev.tern.core.shard.Flags;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.cluster.Cluster;
 import dev.tern.core.copy.Estate;
 import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage.Moved;
+import dev.tern.core.shard.Flags;
 import dev.tern.core.shard.JoinedScan;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
@@ -22,8 +22,8 @@ import java.util.function.Consumer;
 
 /**
  * Empties one shard of a leaving region into its heir: seals it, hands over every actor, awake or
- * not, and every pointer, closes its copies, waits for their journals to drain, and bequeaths the receipts. Each step is
- * harmless to repeat, so after a crash the next owner simply starts again.
+ * not, and every pointer, closes its copies, waits for their journals to drain, and bequeaths the
+ * receipts. Each step is harmless to repeat, so after a crash the next owner simply starts again.
  */
 public final class Departure {
   private static final int PAGE_BYTES = 128 << 10;
@@ -47,7 +47,11 @@ public final class Departure {
   private long awaitedSinceMs;
 
   public Departure(
-      Shard shard, Ownership ownership, BooleanSupplier journalsDrained, BooleanSupplier journalsStranded, Exodus exodus) {
+      Shard shard,
+      Ownership ownership,
+      BooleanSupplier journalsDrained,
+      BooleanSupplier journalsStranded,
+      Exodus exodus) {
     this.shard = shard;
     this.ownership = ownership;
     this.journalsDrained = journalsDrained;

@@ -1,9 +1,9 @@
 package dev.tern.core.quarantine;
 
-import dev.tern.core.shard.Flags;
 import dev.tern.api.spi.Input;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Flags;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import java.util.List;
@@ -69,7 +69,7 @@ final class BanKeeper {
   private void answer(Peer to, List<Offence> counted, boolean changed) {
     if (changed) {
       shard.flags().raise(Flags.Flag.QUARANTINE);
- shard.put(Keys.quarantine(), log.toBytes());
+      shard.put(Keys.quarantine(), log.toBytes());
       startAnnouncing();
     }
     QuarantineMessage bans = bans(counted);

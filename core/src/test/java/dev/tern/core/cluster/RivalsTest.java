@@ -52,5 +52,4 @@ final class RivalsTest {
     assertThat(serveAll(without(nodes, follower))).isTrue();
     world.within(300, anyFree);
   }
-
 }

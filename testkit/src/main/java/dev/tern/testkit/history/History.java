@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
  * @param twinsSentNanos when the network repeated a message that may carry a call. A repeated
  *     attempt may be applied although its twin was refused.
  * @param grants of the shards that hold multi-instance actors
+ * @param strains which of them the run had
  */
 public record History(
     List<ActorHistory> actors,
@@ -21,7 +23,17 @@ public record History(
     Map<String, String> heirs,
     NavigableSet<Long> twinsSentNanos,
     List<EpochGrant> grants,
-    List<LinkStall> stalls) {
+    List<LinkStall> stalls,
+    Set<Strain> strains) {
+
+  /** What may keep a copy from serving though no fault is in force. */
+  public enum Strain {
+    /** Runs of actor code were stopped, which brings pauses and bans. */
+    STOPS,
+
+    /** Memory was so short during the faults that actors were evicted. */
+    EVICTIONS
+  }
 
   private boolean mayHaveTwin(Operation operation) {
     Long nextNanos = twinsSentNanos.ceiling(operation.startNanos());

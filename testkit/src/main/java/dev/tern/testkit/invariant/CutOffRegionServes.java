@@ -4,18 +4,21 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.Disturbance;
+import dev.tern.testkit.history.EpochGrant;
 import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.Operation;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Promise 5. Whatever befalls other regions or the links to them, a region that is itself healthy
- * serves tentative reads and updates of the multi-instance actors that it has used before. Only a
- * full queue excuses it.
+ * Promise 5. Whatever befalls other regions or the links to them, a region whose nodes are healthy
+ * serves tentative reads and updates of the multi-instance actors that it has used before. Only
+ * stopped code excuses it. While its own store is slow or away, that goes for the copies that are
+ * surely in memory, and for calls that cannot be taken for the repeat of a key.
  */
 final class CutOffRegionServes implements Invariant {
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -30,9 +33,10 @@ final class CutOffRegionServes implements Invariant {
       if (isLocal(operation.intent()) && !operation.byTask() && !operation.heard().isEmpty()) {
         Heard heard = operation.heard().getFirst();
         if (operation.startNanos() > usedSinceNanos.getOrDefault(operation.region(), Long.MAX_VALUE)
-            && healthy(operation, heard, history)) {
+            && healthy(operation, heard, history)
+            && needsNoStore(operation, heard, actor, history)) {
           require(
-              served(heard.answer()) || passedOver(operation, heard),
+              served(heard.answer(), history) || passedOver(operation, heard),
               "%s found its region healthy",
               operation);
         }
@@ -65,14 +69,66 @@ final class CutOffRegionServes implements Invariant {
             operation.startNanos() - RECOVERY_NANOS,
             heard.nanos(),
             it ->
-                it.kind() == Disturbance.Kind.MISHAPS || it.place().startsWith(operation.region()))
+                it.kind() == Disturbance.Kind.MISHAPS
+                    || (it.kind() != Disturbance.Kind.STORE
+                        && it.place().startsWith(operation.region())))
         && history.stalls().stream().noneMatch(it -> it.covers(operation));
   }
 
-  private static boolean served(Answer answer) {
+  /** Whether the region's store was well, or else the call could do without it. */
+  private static boolean needsNoStore(
+      Operation operation, Heard heard, ActorHistory actor, History history) {
+    List<Disturbance> troubles =
+        history.disturbances().stream()
+            .filter(
+                it ->
+                    it.kind() == Disturbance.Kind.STORE
+                        && it.place().startsWith(operation.region()))
+            .filter(it -> it.overlaps(operation.startNanos() - RECOVERY_NANOS, heard.nanos()))
+            .toList();
+    if (troubles.isEmpty()) {
+      return true;
+    }
+    long untilNanos = troubles.stream().mapToLong(Disturbance::toNanos).max().orElseThrow();
+    // A shard that begins to move while the store is away gets its epoch only afterwards.
+    long movedNanos =
+        history.grants().stream()
+            .filter(
+                it ->
+                    it.subject().equals(actor.subject()) && it.region().equals(operation.region()))
+            .mapToLong(EpochGrant::nanos)
+            .filter(it -> it <= Math.max(untilNanos, heard.nanos()) + RECOVERY_NANOS)
+            .max()
+            .orElse(0);
+    return !operation.named()
+        && !history.strains().contains(History.Strain.EVICTIONS)
+        && actor.operations().stream()
+            .anyMatch(it -> wasLoadedFor(it, movedNanos, operation, history));
+  }
+
+  /** Whether an earlier call was served in the same epoch, by a copy that the store had given. */
+  private static boolean wasLoadedFor(
+      Operation earlier, long movedNanos, Operation later, History history) {
+    if (!earlier.region().equals(later.region())
+        || !isLocal(earlier.intent())
+        || earlier.byTask()
+        || earlier.startNanos() <= movedNanos
+        || earlier.heard().isEmpty()) {
+      return false;
+    }
+    Heard heard = earlier.heard().getFirst();
+    return heard.nanos() < later.startNanos()
+        && (heard.answer() instanceof Answer.Confirmed
+            || heard.answer() instanceof Answer.Tentative)
+        && history.spared(
+            earlier.startNanos(), heard.nanos(), it -> it.place().startsWith(later.region()));
+  }
+
+  private static boolean served(Answer answer, History history) {
     return switch (answer) {
       case Answer.Confirmed _, Answer.Tentative _, Answer.Rejected _ -> true;
-      case Answer.Refused it -> it.cause() == Answer.Cause.OVERLOADED;
+      case Answer.Refused it ->
+          it.cause() == Answer.Cause.OVERLOADED && history.strains().contains(History.Strain.STOPS);
       case Answer.InDoubt _, Answer.Invalid _ -> false;
     };
   }

@@ -1,9 +1,11 @@
 package dev.tern.testkit.simulation;
 
 import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.Mark;
+import dev.tern.core.directory.Topology;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.Subject;
@@ -50,7 +52,7 @@ final class Audience {
   /** Gives each watcher whose client is gone another, and all of them time to catch up. */
   List<Vigil> conclude() {
     for (Watcher watcher : watchers) {
-      if (!watcher.client.connected()) {
+      if (watcher.regionLeft || !watcher.client.connected()) {
         watcher.moveTo(pick(clients.get()));
       }
     }
@@ -83,6 +85,7 @@ final class Audience {
   private final class Watcher {
     final Vigil vigil;
     SimClient client;
+    boolean regionLeft;
     private Mark seen = Mark.START;
     private Runnable stop;
 
@@ -95,6 +98,7 @@ final class Audience {
     void moveTo(SimClient other) {
       stop.run();
       client = other;
+      regionLeft = false;
       stop = start();
     }
 
@@ -108,6 +112,12 @@ final class Audience {
     }
 
     private void pushed(CallMessage.Change change) {
+      if (change.answer() instanceof Answer.Refused it
+          && it.cause() == Answer.Cause.REGION_LEAVING
+          && client.region().is(Topology.Standing.LEFT)) {
+        regionLeft = true;
+        return;
+      }
       seen = change.mark();
       Heard heard = new Heard(world.nanos(), change.answer(), Recorder.sight(change.answer()));
       vigil.pushes().add(new Vigil.Pushed(heard, client.region().name(), seen.epoch()));

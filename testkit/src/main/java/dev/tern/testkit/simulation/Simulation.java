@@ -32,9 +32,11 @@ import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.tasks.TaskWorkload;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -66,6 +68,7 @@ public final class Simulation {
   private final Audience audience;
   private final StopDealer stops;
   final Nemesis nemesis;
+  private final Set<History.Strain> strains = EnumSet.noneOf(History.Strain.class);
   private @Nullable Market market;
   private @Nullable TaskWorkload tasks;
 
@@ -142,6 +145,7 @@ public final class Simulation {
       world.trace(shape::toString);
       boot();
       storm.run();
+      noteStrains();
       settle();
       auditMarket();
       check(readBack());
@@ -184,6 +188,15 @@ public final class Simulation {
     nemesis.onStarve(node -> workload.rush(node.region()));
     nemesis.unleash();
     world.runForMs(shape.stormMs() + 1);
+  }
+
+  private void noteStrains() {
+    if (hasStops(seed)) {
+      strains.add(History.Strain.STOPS);
+    }
+    if (cluster.count(Stats.Event.ACTOR_EVICTED) > 0) {
+      strains.add(History.Strain.EVICTIONS);
+    }
   }
 
   /** Once the storm is over, an operator lifts each ban that appears. */
@@ -262,7 +275,8 @@ public final class Simulation {
         nemesis.heirs(),
         cluster.internet().twinsSentNanos(),
         grants(),
-        cluster.internet().stalls());
+        cluster.internet().stalls(),
+        strains);
   }
 
   private List<EpochGrant> grants() {

@@ -66,8 +66,13 @@ final class FailoverInPartitionTest {
   }
 
   private List<Answer> firstAnswersAsANodeLosesPower() {
-    String coordinator = Objects.requireNonNull(near.nodes().getFirst().status().coordinator()).host();
-    SimNode lost = near.nodes().stream().filter(it -> !it.name().equals(coordinator)).findFirst().orElseThrow();
+    String coordinator =
+        Objects.requireNonNull(near.nodes().getFirst().status().coordinator()).host();
+    SimNode lost =
+        near.nodes().stream()
+            .filter(it -> !it.name().equals(coordinator))
+            .findFirst()
+            .orElseThrow();
     cluster.links().add((from, to) -> from == lost.process() || to == lost.process());
     List<Answer> answers = new ArrayList<>();
     KEYS.forEach(key -> client.caller().call(TickerRef.Requests.headline(key), answers::add));

@@ -14,7 +14,6 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promises 3 and 5 in a region whose own store is away. Its links to the others are healthy. */
 final class StoreAwayTest {

@@ -22,10 +22,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts from a sound history of two confirmed updates, and spoils it in one way at a time. */
 final class InvariantTest {
@@ -185,7 +185,6 @@ final class InvariantTest {
   }
 
   @Test
-  @ExpectedToFail("T6")
   void aRegionThatRefusesACopyInMemoryWhileOnlyItsStoreIsAway() {
     long lastServedNanos = nowNanos;
     call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
@@ -194,7 +193,6 @@ final class InvariantTest {
   }
 
   @Test
-  @ExpectedToFail("T6")
   void aHealthyRegionThatPleadsOverloadWithNothingQueued() {
     Answer overloaded = new Answer.Refused(Answer.Cause.OVERLOADED, "full");
     call("west", new Intent.Read(View.TENTATIVE), new Heard(0, overloaded, null));
@@ -299,7 +297,14 @@ final class InvariantTest {
     ActorHistory actor = new ActorHistory(SUBJECT, operations, new Sight(List.of(order), 0));
     History history =
         new History(
-            List.of(actor), disturbances, unanswered, Map.of(), twinsSentNanos, grants, stalls);
+            List.of(actor),
+            disturbances,
+            unanswered,
+            Map.of(),
+            twinsSentNanos,
+            grants,
+            stalls,
+            Set.of());
     try {
       Invariant.all().forEach(invariant -> invariant.check(actor, history));
       new WatchesAdvance(vigils).check(actor, history);

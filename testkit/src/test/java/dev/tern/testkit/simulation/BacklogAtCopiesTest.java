@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sequencer is in the west, and the east has updates that wait for it. */
 final class BacklogAtCopiesTest {

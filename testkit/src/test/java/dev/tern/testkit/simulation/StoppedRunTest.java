@@ -43,6 +43,7 @@ final class StoppedRunTest implements StoppableType.Judge {
   private int runsToChance;
 
   private boolean stopsAtCopies;
+  private boolean harmlessAtCopies;
 
   /** The arguments of runs that are always stopped, and which the quarantine may count. */
   private final Set<ByteBuffer> offending = new HashSet<>();
@@ -77,7 +78,29 @@ final class StoppedRunTest implements StoppableType.Judge {
   }
 
   @Test
-  void aCutOffCopyAcceptsPoisonAndTheSequencerMeetsOneStopATurn() {
+  void aCutOffCopyRefusesPoisonAndServesOn() {
+    inWest(MultiProbeRef.Requests.append("m", 0, 0));
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.look("m"));
+    scenario.partition();
+    for (long tag = 1; tag <= 100; tag++) {
+      assertThat(scenario.call(scenario.inEast, MultiProbeRef.Requests.appendIfEven("m", -tag, 0)))
+          .singleElement()
+          .isInstanceOf(Answer.Refused.class);
+      scenario.world.runForMs(10);
+      scenario.call(scenario.inEast, MultiProbeRef.Requests.append("m", tag, 0));
+    }
+    List<Long> innocent = LongStream.rangeClosed(0, 100).boxed().toList();
+    assertThat(tentativeLog()).isEqualTo(innocent);
+
+    scenario.heal();
+    scenario.world.runForMs(20_000);
+    assertThat(scenario.latestLog("m")).isEqualTo(innocent);
+    assertThat(scenario.cluster.count(Stats.Event.RUN_CONVICTED)).isZero();
+  }
+
+  @Test
+  void aSequencerMeetsOneStopATurnInWhatACutOffCopyFoundHarmless() {
+    harmlessAtCopies = true;
     inWest(MultiProbeRef.Requests.append("m", 0, 0));
     scenario.settled(scenario.inEast, MultiProbeRef.Requests.look("m"));
     scenario.partition();
@@ -89,7 +112,6 @@ final class StoppedRunTest implements StoppableType.Judge {
       scenario.call(scenario.inEast, MultiProbeRef.Requests.append("m", tag, 0));
     }
     List<Long> innocent = LongStream.rangeClosed(0, 100).boxed().toList();
-    assertThat(tentativeLog()).isEqualTo(innocent);
     assertThat(scenario.cluster.count(Stats.Event.RUN_CONVICTED)).isZero();
 
     scenario.heal();
@@ -97,7 +119,7 @@ final class StoppedRunTest implements StoppableType.Judge {
 
     poisons.forEach(answers -> assertStopped(answers.getLast()));
     assertThat(scenario.latestLog("m")).isEqualTo(innocent);
-    assertThat(stoppedAtMs).as("once at the copy, once at the sequencer").hasSize(200);
+    assertThat(stoppedAtMs).as("once each").hasSize(100);
     assertThat(stoppedAtMs).doesNotHaveDuplicates();
   }
 
@@ -106,14 +128,16 @@ final class StoppedRunTest implements StoppableType.Judge {
     inWest(MultiProbeRef.Requests.append("m", 0, 0));
     scenario.settled(scenario.inEast, MultiProbeRef.Requests.look("m"));
     scenario.partition();
+    harmlessAtCopies = true;
     scenario.settled(scenario.inEast, MultiProbeRef.Requests.appendIfEven("m", 1, 0));
+    harmlessAtCopies = false;
     scenario.settled(scenario.inEast, MultiProbeRef.Requests.append("m", 2, 0));
     scenario.east.nodes().forEach(SimNode::crash);
     scenario.east.nodes().forEach(SimNode::start);
     scenario.world.runForMs(20_000);
 
     assertThat(tentativeLog()).containsExactly(0L, 2L);
-    assertThat(stoppedAtMs).hasSize(3);
+    assertThat(stoppedAtMs).hasSize(2);
   }
 
   @Test
@@ -247,7 +271,8 @@ final class StoppedRunTest implements StoppableType.Judge {
       return true;
     }
     boolean atCopy = stopsAtCopies && name.equals("append") && StopDealer.atACopy();
-    return noted(--runsToChance == 0 || poisoned.contains(name) || atCopy);
+    boolean poison = poisoned.contains(name) && !(harmlessAtCopies && StopDealer.atACopy());
+    return noted(--runsToChance == 0 || poison || atCopy);
   }
 
   @Override
