@@ -1,12 +1,9 @@
 package dev.tern.core.ownership;
 
 import dev.tern.api.spi.ActorType;
-import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
-import dev.tern.core.cluster.Cluster;
 import dev.tern.core.copy.Estate;
 import dev.tern.core.directory.Location;
-import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.shard.Flags;
 import dev.tern.core.shard.JoinedScan;
@@ -57,15 +54,6 @@ public final class Departure {
     this.journalsDrained = journalsDrained;
     this.journalsStranded = journalsStranded;
     this.exodus = exodus;
-  }
-
-  /** What a copy's callers are told once their region has left. */
-  public static Answer refusalOnceLeft(Cluster cluster) {
-    Topology topology = cluster.topology();
-    Topology.Region heir = topology.region(topology.successor(cluster.region()));
-    return new Answer.Refused(
-        Answer.Cause.REGION_LEAVING,
-        "this region has left; call its heir" + (heir == null ? "" : ", " + heir.name()));
   }
 
   public void start(int heir) {

@@ -36,6 +36,11 @@ public final class Tenure {
         && Math.floorDiv(confirmedNanos, 1_000_000) > site.cluster().doubtedAtMs();
   }
 
+  /** The lesser test for an answer that passed {@link #uncontested} when it was worked out. */
+  public boolean held() {
+    return !ending && !site.cluster().mayBeReplaced();
+  }
+
   /**
    * Whether what is confirmed may be shown without a fence check, because a successor waits out a
    * whole lease after its fence. That holds only if every host has the same lease and no host's

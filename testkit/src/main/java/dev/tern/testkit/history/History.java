@@ -4,7 +4,6 @@ import dev.tern.api.spi.Answer;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -14,7 +13,6 @@ import java.util.function.Predicate;
  * @param twinsSentNanos when the network repeated a message that may carry a call. A repeated
  *     attempt may be applied although its twin was refused.
  * @param grants of the shards that hold multi-instance actors
- * @param strains which of them the run had
  */
 public record History(
     List<ActorHistory> actors,
@@ -24,16 +22,15 @@ public record History(
     NavigableSet<Long> twinsSentNanos,
     List<EpochGrant> grants,
     List<LinkStall> stalls,
-    Set<Strain> strains) {
+    Strains strains) {
 
-  /** What may keep a copy from serving though no fault is in force. */
-  public enum Strain {
-    /** Runs of actor code were stopped, which brings pauses and bans. */
-    STOPS,
-
-    /** Memory was so short during the faults that actors were evicted. */
-    EVICTIONS
-  }
+  /**
+   * What may keep a copy from serving though no fault is in force.
+   *
+   * @param stops whether runs of actor code were stopped, which brings pauses and bans
+   * @param evictions whether memory was so short during the faults that actors were evicted
+   */
+  public record Strains(boolean stops, boolean evictions) {}
 
   private boolean mayHaveTwin(Operation operation) {
     Long nextNanos = twinsSentNanos.ceiling(operation.startNanos());

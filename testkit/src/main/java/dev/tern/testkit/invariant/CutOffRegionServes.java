@@ -101,7 +101,7 @@ final class CutOffRegionServes implements Invariant {
             .max()
             .orElse(0);
     return !operation.named()
-        && !history.strains().contains(History.Strain.EVICTIONS)
+        && !history.strains().evictions()
         && actor.operations().stream()
             .anyMatch(it -> wasLoadedFor(it, movedNanos, operation, history));
   }
@@ -127,8 +127,7 @@ final class CutOffRegionServes implements Invariant {
   private static boolean served(Answer answer, History history) {
     return switch (answer) {
       case Answer.Confirmed _, Answer.Tentative _, Answer.Rejected _ -> true;
-      case Answer.Refused it ->
-          it.cause() == Answer.Cause.OVERLOADED && history.strains().contains(History.Strain.STOPS);
+      case Answer.Refused it -> it.cause() == Answer.Cause.OVERLOADED && history.strains().stops();
       case Answer.InDoubt _, Answer.Invalid _ -> false;
     };
   }

@@ -32,11 +32,9 @@ import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.tasks.TaskWorkload;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -68,7 +66,7 @@ public final class Simulation {
   private final Audience audience;
   private final StopDealer stops;
   final Nemesis nemesis;
-  private final Set<History.Strain> strains = EnumSet.noneOf(History.Strain.class);
+  private boolean evicted;
   private @Nullable Market market;
   private @Nullable TaskWorkload tasks;
 
@@ -145,7 +143,7 @@ public final class Simulation {
       world.trace(shape::toString);
       boot();
       storm.run();
-      noteStrains();
+      evicted = cluster.count(Stats.Event.ACTOR_EVICTED) > 0;
       settle();
       auditMarket();
       check(readBack());
@@ -188,15 +186,6 @@ public final class Simulation {
     nemesis.onStarve(node -> workload.rush(node.region()));
     nemesis.unleash();
     world.runForMs(shape.stormMs() + 1);
-  }
-
-  private void noteStrains() {
-    if (hasStops(seed)) {
-      strains.add(History.Strain.STOPS);
-    }
-    if (cluster.count(Stats.Event.ACTOR_EVICTED) > 0) {
-      strains.add(History.Strain.EVICTIONS);
-    }
   }
 
   /** Once the storm is over, an operator lifts each ban that appears. */
@@ -276,7 +265,7 @@ public final class Simulation {
         cluster.internet().twinsSentNanos(),
         grants(),
         cluster.internet().stalls(),
-        strains);
+        new History.Strains(hasStops(seed), evicted));
   }
 
   private List<EpochGrant> grants() {

@@ -22,7 +22,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -304,7 +303,7 @@ final class InvariantTest {
             twinsSentNanos,
             grants,
             stalls,
-            Set.of());
+            new History.Strains(false, false));
     try {
       Invariant.all().forEach(invariant -> invariant.check(actor, history));
       new WatchesAdvance(vigils).check(actor, history);

@@ -84,7 +84,31 @@ final class BacklogAtCopiesTest {
     }
   }
 
+  @Test
+  void aViewDoesNotShowAnUpdateInItsOldPlaceOnceItsCallerHasBeenToldThatItIsConfirmed() {
+    for (int round = 0; round < 5; round++) {
+      String key = KEY + round;
+      assertThat(overtakenUpdate(key, MultiProbeRef.Requests.append(key, -1, 0)))
+          .isInstanceOf(Answer.Confirmed.class);
+
+      Answer view = scenario.call(scenario.inEast, MultiProbeRef.Requests.look(key)).getFirst();
+      assertThat(requireNonNull(Recorder.sight(view)).log()).containsExactly(0L, 1L, 2L, -1L);
+    }
+  }
+
   private void rejectAnUpdateAndLook(String key) {
+    // The log's length is even in the east, and odd by the time the sequencer gets the update.
+    assertThat(overtakenUpdate(key, MultiProbeRef.Requests.appendIfEven(key, -1, 0)))
+        .isInstanceOf(Answer.Rejected.class);
+
+    Answer view = scenario.call(scenario.inEast, MultiProbeRef.Requests.look(key)).getFirst();
+    assertThat(requireNonNull(Recorder.sight(view)).log().contains(-1L))
+        .as("whether the view has the rejected update")
+        .isFalse();
+  }
+
+  /** Runs until the verdict on an update of the east, which one of the west comes just before. */
+  private Answer overtakenUpdate(String key, Request update) {
     scenario.settled(scenario.inWest, MultiProbeRef.Requests.append(key, 0, 0));
     scenario.settled(scenario.inEast, MultiProbeRef.Requests.append(key, 1, 0));
     Request idle = MultiProbeRef.Requests.append(key, 3, 0).withIfVersion(0);
@@ -94,18 +118,12 @@ final class BacklogAtCopiesTest {
         scenario.inEast.caller().call(idle, _ -> {});
       }
       if (ms == 1000) {
-        // The log's length is even in the east, and odd by the time the sequencer gets the update.
         scenario.inWest.caller().call(MultiProbeRef.Requests.append(key, 2, 0), _ -> {});
-        scenario.inEast.caller().call(MultiProbeRef.Requests.appendIfEven(key, -1, 0), odd::add);
+        scenario.inEast.caller().call(update, odd::add);
       }
       scenario.world.runForMs(1);
     }
-    assertThat(odd.getLast()).isInstanceOf(Answer.Rejected.class);
-
-    Answer view = scenario.call(scenario.inEast, MultiProbeRef.Requests.look(key)).getFirst();
-    assertThat(requireNonNull(Recorder.sight(view)).log().contains(-1L))
-        .as("whether the view has the rejected update")
-        .isFalse();
+    return odd.getLast();
   }
 
   /** No node has the field, and none is being upgraded. Only a client has sent it. */

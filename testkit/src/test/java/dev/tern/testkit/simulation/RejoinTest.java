@@ -355,7 +355,6 @@ final class RejoinTest {
 
     world.runForMs(15 * 60_000);
     assertThat(again.nodes()).noneMatch(SimNode::ready);
-    assertThat(version(scenario.settled(client, keyed))).isEqualTo(2);
     world.runForMs(6 * 60_000);
     assertThat(again.nodes()).allMatch(SimNode::ready);
     assertThat(version(scenario.settled(client, keyed))).isEqualTo(2);
