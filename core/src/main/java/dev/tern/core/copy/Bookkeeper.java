@@ -51,6 +51,7 @@ final class Bookkeeper {
   private final Archive archive;
   private final Saves saves;
   private final ArchiveSweep sweep;
+  private final RecentClients recent;
   private Accounts accounts = new Accounts(1);
 
   /** Whether any account had pages in the archive at the last save. */
@@ -66,7 +67,8 @@ final class Bookkeeper {
       QueuedIds queued,
       Deliveries deliveries,
       Saves saves,
-      ArchiveSweep sweep) {
+      ArchiveSweep sweep,
+      RecentClients recent) {
     this.shard = shard;
     this.id = id;
     this.queued = queued;
@@ -74,6 +76,7 @@ final class Bookkeeper {
     this.archive = new Archive(shard, id, activation, saves::soon);
     this.saves = saves;
     this.sweep = sweep;
+    this.recent = recent;
   }
 
   void restore(Accounts stored) {
@@ -106,6 +109,11 @@ final class Bookkeeper {
     return false;
   }
 
+  /** Whether a client may have an account that matters, though the copy has not been loaded. */
+  boolean mayKnow(long client) {
+    return recent.mayInclude(id, client);
+  }
+
   boolean isQueued(CallId call) {
     return queued.contains(call);
   }
@@ -113,6 +121,7 @@ final class Bookkeeper {
   /** Notes a client's floor, and the connection that its verdicts go to. */
   Account hear(long client, long floor, Peer from, long nowS) {
     Account account = accounts.touch(client, nowS);
+    recent.add(id, client);
     account.raiseFloor(floor);
     account.peer = from;
     return account;
@@ -155,6 +164,7 @@ final class Bookkeeper {
   /** Records a run and queues it for its client. The copy must be saved afterwards. */
   void decide(VerdictRun run) {
     Account account = accounts.touch(run.first().client(), shard.clockS());
+    recent.add(id, account.client);
     dequeued = dequeued || queued.contains(run.first());
     queued.remove(run.first(), run.count());
     account.add(run);

@@ -64,6 +64,7 @@ public final class StandIn {
   private final Loop loop;
   private final Copy copy;
   private final Journal journal;
+  private final Bookkeeper numbered;
   private final Receipts receipts;
   private final Teller teller;
   private final Footprint footprint;
@@ -90,6 +91,7 @@ public final class StandIn {
       ActorType<?> type,
       Copy copy,
       Journal journal,
+      Bookkeeper numbered,
       Receipts receipts,
       Teller teller,
       Footprint footprint) {
@@ -97,6 +99,7 @@ public final class StandIn {
     this.loop = shard.site().loop();
     this.copy = copy;
     this.journal = journal;
+    this.numbered = numbered;
     this.receipts = receipts;
     this.teller = teller;
     this.footprint = footprint;
@@ -292,7 +295,7 @@ public final class StandIn {
     }
     return call.id().named()
         ? shard.memories().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
-        : position != null && !call.repeated();
+        : position != null && !call.repeated() && !numbered.mayKnow(call.id().client());
   }
 
   private Answer accept(
