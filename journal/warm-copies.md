@@ -54,4 +54,4 @@ second reports that as `staleMs`. What the repeated reads cost a real store whil
 
 Seed 10012608 showed a hole in the peers' word. It says that the latest assignment gives the shard to this host, and not that every assignment did. A host
 was isolated while its shard went to another and came back, and then served its old epoch. Now a host that finds a gap in the numbers, while it is out of touch or just back,
-trusts only the store for the epochs that it holds. That is the small fix. Two hosts can still serve one copy in other ways: see [M10](bugs/M10-two-hosts-serve-one-copy.md).
+trusts only the store for the epochs that it holds. That is the small fix. Two hosts could still serve one copy in other ways, until [M10](bugs/M10-two-hosts-serve-one-copy.md).

@@ -1,13 +1,22 @@
-# M10. Two hosts of one region serve the same copy
+# M10. Two hosts of one region served the same copy
 
-**Shows** Two of three nodes lose the third and the store, and the third takes over. For the two minutes of the test, the old host shows views that lack updates
-which its region has accepted. By reading, all that it accepts meanwhile is lost. If only its heartbeats to the coordinator are lost, one such view is shown.
-[The check of the promises](../../audit/promises/RESULTS.md) cannot cut single links inside a region, and has not seen this.
+**Showed** Two of three nodes lost the third and the store, and the third took over. For as long as that lasted, the old host showed views that lacked updates
+which its region had accepted. If only its heartbeats to the coordinator were lost, it showed one such view.
 
-**Cause** To serve without the store takes a majority of the hosts, but to take over takes only the store and a wait. And a peer's report counts as being in
-touch, though the coordinator may not hear this host.
+**Cause** To serve without the store took a majority of the hosts, but to take over took only the store and a wait. And any peer's report counted as being in
+touch, though the coordinator might not hear this host, or be heard by the rest.
 
-**Fix** Not tried yet. Count a host's time from when it sent a heartbeat that was answered, as a lease. Give no tentative answer under an assignment that was
-made without a majority.
+**Fix** Three rules.
 
-**Test** `TwoCopiesInOneRegionTest#theHostsHeartbeatsStopReachingTheCoordinator` and `#aRegionSplitsAndItsStoreIsOnTheSmallerSide` are expected to fail.
+- A host answers only under a lease, counted from when it sent a heartbeat that was answered. The coordinator's own counts from when it said what most nodes
+  have since echoed. Neither hearsay nor the store gives one.
+- An assignment says how long the leases of those it takes shards from may last, and their new owners wait so long. That covers a host dropped on a broken connection, and a benched one.
+- The charter keeps the nodes that could still be a majority (`Voters`). An assignment made without half of them says so, and under it no copy answers.
+
+We weighed the other choice, that a majority without its store falls silent when a node is missing. That would break promise 5 with the default store, and fail against a node that it has never heard of.
+
+**Test** `TwoCopiesInOneRegionTest`: the two first cases failed before, and pass. Three more there, and `RivalsTest`, were written with the fix.
+`DeputyTest` demanded that all of a cut-off group doubt themselves before any is replaced; it now demands that of each host before it is itself replaced.
+
+**Cost** After a kill, the dead node's copies wait up to 950 ms, where they waited about 100. A region that loses most of its nodes at once but keeps its store, as with PostgreSQL, refuses
+its copies until half are back or replaced under their names. A coordinator that hears only the store refuses too. Heartbeats, reports and assignments changed (wire 4). The charter has format 2, and format 1 is read.

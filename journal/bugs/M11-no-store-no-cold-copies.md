@@ -1,12 +1,23 @@
-# M11. A region whose own store is away refuses every copy that is not in memory
+# M11. A region whose own store was away refused every copy that was not in memory
 
-**Shows** A region's disks stall, and its links are healthy. Copies in memory serve 40 of 40 calls, and actors that it has not used serve none (promise 5). Soon
-after a failover, a copy in memory also refuses 99 of 100 updates over HTTP. P-7 is the same bug.
+Fixed in part. An actor that nobody has used yet is still refused.
 
-**Cause** `Tenancy` refuses whatever must be loaded, and a new owner looks up every named id until it has read its keys.
+**Showed** A region's disks stalled, and its links were healthy. Copies in memory served 40 of 40 calls, and actors that it had not used served none (promise 5). Soon
+after a failover, a copy in memory also refused 99 of 100 updates over HTTP. P-7 is the same bug.
 
-**Fix** Not tried yet. The shard's outbox says which copies have a journal, so any other could start without its header, and number its updates later. Smaller
-steps are to evict nothing during a stall, and to skip the lookup for the first attempt of a drawn id.
+**Cause** `Tenancy` refused whatever had to be loaded, and a new owner looked up every named id until it had read its keys.
 
-**Test** `StoreAwayTest#anActorThatTheRegionHasNotUsedIsServed`, `#aCopyThatWasEvictedIsServed` and `#anUpdateWithoutAKeyIsServedBeforeANewOwnerHasReadTheKeys`
-are expected to fail.
+**Fix** The shard's outbox says which copies have a journal. For any other, a `StandIn` gets the sequencer's state from whichever region has it, and holds updates in memory.
+Once the copy is loaded it takes that state, drops repeats and overtaken updates, and journals the rest. So nothing durable rests on a guess.
+An id that a node draws now bears a mark, and its first attempt needs no stored keys.
+
+Seed 686367787226 broke the first version: a late first attempt of an update that had been confirmed before its copy was evicted was shown twice. `RecentClients` now has such updates refused.
+
+**Test** `StoreAwayTest`, whose three cases failed before and pass, and `StandInTest`.
+
+**Left** `StandInTest#anActorThatNobodyHasUsedIsServed` is expected to fail. With no sequencer's word, a host cannot tell a new actor from one whose state is only in its store,
+and the empty actor would take back what the region has shown. A filter of each shard's stored copies would tell them apart; we did not build it.
+Updates that may be repeats are refused too, as [the promises](../../docs/promises.md#what-is-not-promised) list, and a receipt is answered only once the copy is loaded.
+
+**Cost** A timer for each copy that a call loads, and two messages (wire 4). A first call waits up to a second while the stall is found out. A drawn id has 88 random bits, and not 128.
+If its first attempt reaches a new owner after its retry was accepted, and before the keys are read, the view shows it twice until its verdict.

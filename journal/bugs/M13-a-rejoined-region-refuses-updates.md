@@ -1,10 +1,11 @@
-# M13. A region that has joined again refuses updates while its heir is out of reach
+# M13. A region that had joined again refused updates while its heir was out of reach
 
-**Shows** Ten minutes after joining, it still refuses updates that have a key or come over HTTP, since it is "fetching its idempotency keys" (promise 5). By
-reading, that lasts 20 minutes.
+**Showed** Ten minutes after joining, it still refused updates that had a key or came over HTTP, since it was "fetching its idempotency keys" (promise 5).
 
-**Cause** `Tenancy` refuses every named id until the heir has sent back the keys of the region's earlier life.
+**Cause** `Tenancy` refused every named id until the heir had sent back the keys of the region's earlier life.
 
-**Fix** Not tried yet. Since [M8](M8-one-key-through-two-regions.md) the sequencer knows every key, so only receipts need wait for the heir.
+**Fix** That case is gone. Since [M8](M8-one-key-through-two-regions.md) the sequencer knows every key, so only receipts wait for the heir.
 
-**Test** `ExceptionsAtCopiesTest#aRegionThatHasJoinedAgainTakesTentativeUpdatesWhileItsHeirIsCutOff` is expected to fail.
+**Test** `ExceptionsAtCopiesTest#aRegionThatHasJoinedAgainTakesTentativeUpdatesWhileItsHeirIsCutOff`. It failed before, and passes. Two cases of `RejoinTest` expected the refusal, and now expect the key to be applied once.
+
+**Cost** Until its verdict, the view may show a repeated key twice, as in any second region. Such a region still reports that it is not ready.

@@ -1,10 +1,13 @@
-# M15. A host's death loses answered updates, though its store is well
+# M15. A host's death lost answered updates, though its store was well
 
-**Shows** A Java client makes 20 updates in turn, and the host is killed. One that was answered as tentative is then rejected as lost. Promise 5 allows that,
-but it need not happen. P-10 is the same bug, over a WebSocket.
+**Showed** A Java client made 20 updates in turn, and the host was killed. One that had been answered as tentative was then rejected as lost. P-10 is the same bug, over a WebSocket,
+mostly at a host that had just been isolated.
 
-**Cause** `Receipts` waits for the journal only if the call's id is named: it has a key, or came over HTTP.
+**Cause** `Receipts` waited for the journal only if the call's id was named.
 
-**Fix** Not tried yet. Have every answer wait for the journal unless the store is slow. That adds a commit to each tentative answer.
+**Fix** Every tentative answer waits for the journal, in one group for each commit (`TentativeAnswers`), unless the store is slow or a second late.
 
-**Test** `ExceptionsAtCopiesTest#anUpdateThatWasAnsweredOutlivesItsHost` is expected to fail.
+**Test** `ExceptionsAtCopiesTest#anUpdateThatWasAnsweredOutlivesItsHost`. It failed before, and passes.
+
+**Cost** A commit for each tentative answer, and for each view that shows an update whose answer waits. We did not measure that under load. As a store stalls, such answers take up to a second.
+Waiting calls take room, and a burst of 10,000 was partly refused. So once half of that room is used, an update without a key is answered at once, and can be lost as before.

@@ -1,12 +1,12 @@
-# M16. A view shows an update whose caller was told that it is rejected
+# M16. A view showed an update as tentative whose caller had been told its verdict
 
-**Shows** At 20,000 updates a second and with no fault, a player hears *rejected*, and at once reads a view that has his update and no `staleMs` (promise 3).
+**Showed** At 20,000 updates a second and with no fault, a player heard *rejected*, and at once read a view that had his update (promise 3).
+[The check of the promises](../../audit/promises/RESULTS.md) saw the same of a confirmation: the view had the update in the place that it did not get.
 
-**Cause** With over 128 updates open, the old view serves until a rebase has replaced it. `Deliveries` does not wait for that.
+**Cause** With over 128 updates open, the old view serves until a rebase has replaced it. Verdicts did not wait for that.
 
-**Fix** Not tried yet. Hold a rejection until the view rests on a prefix that covers it.
+**Fix** `ViewGate` holds every verdict, be it pushed, asked for by a receipt or given to a repeat, until the view rests on a prefix that covers it.
 
-**Test** `BacklogAtCopiesTest#aViewDoesNotShowAnUpdateWhoseCallerHasBeenToldThatItIsRejected` is expected to fail.
+**Test** `BacklogAtCopiesTest#aViewDoesNotShowAnUpdateWhoseCallerHasBeenToldThatItIsRejected`, and its twin for a confirmation. Both fail without the fix.
 
-**Seen again** [The check of the promises](../../audit/promises/RESULTS.md) on `20f2f3b0` broke R3.b once, which the two runs before the fixes had not. An update was confirmed as version 332, and a read just after it gave version 315
-with that update as tentative, in place 326, and no `staleMs`. The cause above fits, but was not traced, and a regression is not ruled out. The fix must cover confirmations too, which the case does not.
+**Cost** At a busy copy a verdict comes one rebase later: from 50 ms to about a second, and longer while a long backlog drains. We did not measure that under load.

@@ -1,10 +1,12 @@
-# M17. An update that was stopped once is accepted, and left out of the view
+# M17. An update that was stopped once was accepted, and left out of the view
 
-**Shows** In a cut-off region, one run of update 1 is stopped, as on a busy machine. It gets a receipt, but the view has only updates 0 and 2. The sequencer may
-yet confirm it before 2 (promise 3).
+**Showed** In a cut-off region, one run of update 1 was stopped, as on a busy machine. It got a receipt, but the view had only updates 0 and 2. The sequencer might
+yet have confirmed it before 2 (promise 3).
 
-**Cause** The copy journals the stop as an objection, and never runs that position again.
+**Cause** The copy journaled the stop as an objection, and never ran that position again.
 
-**Fix** Not tried yet. Refuse that attempt, and journal nothing.
+**Fix** The copy refuses that attempt, with the reason for the stop, and journals nothing.
 
-**Test** `ExceptionsAtCopiesTest#anUpdateThatWasStoppedOnceIsEitherRefusedOrInTheView` is expected to fail.
+**Test** `ExceptionsAtCopiesTest#anUpdateThatWasStoppedOnceIsEitherRefusedOrInTheView`. It failed before, and passes. Cases of `StoppedRunTest` and `QuarantineTest` counted on the old way, and were changed.
+
+**Cost** An update that always spins is refused as `OVERLOADED`, and not rejected. Its caller's retries run it again, until the quarantine bans it.

@@ -1,9 +1,11 @@
-# M21. The pieces of a staged state stay on disk after a crash
+# M21. The pieces of a staged state stayed on disk after a crash
 
-**Shows** An hour after the crash they are still there. That is up to 8 MiB a shard, and may be of an actor that has been deleted.
+**Showed** An hour after the crash they were still there. That is up to 8 MiB a shard, and may be of an actor that has been deleted.
 
-**Cause** Only the end of a staging deletes them.
+**Cause** Only the end of a staging deleted them.
 
-**Fix** Not tried yet. Delete them in the first batch of the shard's next epoch.
+**Fix** A staging raises a flag that the scan which opens a shard finds, and the next epoch then deletes the pieces.
 
-**Test** `ExceptionsAtCopiesTest#thePiecesOfAStateThatWasBeingStagedAreDeletedAfterACrash` is expected to fail.
+**Test** `ExceptionsAtCopiesTest#thePiecesOfAStateThatWasBeingStagedAreDeletedAfterACrash`. It failed before, and passes.
+
+**Cost** One small write and one deletion for each staging. Pieces that an earlier release left have no flag, and stay until their shard stages again.

@@ -7,9 +7,9 @@
 **Fix** Each batch weighs on its page of verdicts as much as a key. That also bounds the pages that a stint writes, and that the sequencer deletes for one acknowledgement.
 Several acknowledgements could still meet in one commit, so one that finds the batch full is dropped, and comes again.
 
-**Test** `OversizedTrimTest`, the case that first showed it. It failed before, and passes now. The dropped acknowledgement has no test of its own.
+**Test** `OversizedTrimTest`, the case that first showed it. It failed before, and passes now. `LateAcknowledgementTest` shows the dropped acknowledgement.
 
 **Cost** A backlog of many small batches drains in more, smaller pushes. Pages that an earlier build has stored keep their old weights, so a shard that is failing in this way already is not healed.
 
 **Attacked** By reading only. One save or acknowledgement is bounded by 24 MiB, on top of a batch of 12, where 58 fit. The deletions for a region that is gone, and after a handover, do not look whether the batch is full,
-but it would take three such backlogs of one shard in one commit. No case was written for that, or for the dropped acknowledgement.
+but it would take three such backlogs of one shard in one commit. No case was written for that.

@@ -1,10 +1,13 @@
-# M38. A cut-off region fails a few calls that it should serve
+# M38. A cut-off region failed a few calls that it should have served
 
-**Shows** `./tern audit --quick` misses `serves-during cut frankfurt`. It served 99.49% of 590 calls on `1e696dc5`, and 99.13% of 578 on `3ff5d609`, on a quiet machine.
-One run on `675720e5` served all of 583. So one of the fixes between them has probably brought it. No answer was wrong.
+**Showed** `./tern audit --quick` missed `serves-during cut frankfurt`, with 99.1 to 99.5%.
 
-**Cause** Not traced. We have not looked at which calls they were.
+**Cause** The audit takes a node's power during the cut. The failed calls were those that met its failover, after which the new owners' copies waited 0.9 s more for their sequencers.
+A new owner pings hosts abroad that it had not pinged, and counted each as just heard, so a region that had been silent for seconds was within reach again. That was harmless until
+the fix of [M14](M14-old-view-called-current.md) made a successor ask its sequencer before it answers. Copies that had never found their sequencer waited as well, as they always had, for their own region's search.
 
-**Fix** Not tried yet. Keep a run's record with `--out`, and read the reasons of those calls.
+**Fix** A host that is newly pinged inherits its region's silence. And a shard that is cut off from all other regions tells its copy at once if it does not have the sequencer.
 
-**Test** None is marked. The quick audit prints the miss, and [does not fail on it](T5-the-audit-passes-broken-promises.md).
+**Test** `FailoverInPartitionTest`, one case for each wait. Both fail without the fix.
+
+**Cost** In a region that is cut off from all others, the first read of a new actor says that it is stale, even if the directory's majority is there.

@@ -1,9 +1,11 @@
-# M7. A watch in a region that has left falls silent
+# M7. A watch in a region that had left fell silent
 
-**Shows** The region's nodes run on. Five minutes after an update elsewhere, the watcher has had no value, no `staleMs` and no error.
+**Showed** The region's nodes ran on. Five minutes after an update elsewhere, the watcher had had no value, no `staleMs` and no error.
 
-**Cause** The watch's query is refused because the region has left, and that is taken for a passing refusal.
+**Cause** The watch's query was refused because the region had left, and that was taken for a passing refusal.
 
-**Fix** Not tried yet. End the watch on that refusal, and name the heir.
+**Fix** That refusal ends the watch, at the host and at the caller, and names the heir.
 
-**Test** `ExceptionsAtCopiesTest#aWatchInARegionThatHasLeftDoesNotFallSilent` is expected to fail.
+**Test** `ExceptionsAtCopiesTest#aWatchInARegionThatHasLeftDoesNotFallSilent`. It failed before, and passes. In the seeds, a watcher who is told so resumes elsewhere.
+
+**Cost** Such a watch no longer goes on by itself if the region joins again.

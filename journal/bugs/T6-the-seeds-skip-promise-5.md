@@ -1,13 +1,14 @@
-# T6. The seeds never judge promise 5 while a region's own store is away
+# T6. The seeds never judged promise 5 while a region's own store was away
 
-**Shows** In 500 seeds, 5,454 tentative calls began while their region's store was slow or away, and none was judged. Of 13,201 that were judged at other times,
+**Showed** In 500 seeds, 5,454 tentative calls began while their region's store was slow or away, and none was judged. Of 13,201 that were judged at other times,
 474 passed though they were refused.
 
-**Cause** `CutOffRegionServes` judges only regions whose store is well, takes any refusal for overload as service, and skips actors of which the region has no
-confirmed update.
+**Cause** `CutOffRegionServes` judged only regions whose store was well, and took any refusal for overload as service.
 
-**Fix** Not tried yet. Judge calls to copies in memory when only the store is disturbed, and excuse overload only in seeds that deal stops or starvation. To
-judge the other copies takes the fix of [M11](M11-no-store-no-cold-copies.md).
+**Fix** It now judges calls without a key while only the store is disturbed, if the copy is surely in memory: it has served in the same epoch, and the run evicted nothing.
+Overload is an excuse only in seeds that stop runs of code.
 
-**Test** `InvariantTest#aRegionThatRefusesACopyInMemoryWhileOnlyItsStoreIsAway` and `#aHealthyRegionThatPleadsOverloadWithNothingQueued` are expected to fail.
-No case shows the skipped actors.
+**Test** `InvariantTest#aRegionThatRefusesACopyInMemoryWhileOnlyItsStoreIsAway` and `#aHealthyRegionThatPleadsOverloadWithNothingQueued`. Both failed before, and pass.
+
+**Left out** The seeds hold the answers of a [stand-in](M11-no-store-no-cold-copies.md) to promise 3, but do not demand them, since the history does not say where a sequencer was.
+They still skip actors of which the region has no confirmed update.
