@@ -25,15 +25,14 @@ final class LateAcknowledgementTest {
     world.runForMs(1000);
     assertThat(verdictIsKept()).isTrue();
 
-    Links.Cut stall = ticker.cutOff(far.store().process());
-    for (int i = 0; i < 70; i++) {
+    // The host wakes to a batch's worth of updates, with the acknowledgement just behind them.
+    far.nodes().getFirst().process().pause(500);
+    for (int i = 0; i < 14; i++) {
       ticker.farClient.caller().call(TickerRef.Requests.tick(KEY, 0, new byte[1_000_000]), _ -> {});
-      world.runForMs(100);
     }
     ticker.cluster.links().remove(unsaved);
-    world.runForMs(3000);
+    world.runForMs(500);
     Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
-    ticker.cluster.links().remove(stall);
     world.runForMs(5000);
     assertThat(verdictIsKept()).isTrue();
 
