@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.ActorId;
 import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Thresholds;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
@@ -20,19 +22,25 @@ final class LateAcknowledgementTest {
 
   @Test
   void oneThatFindsTheBatchFullIsDroppedAndComesAgain() {
+    // A batch of the usual size would be sealed though the store is stalled, and so never fill.
+    ticker.cluster.useThresholds(new Thresholds(1 << 30, 32 << 10, 60 << 10, 512, 128 << 10));
+    far.nodes().forEach(SimNode::crash);
+    far.nodes().forEach(SimNode::start);
+    world.runForMs(10_000);
     ticker.call(ticker.client, ticker.tick(false));
     Links.Cut unsaved = ticker.cutOff(ticker.near.store().process());
     world.runForMs(1000);
     assertThat(verdictIsKept()).isTrue();
 
-    // The host wakes to a batch's worth of updates, with the acknowledgement just behind them.
-    far.nodes().getFirst().process().pause(500);
-    for (int i = 0; i < 14; i++) {
+    Links.Cut stall = ticker.cutOff(far.store().process());
+    for (int i = 0; i < 40; i++) {
       ticker.farClient.caller().call(TickerRef.Requests.tick(KEY, 0, new byte[1_000_000]), _ -> {});
+      world.runForMs(100);
     }
     ticker.cluster.links().remove(unsaved);
-    world.runForMs(500);
+    world.runForMs(3000);
     Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    ticker.cluster.links().remove(stall);
     world.runForMs(5000);
     assertThat(verdictIsKept()).isTrue();
 

@@ -28,7 +28,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Promises 3 and 5 as they are worded, in cases that docs/promises.md once listed as exceptions. */
+/**
+ * Promises 3 and 5 as they are worded, in cases that docs/promises.md once listed as exceptions.
+ */
 final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   private static final long MINUTE_MS = 60_000;
 
