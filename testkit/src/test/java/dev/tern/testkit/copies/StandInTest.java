@@ -1,7 +1,6 @@
 package dev.tern.testkit.copies;
 
 import static dev.tern.testkit.copies.TickerCluster.KEY;
-import static dev.tern.testkit.copies.TickerCluster.valueOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.View;
@@ -31,7 +30,7 @@ final class StandInTest {
   void aCallIsServedThoughItIsTheFirstToFindTheStoreAway() {
     ticker.cutOff(ticker.near.store().process());
 
-    assertThat(valueOf(read(TickerRef.Requests.headline(KEY)))).isEqualTo(7);
+    assertThat(TickerCluster.valueOf(read(TickerRef.Requests.headline(KEY)))).isEqualTo(7);
   }
 
   @Test
@@ -40,11 +39,11 @@ final class StandInTest {
     List<List<Answer>> calls = new ArrayList<>();
     for (int i = 1; i <= 200; i++) {
       calls.add(ticker.call(ticker.client, ticker.tick(i % 3 == 0)));
-      assertThat(valueOf(read(TickerRef.Requests.ticks(KEY)))).isEqualTo(i);
+      assertThat(TickerCluster.valueOf(read(TickerRef.Requests.ticks(KEY)))).isEqualTo(i);
     }
     ticker.cluster.links().remove(stall);
     for (int i = 0; i < 100; i++) {
-      assertThat(valueOf(read(TickerRef.Requests.ticks(KEY)))).isEqualTo(200);
+      assertThat(TickerCluster.valueOf(read(TickerRef.Requests.ticks(KEY)))).isEqualTo(200);
       world.runForMs(50);
     }
 
@@ -63,7 +62,7 @@ final class StandInTest {
     Request keyed = ticker.tick(true);
     ticker.call(ticker.client, keyed);
     ticker.call(ticker.client, keyed);
-    assertThat(valueOf(read(TickerRef.Requests.ticks(KEY)))).isOne();
+    assertThat(TickerCluster.valueOf(read(TickerRef.Requests.ticks(KEY)))).isOne();
     ticker.cluster.links().remove(stall);
     world.runForMs(5000);
 
@@ -77,14 +76,14 @@ final class StandInTest {
     read(confirmed);
     ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 8));
     world.runForMs(1500);
-    assertThat(valueOf(read(confirmed))).isEqualTo(8);
+    assertThat(TickerCluster.valueOf(read(confirmed))).isEqualTo(8);
 
     ticker.cut((from, to) -> !from.region().equals(to.region()));
     world.runForMs(3000);
     assertThat(((Answer.Confirmed) read(confirmed)).staleMs()).isBetween(3000L, 4000L);
     ticker.cluster.links().remove(stall);
     world.runForMs(5000);
-    assertThat(valueOf(read(confirmed))).isEqualTo(8);
+    assertThat(TickerCluster.valueOf(read(confirmed))).isEqualTo(8);
   }
 
   @Test
