@@ -1,5 +1,7 @@
 # M12. A leaving region refused every multi-instance update
 
+Fixed in part. The last seconds of a leave still refuse.
+
 **Showed** During a leave of 15 s, 5,836 of 5,900 such updates were refused. If the region was cut off meanwhile, it refused for the whole partition (promise 5).
 P-9 is the same bug.
 
@@ -10,5 +12,8 @@ They are closed for good only once the journals are empty and the heir has answe
 
 **Test** `ExceptionsAtCopiesTest#aLeavingRegionThatIsCutOffStillTakesTentativeUpdates`. It failed before, and passes.
 
-**Cost** Updates are still refused from a host's closing until the region has left, and after that. A partition that begins in that time finds them closed. We did not forward such calls to the heir,
-whose receipts and order the caller's region would know nothing of. A leave ends a little later. A shard that an earlier release sealed stays closed.
+**Left** Updates are refused from a host's closing until the region has left, and a partition that begins in that time finds the copies closed. The `regions` scenario of the check,
+whose leave is short, still broke R37, in 117 of 505 calls where it had been 209 of 344. `#aLeavingRegionTakesTentativeUpdatesUntilItHasLeft` is expected to fail.
+Such calls would have to be forwarded to the heir's copy, with their receipts and their order. We did not try that.
+
+**Cost** A leave ends a little later. A shard that an earlier release sealed stays closed.

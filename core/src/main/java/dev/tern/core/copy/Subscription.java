@@ -102,6 +102,10 @@ final class Subscription {
   boolean learn(Location location) {
     notHere |= location.region() == 0;
     boolean news = location.generation() > sequencer.generation();
+    if (news && current && receivedStaleMs() > 0) {
+      // The link to its new region may never have been down, and says nothing of what was missed.
+      missedPush = shard.nextTicket();
+    }
     sequencer = news ? location : sequencer;
     return news;
   }
@@ -223,7 +227,9 @@ final class Subscription {
   }
 
   private long lastLapse() {
-    return Math.max(missedPush, shard.lapses().lastOutage(region()));
+    long lapse = Math.max(missedPush, shard.lapses().lastOutage(region()));
+    int left = sequencer.region();
+    return left == 0 || left == region() ? lapse : Math.max(lapse, shard.lapses().lastOutage(left));
   }
 
   long currentAtWallS() {

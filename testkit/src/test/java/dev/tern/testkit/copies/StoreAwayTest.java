@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.Links;
@@ -150,6 +152,23 @@ final class StoreAwayTest {
     world.runForMs(5000);
 
     assertThat(((Answer.Confirmed) read()).staleMs()).isBetween(35_000L, 42_000L);
+  }
+
+  @Test
+  void aCopyThatWasCutOffIsNotCurrentForHearingThatItsSequencerHasMoved() {
+    ticker.cluster.start(new RegionShape("third", 1, 1, 1, 1 << 30));
+    world.runForMs(10_000);
+    Links.Cut partition =
+        ticker.cut((from, to) -> from.region().equals("far") && to.region().equals("near"));
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
+    world.runForMs(3000);
+    ticker.farClient.region().nodes().getFirst().requestLeave("near");
+    world.runUntil(() -> ticker.farClient.region().is(Topology.Standing.LEAVING), 5000);
+    ticker.near.store().slowDown(400);
+    world.runForMs(2000);
+    ticker.cluster.links().remove(partition);
+
+    assertThat(msOfFreshLookingViewsBelow(30)).as("ms for which it was shown").isZero();
   }
 
   private void publishToAll(SimClient client, long headline) {

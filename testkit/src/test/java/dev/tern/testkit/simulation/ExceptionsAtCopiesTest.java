@@ -71,6 +71,18 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
     assertThat(scenario.settled(scenario.inEast, append(1))).isInstanceOf(Answer.Tentative.class);
   }
 
+  @Test
+  @ExpectedToFail("M12")
+  void aLeavingRegionTakesTentativeUpdatesUntilItHasLeft() {
+    scenario.east.nodes().getFirst().requestLeave("west");
+    assertThat(world.runUntil(() -> scenario.east.is(Standing.LEAVING), MINUTE_MS)).isTrue();
+    world.runForMs(500);
+    assertThat(scenario.east.is(Standing.LEAVING)).isTrue();
+
+    assertThat(scenario.call(scenario.inEast, append(1)).getFirst())
+        .isInstanceOf(Answer.Tentative.class);
+  }
+
   /** The update has no key of its caller's, so it can be no repeat. */
   @Test
   void aRegionThatHasJoinedAgainTakesTentativeUpdatesWhileItsHeirIsCutOff() {
