@@ -32,7 +32,16 @@ final class MessagesFuzzTest {
     Output out = new Output();
     Address from = new Address("r", "h", 1, 0);
     new ClusterMessage.Report(
-            from, null, 0, 0, 0, 0, 0, News.NONE, Collections.nCopies(1000, Assignment.NONE))
+            from,
+            null,
+            0,
+            0,
+            0,
+            0,
+            0,
+            News.NONE,
+            Collections.nCopies(1000, Assignment.NONE),
+            ClusterMessage.Lease.NONE)
         .write(out);
     return Stream.concat(Stream.of(out.toBytes()), deepMessages().map(Decoding::encode));
   }
