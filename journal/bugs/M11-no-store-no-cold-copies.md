@@ -12,6 +12,7 @@ Once the copy is loaded it takes that state, drops repeats and overtaken updates
 An id that a node draws now bears a mark, and its first attempt needs no stored keys.
 
 Seed 686367787226 broke the first version: a late first attempt of an update that had been confirmed before its copy was evicted was shown twice. `RecentClients` now has such updates refused.
+Seed 351171585524 broke it too: a delta that followed the glimpsed state was saved as if it followed the stored one, and the copy could not be loaded again. `PrefixTest` holds that.
 
 **Test** `StoreAwayTest`, whose three cases failed before and pass, and `StandInTest`.
 

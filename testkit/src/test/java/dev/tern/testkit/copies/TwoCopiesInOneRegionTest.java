@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One client still reaches a copy's host, and another reaches the host that replaces it. The first
@@ -93,7 +92,6 @@ final class TwoCopiesInOneRegionTest {
   }
 
   @Test
-  @ExpectedToFail("P-6")
   void theReplacedHostDoesNotCallAReceiptTentativeThatItsSuccessorHasConfirmed() {
     Stage it = new Stage(false);
     Links.Cut partition = it.ticker.cut((from, to) -> !from.region().equals(to.region()));
