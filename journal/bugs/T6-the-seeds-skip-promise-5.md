@@ -6,7 +6,7 @@
 **Cause** `CutOffRegionServes` judged only regions whose store was well, and took any refusal for overload as service.
 
 **Fix** It now judges calls without a key while only the store is disturbed, if the copy is surely in memory: it has served in the same epoch, and the run evicted nothing.
-Overload is an excuse only in seeds that stop runs of code.
+Overload is an excuse only in seeds that stop runs of code, and for an actor that is sent an update which makes it too large.
 
 **Test** `InvariantTest#aRegionThatRefusesACopyInMemoryWhileOnlyItsStoreIsAway` and `#aHealthyRegionThatPleadsOverloadWithNothingQueued`. Both failed before, and pass.
 

@@ -3,12 +3,20 @@ package dev.tern.core.host;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.shard.Shard;
 import org.jspecify.annotations.Nullable;
 
-/** Why none of a host's copies may answer. Their answers pass no fence. */
+/** Why a host's copies may not be loaded, or may not answer at all. */
 final class CopyRefusals {
   private CopyRefusals() {}
 
+  static Answer.@Nullable Refused ofLoads(Shard shard) {
+    return shard.loadTrouble() instanceof Answer.Refused trouble
+        ? trouble
+        : shard.site().copyMemory().refusalToLoad();
+  }
+
+  /** A copy's answers pass no fence. */
   static @Nullable Answer ofAllCalls(Cluster cluster) {
     if (cluster.mayBeReplaced()) {
       return new Answer.Refused(

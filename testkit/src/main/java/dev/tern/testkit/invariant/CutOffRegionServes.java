@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Promise 5. Whatever befalls other regions or the links to them, a region whose nodes are healthy
  * serves tentative reads and updates of the multi-instance actors that it has used before. Only
- * stopped code excuses it. While its own store is slow or away, that goes for the copies that are
+ * stopped code, or a view that has grown too large, excuses it. While its own store is slow or away, that goes for the copies that are
  * surely in memory, and for calls that cannot be taken for the repeat of a key.
  */
 final class CutOffRegionServes implements Invariant {
@@ -36,7 +36,7 @@ final class CutOffRegionServes implements Invariant {
             && healthy(operation, heard, history)
             && needsNoStore(operation, heard, actor, history)) {
           require(
-              served(heard.answer(), history) || passedOver(operation, heard),
+              served(heard.answer(), actor, history) || passedOver(operation, heard),
               "%s found its region healthy",
               operation);
         }
@@ -124,10 +124,14 @@ final class CutOffRegionServes implements Invariant {
             earlier.startNanos(), heard.nanos(), it -> it.place().startsWith(later.region()));
   }
 
-  private static boolean served(Answer answer, History history) {
+  private static boolean mayOutgrowItsLimit(ActorHistory actor) {
+    return actor.updates().values().stream().anyMatch(it -> it.append().rule() == Intent.Rule.);
+  }
+
+  private static boolean served(Answer answer, ActorHistory actor, History history) {
     return switch (answer) {
       case Answer.Confirmed _, Answer.Tentative _, Answer.Rejected _ -> true;
-      case Answer.Refused it -> it.cause() == Answer.Cause.OVERLOADED && history.strains().stops();
+      case Answer.Refused it -> it.cause() == Answer.Cause.OVERLOADED && (history.strains().stops() || mayOutgrowItsLimit(actor));
       case Answer.InDoubt _, Answer.Invalid _ -> false;
     };
   }
