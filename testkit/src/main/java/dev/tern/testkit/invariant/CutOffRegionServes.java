@@ -17,8 +17,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Promise 5. Whatever befalls other regions or the links to them, a region whose nodes are healthy
  * serves tentative reads and updates of the multi-instance actors that it has used before. Only
- * stopped code, or a view that has grown too large, excuses it. While its own store is slow or away, that goes for the copies that are
- * surely in memory, and for calls that cannot be taken for the repeat of a key.
+ * stopped code, or a view that has grown too large, excuses it. While its own store is slow or
+ * away, that goes for the copies that are surely in memory, and for calls that cannot be taken for
+ * the repeat of a key.
  */
 final class CutOffRegionServes implements Invariant {
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -125,13 +126,16 @@ final class CutOffRegionServes implements Invariant {
   }
 
   private static boolean mayOutgrowItsLimit(ActorHistory actor) {
-    return actor.updates().values().stream().anyMatch(it -> it.append().rule() == Intent.Rule.);
+    return actor.updates().values().stream()
+        .anyMatch(it -> it.append().rule() == Intent.Rule.TOO_LARGE);
   }
 
   private static boolean served(Answer answer, ActorHistory actor, History history) {
     return switch (answer) {
       case Answer.Confirmed _, Answer.Tentative _, Answer.Rejected _ -> true;
-      case Answer.Refused it -> it.cause() == Answer.Cause.OVERLOADED && (history.strains().stops() || mayOutgrowItsLimit(actor));
+      case Answer.Refused it ->
+          it.cause() == Answer.Cause.OVERLOADED
+              && (history.strains().stops() || mayOutgrowItsLimit(actor));
       case Answer.InDoubt _, Answer.Invalid _ -> false;
     };
   }
