@@ -14,7 +14,7 @@ An id that a node draws now bears a mark, and its first attempt needs no stored 
 Seed 686367787226 broke the first version: a late first attempt of an update that had been confirmed before its copy was evicted was shown twice. `RecentClients` now has such updates refused.
 Seed 351171585524 broke it too: a delta that followed the glimpsed state was saved as if it followed the stored one, and the copy could not be loaded again. `PrefixTest` holds that.
 
-**Test** `StoreAwayTest`, whose three cases failed before and pass, and `StandInTest`.
+**Test** `StoreAwayTest`, whose three cases failed before and pass, and `StandInTest`. The `store` scenario of the check then served all of 757 calls (R5.b).
 
 **Left** `StandInTest#anActorThatNobodyHasUsedIsServed` is expected to fail. With no sequencer's word, a host cannot tell a new actor from one whose state is only in its store,
 and the empty actor would take back what the region has shown. A filter of each shard's stored copies would tell them apart; we did not build it.
