@@ -103,7 +103,7 @@ public final class StandIn {
     this.receipts = receipts;
     this.teller = teller;
     this.footprint = footprint;
-    this.prefix = new Prefix(type, copy.id(), shard.site().scratch(), shard.site().failures());
+    this.prefix = new Prefix(type, copy.id(), shard.site());
   }
 
   /** Whether there is room for one more. The copies that were in memory come first. */
@@ -244,7 +244,9 @@ public final class StandIn {
     if (answer == null) {
       answer = source.query(call.method(), call.arguments(), loop.wallMs());
     }
-    teller.pauseIfStopped(source, attempt);
+    if (teller.pauseIfStopped(source, attempt)) {
+      return Stop.REFUSAL;
+    }
     return switch (answer) {
       case Answer.Confirmed it -> shown(it.result(), tentative);
       case Answer.Rejected it when source.stop() == null ->

@@ -3,7 +3,6 @@ package dev.tern.core.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Input;
-import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Push;
@@ -26,7 +25,7 @@ final class PrefixTest {
     byte[] pushed = glimpsed.clone();
     pushed[9000] = 2;
     Step step = new Step(2, Objects.requireNonNull(Image.change(glimpsed, pushed)));
-    Prefix prefix = new Prefix(null, ID, new Output(), null);
+    Prefix prefix = new Prefix(null, ID, null);
     prefix.restore(1, saved);
 
     prefix.replace(2, glimpsed);
