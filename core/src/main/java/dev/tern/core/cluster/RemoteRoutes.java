@@ -94,7 +94,8 @@ public final class RemoteRoutes extends ChartedRoutes {
         it.topologyVersion(),
         it.assignmentNumber(),
         new News(shown, it.news().assignment()),
-        it.abroad());
+        it.abroad(),
+        ClusterMessage.Lease.NONE);
   }
 
   /** Asks the next node but the suspect, going round them all for as long as doubts keep coming. */

@@ -68,8 +68,7 @@ final class BanKeeper {
 
   private void answer(Peer to, List<Offence> counted, boolean changed) {
     if (changed) {
-      shard.flags().raise(Flags.Flag.QUARANTINE);
-      shard.put(Keys.quarantine(), log.toBytes());
+      save();
       startAnnouncing();
     }
     QuarantineMessage bans = bans(counted);
@@ -90,7 +89,7 @@ final class BanKeeper {
   private void announce() {
     long nowMs = shard.site().loop().wallMs();
     if (log.release(it -> it.lapsedAt(nowMs))) {
-      shard.putQuarantine(log.toBytes());
+      save();
     }
     announcing = !log.bans().isEmpty();
     if (!announcing) {
@@ -102,5 +101,10 @@ final class BanKeeper {
           Quarantine.hostsIn(shard.site().cluster()).forEach(host -> network.peer(host).send(bans));
           shard.schedule(ANNOUNCE_EVERY_MS, this::announce);
         });
+  }
+
+  private void save() {
+    shard.flags().raise(Flags.Flag.QUARANTINE);
+    shard.put(Keys.quarantine(), log.toBytes());
   }
 }
