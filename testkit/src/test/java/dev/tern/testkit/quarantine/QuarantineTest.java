@@ -233,9 +233,13 @@ final class QuarantineTest extends Casino {
   @Test
   @ExpectedToFail("E11")
   void norDoesItConvictAnAcceptedUpdate() {
-    call(honest, HallRef.Requests.arm("h", true));
+    call(honest, HallRef.Requests.arm("h", false));
+    SimClient abroad = connect(away, "other");
+    call(abroad, enter(false));
     Fouls.CUT_SHORT.set(true);
+    // The copy abroad accepts the update before it hears of this, so only the sequencer stops it.
+    honest.caller().call(HallRef.Requests.arm("h", true), _ -> {});
 
-    assertThat(call(honest, enter(true))).isNotInstanceOf(Answer.Rejected.class);
+    assertThat(call(abroad, enter(true))).isNotInstanceOf(Answer.Rejected.class);
   }
 }
