@@ -112,6 +112,8 @@ public final class Ownership {
           visitFor(from, it.actor(), home -> transfers.unborn(home, from));
       case ShardMessage.ToSequencer it ->
           visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
+      case ShardMessage.Glance it ->
+          visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
       case Release it when it.atCopy() ->
           shard
               .memories()
@@ -129,6 +131,7 @@ public final class Ownership {
           ShardMessage.Relay _,
           ShardMessage.Relayed _,
           ShardMessage.ToCopy _,
+          ShardMessage.Glimpse _,
           ShardMessage.AwaitJournals _,
           ShardMessage.JournalsResolved _,
           ShardMessage.FetchEstate _,

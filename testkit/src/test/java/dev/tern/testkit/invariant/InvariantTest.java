@@ -25,7 +25,6 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts from a sound history of two confirmed updates, and spoils it in one way at a time. */
 final class InvariantTest {
@@ -185,7 +184,6 @@ final class InvariantTest {
   }
 
   @Test
-  @ExpectedToFail("T6")
   void aRegionThatRefusesACopyInMemoryWhileOnlyItsStoreIsAway() {
     long lastServedNanos = nowNanos;
     call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
@@ -194,7 +192,6 @@ final class InvariantTest {
   }
 
   @Test
-  @ExpectedToFail("T6")
   void aHealthyRegionThatPleadsOverloadWithNothingQueued() {
     Answer overloaded = new Answer.Refused(Answer.Cause.OVERLOADED, "full");
     call("west", new Intent.Read(View.TENTATIVE), new Heard(0, overloaded, null));
@@ -299,7 +296,14 @@ final class InvariantTest {
     ActorHistory actor = new ActorHistory(SUBJECT, operations, new Sight(List.of(order), 0));
     History history =
         new History(
-            List.of(actor), disturbances, unanswered, Map.of(), twinsSentNanos, grants, stalls);
+            List.of(actor),
+            disturbances,
+            unanswered,
+            Map.of(),
+            twinsSentNanos,
+            grants,
+            stalls,
+            new History.Strains(false, false));
     try {
       Invariant.all().forEach(invariant -> invariant.check(actor, history));
       new WatchesAdvance(vigils).check(actor, history);
