@@ -43,7 +43,7 @@ record Inquiries(
             tell(attempt, receipt, Estate.forReceipt(memory));
           } else if (!wouldBeKept.getAsBoolean()) {
             tell(attempt, receipt, Estate.FORGOTTEN);
-          } else if (shard.sealed()) {
+          } else if (shard.meta().copiesClosed()) {
             tell(attempt, receipt, null);
           } else {
             Answer standing = teller.withdraw(receipt.id(), receipt.method());
@@ -93,7 +93,7 @@ record Inquiries(
     } else if (standing instanceof Answer.Refused) {
       attempt.answer(standing);
     } else if (standing != null && call.named()) {
-      attempt.answerAfterCommit(standing);
+      saves.tell(attempt, standing);
     } else if (standing != null) {
       saves.then(() -> attempt.answer(standing));
     } else if (call.named()) {

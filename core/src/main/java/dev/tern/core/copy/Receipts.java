@@ -4,8 +4,9 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.Answers;
+import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.VerdictRun;
-import dev.tern.core.port.Loop;
+import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.Verdicts;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
@@ -17,17 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Issues the receipts for a region's updates of one actor, and records how each ended. */
 final class Receipts {
-  /** Longer than a host takes to notice that it may have been replaced. */
-  private static final int JOURNAL_WAIT_MS = 1000;
-
   private final Shard shard;
   private final ActorId id;
   private final Copy copy;
   private final Bookkeeper numbered;
   private final Deliveries deliveries;
-
-  /** How many updates have an answer that waits for the journal. */
-  private int unanswered;
+  private final TentativeAnswers answers;
 
   Receipts(Shard shard, ActorId id, Copy copy, Bookkeeper numbered, Deliveries deliveries) {
     this.shard = shard;
@@ -35,6 +31,7 @@ final class Receipts {
     this.copy = copy;
     this.numbered = numbered;
     this.deliveries = deliveries;
+    this.answers = new TentativeAnswers(shard);
   }
 
   /** Where a named update's outcome is remembered. */
@@ -42,59 +39,44 @@ final class Receipts {
     return Keys.memory(id, shard.site().cluster().region(), call);
   }
 
+  /** Whether no attempt before this one can have borne its named id. */
+  static boolean unheardOf(CallMessage.Call call) {
+    return call.id().drawn() && !call.repeated();
+  }
+
+  void recall(CallMessage.Call named, Consumer<@Nullable Memory> then) {
+    shard.memories().recall(key(named.id()), unheardOf(named), copy.pinned(then));
+  }
+
   void recall(CallId named, Consumer<@Nullable Memory> then) {
     shard.memories().recall(key(named), copy.pinned(then));
   }
 
   /**
-   * Gives an update its tentative answer. A named one may be sent again by anyone, and if this host
-   * died unjournaled the next could not tell the repeat from a new update. So its answer waits for
-   * the journal, unless the store is so slow that serving on matters more.
+   * Gives an update its tentative answer. That waits for the journal, so that the update outlives
+   * this host, unless the store is so slow that serving on matters more.
    */
   void issue(Attempt attempt, Answer tentative, long issuedAtS) {
-    CallId call = attempt.call().id();
+    watch(attempt.call().id(), attempt.from());
+    answers.giveToUpdate(attempt, tentative, issuedAtS);
+  }
+
+  /** The verdict on a numbered update goes to its account's client anyway. */
+  void watch(CallId call, Peer caller) {
     if (call.named()) {
-      deliveries.watch(call, attempt.from());
+      deliveries.watch(call, caller);
     }
-    if (!call.named() || shard.storeSlow()) {
-      attempt.answer(tentative, issuedAtS);
-      return;
-    }
-    attempt.expose();
-    unanswered++;
-    shard.afterCommit(() -> unanswered--);
-    answerOnceJournaled(attempt, tentative, issuedAtS);
   }
 
   /**
    * Answers a query. A view must not show an update whose own answer waits, and may yet be retried.
    */
   void show(Attempt query, Answer answer) {
-    boolean tentative = Answers.basisOf(answer) instanceof Answer.Basis it && it.tentative();
-    if (unanswered > 0 && tentative && !shard.storeSlow()) {
-      answerOnceJournaled(query, answer, 0);
+    if (Answers.basisOf(answer) instanceof Answer.Basis it && it.tentative()) {
+      answers.giveToQuery(query, answer);
     } else {
       query.answer(answer);
     }
-  }
-
-  private void answerOnceJournaled(Attempt attempt, Answer tentative, long issuedAtS) {
-    Loop.Timer patience =
-        shard
-            .site()
-            .loop()
-            .scheduleMs(
-                JOURNAL_WAIT_MS,
-                () -> {
-                  if (!shard.closed() && shard.tenure().uncontested()) {
-                    attempt.answer(tentative, issuedAtS);
-                  }
-                });
-    shard.afterCommit(
-        () -> {
-          patience.cancel();
-          attempt.answer(tentative, issuedAtS);
-        });
   }
 
   /** Records the ends of a page of updates. The copy must be saved afterwards. */
