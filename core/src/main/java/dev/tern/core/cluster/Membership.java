@@ -37,7 +37,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
   private final Abroad abroad;
   private final Watchers watchers;
   private final StoreTrust storeTrust;
-  private final Attendance.Parts parts;
+  private final Parts parts;
   private @Nullable Running running;
   private boolean servedAll;
 
@@ -50,8 +50,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
     this.watchers = new Watchers(loop);
     this.storeTrust =
         new StoreTrust(loop, network, self.address(), chart, this::isolated, this::releaseAll);
-    this.parts =
-        new Attendance.Parts(loop, network, store, directory, settings, self, chart, abroad);
+    this.parts = new Parts(loop, network, store, directory, settings, self, chart, abroad);
   }
 
   /** As {@link #start(Tenant, NodeBuild)}, in a process that remembers no build. */
@@ -133,10 +132,13 @@ public final class Membership extends ChartedRoutes implements Cluster {
     if (running != null && !running.gate().problem().isEmpty()) {
       return running.gate().problem();
     }
-    if (office != null && !office.problem().isEmpty()) {
-      return office.problem();
+    if (storeTrust.stopped()) {
+      return storeTrust.problem();
     }
-    return storeTrust.problem().isEmpty() ? null : storeTrust.problem();
+    String problem =
+        office == null || office.problem().isEmpty() ? lastingRivalry() : office.problem();
+    problem = problem.isEmpty() ? storeTrust.problem() : problem;
+    return problem.isEmpty() ? null : problem;
   }
 
   private List<MembershipStatus.Host> hosts() {
@@ -231,6 +233,16 @@ public final class Membership extends ChartedRoutes implements Cluster {
     if (running != null) {
       running.holdings().close();
     }
+  }
+
+  @Override
+  public boolean rivalled(int shard) {
+    return running != null && running.holdings().rivalled(shard);
+  }
+
+  @Override
+  public String lastingRivalry() {
+    return chart.assignment().rivals().problem();
   }
 
   /** Whether this host has lost touch with its region for longer than any failover takes. */

@@ -49,6 +49,13 @@ final class Prefix {
     onlyDelta = null;
   }
 
+  /** Takes a state that is not saved. No later delta can then pass for the whole change. */
+  void replace(long newVersion, byte[] newState) {
+    restore(newVersion, newState);
+    onlyDelta = null;
+    changedBytes += newState.length + 1;
+  }
+
   long version() {
     return version;
   }
