@@ -84,7 +84,7 @@ public record Envelope(int from, int to, int shard, Postmark postmark, ShardMess
           it.receipt().write(out);
         }
       }
-      case Marks it -> out.writeByte(50).writeList(it.notes(), MarkNote::write);
+      case Marks it -> out.writeByte(60).writeList(it.notes(), MarkNote::write);
       case Release it -> {
         it.id().write(begin(47, it, out));
         out.writeBoolean(it.atCopy()).writeVarLong(it.hopsLeft());
@@ -211,7 +211,7 @@ public record Envelope(int from, int to, int shard, Postmark postmark, ShardMess
       case 41 ->
           new Relayed(
               in.readLong(), Answers.read(in), in.readBoolean() ? UpdateReceipt.read(in) : null);
-      case 50 -> new Marks(in.readList(MarkNote::read));
+      case 60 -> new Marks(in.readList(MarkNote::read));
       case 47 -> new Release(ActorId.read(in), CallId.read(in), in.readBoolean(), in.readVarInt());
       case 50 -> new ShardMessage.Glance(ActorId.read(in), in.readVarLong() - 1);
       case 51 ->
