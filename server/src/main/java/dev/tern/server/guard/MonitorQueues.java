@@ -35,10 +35,11 @@ final class MonitorQueues {
 
   /** Throws if the thread's run is stopped while it waits, and has then not joined. */
   static void join(Object monitor) {
-    boolean waits =
-        ActorThread.current() instanceof ActorThread thread
-            && thread.run() != 0
-            && !Thread.holdsLock(monitor);
+    ActorThread thread = ActorThread.current();
+    boolean waits = thread != null && thread.run() != 0 && !Thread.holdsLock(monitor);
+    if (thread != null) {
+      thread.claims++;
+    }
     List<Claim> stripe = stripeOf(monitor);
     List<Claim> ahead;
     synchronized (stripe) {
@@ -64,13 +65,16 @@ final class MonitorQueues {
         Claim claim = stripe.get(i);
         if (claim.monitor == monitor && claim.thread.equals(Thread.currentThread())) {
           stripe.remove(i).over = true;
+          if (ActorThread.current() instanceof ActorThread thread) {
+            thread.claims--;
+          }
           return;
         }
       }
     }
   }
 
-  /** For the end of a stopped run, which force may have thrown past a {@link #leave}. */
+  /** For the end of a run that missed a {@link #leave}, by force or for want of stack. */
   static void forget(Thread thread) {
     for (int number = 0; number < STRIPES; number++) {
       List<Claim> stripe = CLAIMS.get(number);

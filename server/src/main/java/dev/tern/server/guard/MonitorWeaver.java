@@ -24,6 +24,7 @@ final class MonitorWeaver implements CodeTransform {
 
   private int monitorSlot;
   private @Nullable Label start;
+  private @Nullable Label handler;
 
   private MonitorWeaver(@Nullable ClassDesc owner) {
     this.owner = owner;
@@ -68,22 +69,29 @@ final class MonitorWeaver implements CodeTransform {
     monitorSlot = code.allocateLocal(TypeKind.REFERENCE);
     (owner == null ? code.aload(0) : code.ldc(owner)).dup().astore(monitorSlot).monitorenter();
     start = code.newBoundLabel();
+    handler = code.newLabel();
   }
 
   @Override
   public void accept(CodeBuilder code, CodeElement element) {
     if (element instanceof ReturnInstruction) {
-      code.aload(monitorSlot).monitorexit();
+      exit(code).with(element);
+      start = code.newBoundLabel();
+    } else {
+      code.with(element);
     }
-    code.with(element);
   }
 
   /** As javac has it, the handler covers its own exit, or the JVM would not compile the method. */
   @Override
   public void atEnd(CodeBuilder code) {
-    Label handler = code.newBoundLabel();
+    exit(code.labelBinding(Objects.requireNonNull(handler))).athrow();
+  }
+
+  /** Ends a range of the handler, which would fail for ever if it met a monitor that is free. */
+  private CodeBuilder exit(CodeBuilder code) {
     code.aload(monitorSlot).monitorexit();
-    code.exceptionCatchAll(Objects.requireNonNull(start), code.newBoundLabel(), handler);
-    code.athrow();
+    return code.exceptionCatchAll(
+        Objects.requireNonNull(start), code.newBoundLabel(), Objects.requireNonNull(handler));
   }
 }

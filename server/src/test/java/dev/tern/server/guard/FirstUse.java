@@ -5,6 +5,7 @@ package dev.tern.server.guard;
  */
 public enum FirstUse implements Runnable {
   OF_A_SLOW_CLASS,
+  OF_A_SLOW_CLASS_BY_NAME,
   OF_AN_ENDLESS_CLASS,
   AFTER_A_STOP;
 
@@ -20,6 +21,7 @@ public enum FirstUse implements Runnable {
   public void run() {
     switch (this) {
       case OF_A_SLOW_CLASS -> require(Slow.READY);
+      case OF_A_SLOW_CLASS_BY_NAME -> initialize(Slow.class.getName());
       case OF_AN_ENDLESS_CLASS -> require(Endless.READY);
       case AFTER_A_STOP -> {
         try {
@@ -28,6 +30,14 @@ public enum FirstUse implements Runnable {
           require(Slow.READY);
         }
       }
+    }
+  }
+
+  private static void initialize(String name) {
+    try {
+      Class.forName(name);
+    } catch (ClassNotFoundException e) {
+      throw new IllegalStateException(e);
     }
   }
 

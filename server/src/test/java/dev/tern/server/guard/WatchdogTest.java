@@ -113,6 +113,19 @@ class WatchdogTest {
   }
 
   @Test
+  void aWaitForTheInitializerOfAnotherThreadCostsItsRunNothing() throws Exception {
+    try (var loader = newLoader()) {
+      Runnable use = woven(loader, FirstUse.OF_A_SLOW_CLASS_BY_NAME);
+      Thread other = Thread.ofPlatform().start(use);
+      while (other.isAlive() && other.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+
+      run(use);
+    }
+  }
+
+  @Test
   void aClassThatAStoppedRunIsTheFirstToUseCanStillBeUsed()
       throws IOException, ReflectiveOperationException {
     try (var loader = newLoader()) {
