@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 final class BlockingRun {
   private static final ThreadLocal<BlockingRun> CURRENT = new ThreadLocal<>();
   private static final long TURN_MS = 50;
+  private static final long LONGEST_SLEEP_MS = 128;
   private static final ScheduledThreadPoolExecutor TICKS =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("tern-blocking-watch").daemon().factory());
@@ -62,10 +63,17 @@ final class BlockingRun {
     }
   }
 
-  /** After a mere yield, the carrier would take this same work up again before any that is new. */
+  /**
+   * A carrier takes up work that has yielded or slept before any that is new, for as long as there
+   * is some. So all such work must be asleep at once, and sleeps longer while any work waits.
+   */
   private static void giveWay() {
     try {
-      Thread.sleep(1);
+      long ms = 1;
+      do {
+        Thread.sleep(ms);
+        ms *= 2;
+      } while (ms <= LONGEST_SLEEP_MS && SpareCarriers.anyWorkWaits());
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

@@ -24,6 +24,10 @@ final class SpareCarriers {
     return virtual.toString().contains("/runnable@");
   }
 
+  static boolean anyWorkWaits() {
+    return SCHEDULER.getQueuedVirtualThreadCount() > 0;
+  }
+
   static synchronized void countKept(int change) {
     kept += change;
     SCHEDULER.setParallelism(USUAL + Math.min(kept, MOST));
