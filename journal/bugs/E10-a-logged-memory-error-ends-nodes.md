@@ -10,3 +10,5 @@ two nodes of three.
 **Test** `FullHeapTest#anErrorThatTheApplicationLogsEndsNoNode` fails without the fix. On real processes no node ended.
 
 **Cost** If the game is the first to log a full heap, the node ends up to three seconds later. A thread of the game's own that dies of such an error still ends its node.
+
+**Attacked** By reading. Nothing was found.

@@ -10,3 +10,5 @@ waited for the pool, and was rejected.
 **Test** `WatchdogTest#aStoppedRunGivesBackWhatItHolds` fails without the fix, for a sleep, a regular expression and a lock. On real processes both pools were given back.
 
 **Cost** Code that catches everything goes on for up to 30 ms longer. A run that is stopped for memory still gets no time to clean up.
+
+**Attacked** By reading, and with recursion: its check in handlers had a part in [E50](E50-a-check-in-a-handler-overflows-for-ever.md).

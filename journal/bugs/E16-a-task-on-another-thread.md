@@ -10,3 +10,5 @@ failed and were loaded again. No update was applied twice.
 **Test** `GuardedTypeTest#aTaskCannotUseItsContextOnAnotherThread` fails without the fix. On real processes every such task was decided, and no shard failed.
 
 **Cost** Such a task used to work most of the time. It now fails as for any other bug of its code.
+
+**Attacked** By reading. The context is used on its loop in every way that the documents allow.

@@ -15,3 +15,5 @@ What is left: a larger state still has 1.6 s, its `@OnLoad` included. A shorter 
 `GuardedTypeTest#aHookThatSpinsOnALargeStateIsStoppedBeforeItsShardsMove` is expected to fail.
 
 **Cost** A small state whose load takes over 400 ms is refused, with its data kept, until `host.run_limit_ms` is raised. An update whose save is stopped is refused once before it is rejected.
+
+**Attacked** By reading. The limit counts only the thread's own time and its waits, so busy cores do not use it up. A slower processor may: a small state that one node loads just in time is refused on another.

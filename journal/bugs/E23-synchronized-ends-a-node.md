@@ -12,3 +12,5 @@ A second lock around each monitor was rejected, since code that is not woven cou
 
 **Cost** Each entry to a monitor of the game allocates, and takes one more lock twice; that was not measured. Reflection no longer calls such methods synchronized.
 A monitor inside the JDK or a library that is not woven still [costs one node](T1-a-blocked-letter-ends-every-node.md). So does one that a later thread takes just before the run, and keeps.
+
+**Attacked** Recursion within monitors found [E50](E50-a-check-in-a-handler-overflows-for-ever.md). By reading, exclusion and `wait` are as they were.

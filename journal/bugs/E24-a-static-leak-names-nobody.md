@@ -10,3 +10,5 @@ Nothing within the JVM can free that memory, so the node still ends if the leak 
 **Test** `FullHeapTest#aStaticFieldThatFillsTheHeapIsNamed` fails without the fix. On real processes the field was named three times before the node ended.
 
 **Cost** The game's static collections are read from another thread meanwhile. Only woven classes with a static initializer are looked at, and no object of a library is opened.
+
+**Attacked** By reading. Nothing was found.

@@ -16,3 +16,5 @@ What is left: work that spins inside the JDK is never stopped, and five such for
 
 **Cost** Work that would have ended after more than three minutes is cut short; its task had ended by then. While any blocking work computes, each woven check on the node may cost a lookup of a thread-local.
 Spare carriers take their share of the cores from the event loops. They are the whole JVM's, so a program that embeds a node sees them too.
+
+**Attacked** Its tests were run on busy cores, which found [E52](E52-work-that-gives-way-starves-new-work.md).

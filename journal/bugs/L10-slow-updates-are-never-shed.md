@@ -10,3 +10,5 @@
 **Test** The floods of `SlowCallsTest`: updates, keyed updates, queries, calls of copies and tasks. Each of 250 ms or more failed before its part of the fix. On real processes 155 slow updates were confirmed, 383 refused and 128 in doubt, and all 1,577 cheap calls were served within 399 ms.
 
 **Cost** Slow calls get about two thirds of a loop. Once two actors or players have made a method slow, its quick calls queue with the slow ones, and may be refused with them; that includes tentative updates. Each run reads the clock twice more, which was not measured.
+
+**Attacked** By reading, and with the runs of [E3](E3-slow-calls-stall-the-region.md). A copy keeps its calls in order while they wait. Nothing was found.

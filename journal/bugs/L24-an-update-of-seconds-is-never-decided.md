@@ -9,3 +9,5 @@
 **Test** `CostlyOrderingTest#anUpdateThatTakesSecondsIsDecided` fails without the fix. It now sets the long limit, and also demands that no shard moves. The simulator used to charge work beside a loop to the loop, and no longer does. No real node was tried.
 
 **Cost** Under such a limit each batch goes to another thread and back. A run of seconds at a copy, or of a single-instance actor, still costs its loop its shards.
+
+**Attacked** By reading. Its test is as strict as before for the only limit that allows such an update. The simulator still delays what follows from work beside a loop.

@@ -11,3 +11,5 @@ It takes that back if the run ends unstopped, or after less than 800 ms of such 
 **Test** `MonitorWaitTest#elsewhereItIsCondemnedBeforeItsShardsMoveWhateverItsLimit` and `#itIsPardoned*` fail without the fix. `StuckRunsTest` covers the note. On real processes, with a limit of 3000, one node ran the letter and exited. A region of one node exited once, and after its restart did not run the letter. No real node was tried with a pardon.
 
 **Cost** A wait of over 300 ms that then ends has that method of that actor banned for a moment. It is still a race, which a machine that stalls for 300 ms more can lose. Native code that computes is still told only 400 ms after its stop.
+
+**Attacked** Pardons were tried under pauses and cuts in the simulator, which found [E53](E53-pardons-and-bans-cross.md) and [E54](E54-a-lost-pardon-leaves-a-ban.md). By reading, a pause of the process counts for at most 50 ms of the 300.

@@ -52,8 +52,6 @@ record Parts(
   private static final int GATEWAY_ENDPOINT = 1001;
 
   private static final long CATCH_UP_POLL_MS = 200;
-  private static final int PARDONS = 10;
-  private static final long PARDON_GAP_MS = 500;
 
   static Parts start(
       NodeConfig config,
@@ -170,12 +168,9 @@ record Parts(
     storeLoop.execute(() -> quarantine().condemn(storeLoop, storeLoop, run.actor(), run.method()));
   }
 
-  /** Takes that back. The hosts report the ban at their own pace, so it is said several times. */
-  void pardon(RunningMethod run) {
-    for (int i = 0; i < PARDONS; i++) {
-      storeLoop.scheduleMs(
-          i * PARDON_GAP_MS, () -> quarantine().pardon(storeLoop, run.actor(), run.method()));
-    }
+  /** Takes that back. */
+  void pardon(RunningMethod run, StuckRuns stuck) {
+    stuck.free(run, storeLoop, () -> quarantine().pardon(storeLoop, run.actor(), run.method()));
   }
 
   /** Bans the method on this node's hosts, which need know no other yet. */

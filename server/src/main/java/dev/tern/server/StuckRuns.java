@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.port.Loop;
 import dev.tern.server.guard.RunningMethod;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,8 @@ import org.slf4j.LoggerFactory;
  */
 final class StuckRuns {
   private static final Logger LOG = LoggerFactory.getLogger(StuckRuns.class);
+  private static final int PARDONS = 10;
+  private static final long PARDON_GAP_MS = 500;
 
   private final Path note;
   private final long buildDigest;
@@ -35,8 +38,21 @@ final class StuckRuns {
     stuck.add(run);
   }
 
-  void remove(RunningMethod run) {
+  /**
+   * Hosts report a ban at their own pace, so a pardon is said several times, unless the method is
+   * stuck again by then.
+   */
+  void free(RunningMethod run, Loop loop, Runnable pardon) {
     stuck.remove(run);
+    for (int i = 0; i < PARDONS; i++) {
+      loop.scheduleMs(
+          i * PARDON_GAP_MS,
+          () -> {
+            if (!stuck.contains(run)) {
+              pardon.run();
+            }
+          });
+    }
   }
 
   /** A note that is lost costs one more exit, so it is not synced. */

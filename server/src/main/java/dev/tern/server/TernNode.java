@@ -196,8 +196,7 @@ public final class TernNode implements AutoCloseable {
   }
 
   void pardon(RunningMethod run) {
-    stuckRuns.remove(run);
-    parts.pardon(run);
+    parts.pardon(run, stuckRuns);
   }
 
   void noteStuckRuns() {

@@ -250,10 +250,14 @@ public final class Quarantine {
         new Offence(loop.random().nextLong(), build, Callers.ANYONE, actor, method, loop.wallMs()));
   }
 
-  /** Takes back {@link #condemn}, and is called as that is. Only the keeper heeds it. */
+  /** Takes back {@link #condemn}, and is called as that is. */
   public void pardon(Network ofOther, ActorId actor, int method) {
-    String id = new Ban(build, Callers.ANYONE, actor.type(), method, actor.key(), 0).id();
+    String id = condemnationId(actor, method);
     hosts.forEach(it -> ofOther.peer(it).send(new QuarantineMessage.Release(id)));
+  }
+
+  private String condemnationId(ActorId actor, int method) {
+    return new Ban(build, Callers.ANYONE, actor.type(), method, actor.key(), 0).id();
   }
 
   private void tellAll(Loop other, Network ofOther, String caller, ActorId actor, int method) {
@@ -315,8 +319,21 @@ public final class Quarantine {
       case QuarantineMessage.Bans it -> adopt(it);
       case QuarantineMessage.Fatal it -> count(it.offence());
       case QuarantineMessage.Report it when keeper != null -> keeper.count(from, it.offences());
-      case QuarantineMessage.Release it when keeper != null -> keeper.release(from, it.id());
+      case QuarantineMessage.Release it -> released(from, it);
       default -> {}
+    }
+  }
+
+  /** A host that was paused reports a condemnation late, so it must pass the pardon on too. */
+  private void released(Peer from, QuarantineMessage.Release release) {
+    if (keeper != null) {
+      keeper.release(from, release.id());
+    }
+    if (unreported.removeIf(
+        it ->
+            it.caller().equals(Callers.ANYONE)
+                && condemnationId(it.actor(), it.method()).equals(release.id()))) {
+      tellKeeper(release);
     }
   }
 

@@ -76,10 +76,20 @@ public final class SimNode {
     return loops.getFirst().host().quarantine();
   }
 
-  /** Dies of a run that cannot be stopped, with just the time to tell the other hosts. */
-  public void condemnAndCrash(ActorId actor, int method) {
+  /** Tells the region of a run that may never end. */
+  public void condemn(ActorId actor, int method) {
     Run first = loops.getFirst();
     quarantine().condemn(first.loop(), first.network(), actor, method);
+  }
+
+  /** Says, once, that it has ended after all. */
+  public void pardon(ActorId actor, int method) {
+    quarantine().pardon(loops.getFirst().network(), actor, method);
+  }
+
+  /** Dies of a run that cannot be stopped, with just the time to tell the other hosts. */
+  public void condemnAndCrash(ActorId actor, int method) {
+    condemn(actor, method);
     cluster.world.after(2 * World.MS, this::crash);
   }
 
