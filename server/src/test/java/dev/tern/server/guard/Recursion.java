@@ -6,8 +6,7 @@ public enum Recursion implements Runnable {
   IN_A_METHOD,
   BEFORE_A_FINALLY_BLOCK;
 
-  private final Object monitor = new Object();
-  private long steps;
+  private static final Object MONITOR = new Object();
 
   @Override
   public void run() {
@@ -19,7 +18,7 @@ public enum Recursion implements Runnable {
   }
 
   private void inBlock(int depth) {
-    synchronized (monitor) {
+    synchronized (MONITOR) {
       if (depth > 0) {
         inBlock(depth - 1);
       }
@@ -38,9 +37,9 @@ public enum Recursion implements Runnable {
         beforeFinally(depth - 1);
       }
     } catch (IllegalStateException _) {
-      steps--;
+      Thread.onSpinWait();
     } finally {
-      steps++;
+      Thread.onSpinWait();
     }
   }
 }
