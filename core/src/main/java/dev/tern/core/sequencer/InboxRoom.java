@@ -2,6 +2,7 @@ package dev.tern.core.sequencer;
 
 import dev.tern.core.shard.Budget;
 import dev.tern.core.shard.BudgetShare;
+import dev.tern.core.shard.Shard;
 
 /**
  * One sequencer's part of its host's room for batches, each from its arrival until it is saved. A
@@ -12,27 +13,44 @@ final class InboxRoom {
 
   private static final int MODEST_BYTES = 512 << 10;
 
+  /** Enough for the everyday updates that come between two saves. */
+  private static final int ASSURED_BYTES = 64 << 10;
+
+  private final Shard shard;
   private final Budget budget;
   private final BudgetShare held;
 
-  InboxRoom(Budget budget) {
-    this.budget = budget;
+  InboxRoom(Shard shard) {
+    this.shard = shard;
+    this.budget = shard.site().inboxes();
     this.held = new BudgetShare(budget);
   }
 
   /**
-   * A queue grows only into the first half, and the rest is for short ones that move. So sequencers
-   * that are stuck leave the others room to go on.
+   * A queue grows only into the first half, and the rest is for short ones that move. Those that
+   * wait for a build, a ban or a receiver may still fill both, and for good. So while the store
+   * takes what is ordered, each sequencer is assured of a little more.
    */
   boolean admits(Follower from, Batch batch) {
-    boolean modest =
-        from.received == from.position
-            || (held.takenBytes() < MODEST_BYTES && from.awaitsBuildAt == Long.MAX_VALUE);
-    if (modest ? budget.exceeded() : budget.halfUsed()) {
+    if (budget.halfUsed() && !hasRoomBeyondHalf(from)) {
       return false;
     }
     held.take(weightBytes(batch));
     return true;
+  }
+
+  private boolean hasRoomBeyondHalf(Follower from) {
+    if (!budget.exceeded()) {
+      return isShort(from, MODEST_BYTES);
+    }
+    return isShort(from, ASSURED_BYTES)
+        && !shard.site().unconfirmed().halfUsed()
+        && shard.storeTrouble() == null;
+  }
+
+  private boolean isShort(Follower from, int bytes) {
+    return from.received == from.position
+        || (held.takenBytes() < bytes && from.awaitsBuildAt == Long.MAX_VALUE);
   }
 
   void saved(Batch batch) {

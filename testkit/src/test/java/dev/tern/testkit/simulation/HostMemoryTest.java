@@ -2,7 +2,10 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.core.shard.Stats;
@@ -55,6 +58,37 @@ final class HostMemoryTest {
     scenario.world.runForMs(60_000);
     assertThat(answers).filteredOn(Answer.Confirmed.class::isInstance).hasSize(1000);
     assertThat(west.queuedBytes() + east.queuedBytes()).isZero();
+  }
+
+  @Test
+  void queuesThatWaitForAnUpgradeKeepNoOtherActorFromBeingConfirmed() {
+    String open = "long n; @Update void open() { n++; }";
+    ActorType<?> older = CompiledActors.type("Hall", Instances.MULTI, open);
+    ActorType<?> newer =
+        CompiledActors.type("Hall", Instances.MULTI, open + "@Update void hang(byte[] art) {}");
+    scenario.deploy(new Catalog(List.of(older)));
+    for (int i = 0; i <= 40; i++) {
+      scenario.call(scenario.inWest, CompiledActors.request(older, "h" + i, "open", new Output()));
+    }
+    scenario.cluster.deployUnchecked(new Catalog(List.of(newer)));
+    east.crash();
+    east.start();
+    scenario.world.runForMs(15_000);
+    for (int i = 1; i <= 40; i++) {
+      Output art = new Output().writeVarLong(1_000_001).writeRaw(new byte[1_000_000]);
+      Request hang = CompiledActors.request(newer, "h" + i, "hang", art);
+      assertThat(scenario.settled(scenario.inEast, hang)).isInstanceOf(Answer.Tentative.class);
+    }
+    assertThat(west.queuedBytes() >> 20).as("MiB that wait").isGreaterThanOrEqualTo(32);
+
+    Request update = CompiledActors.request(older, "h0", "open", new Output());
+    for (int i = 0; i < 200; i++) {
+      (i % 2 == 0 ? scenario.inWest : scenario.inEast).caller().call(update, answers::add);
+      scenario.world.runForMs(10);
+    }
+    scenario.world.runForMs(1000);
+
+    assertThat(answers).filteredOn(Answer.Confirmed.class::isInstance).hasSize(200);
   }
 
   @Test
