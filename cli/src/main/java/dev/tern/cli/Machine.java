@@ -1,6 +1,7 @@
 package dev.tern.cli;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.tern.server.config.HostConfig;
 import java.lang.management.ManagementFactory;
 
 /** What this machine, or the container on it, has to share among nodes. */
@@ -12,8 +13,8 @@ public record Machine(int cores, long memoryMib) {
             >> 20);
   }
 
-  int loopsForEachOf(int nodes) {
-    return Math.clamp(cores / nodes / 2, 1, 4);
+  int loopsForEachOf(int nodes, int heapMib) {
+    return HostConfig.loopsThatFit(Math.clamp(cores / nodes / 2, 1, 4), heapMib);
   }
 
   /** A third of the memory, since a node takes about as much again outside its heap. */

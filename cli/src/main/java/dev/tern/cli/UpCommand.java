@@ -152,7 +152,10 @@ final class UpCommand extends ClusterCommand implements Runnable {
     }
     return ClusterSpec.builder()
         .regions(
-            regions, nodes, loops != null ? loops : machine.loopsForEachOf(regions * nodes), heap)
+            regions,
+            nodes,
+            loops != null ? loops : machine.loopsForEachOf(regions * nodes, heap),
+            heap)
         .basePort(basePort)
         .apps(apps.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : apps)
         .settings(security.addTo(settings, apps.isEmpty()))

@@ -31,8 +31,8 @@ public record HostConfig(
   static HostConfig read(Settings settings, Path base) {
     // Half of the cores, up to a point: the store needs some, and fewer loops make fuller batches.
     int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-    int loops = settings.number("host.loops", byCores, 1, 256);
     long heapMib = Runtime.getRuntime().maxMemory() >> 20;
+    int loops = settings.number("host.loops", loopsThatFit(byCores, heapMib), 1, 256);
     long fittingMib = Math.min(heapMib * 3 / 5, heapMib - besideMib(loops));
     int memoryMib = Math.clamp(fittingMib, LEAST_MEMORY_MIB, 1 << 24);
     return new HostConfig(
@@ -44,6 +44,11 @@ public record HostConfig(
         settings.number("host.lease_ms", 0, 0, 1000),
         settings.number("host.leave_s", 30, 1, 86_400),
         settings.number("host.run_limit_ms", 400, 10, 3_600_000));
+  }
+
+  /** As many of those wanted as the heap has room for, and at least one. */
+  public static int loopsThatFit(int wanted, long heapMib) {
+    return Math.clamp((heapMib - NODE_MIB - LEAST_MEMORY_MIB) / LOOP_MIB, 1, wanted);
   }
 
   /** Refuses a heap that the budgets would overrun before they refused anything. */
