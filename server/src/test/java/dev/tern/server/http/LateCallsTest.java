@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.caller.CallerSettings;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The caller is patient here, so only the gateway can end a call in time. */
 @Timeout(120)
@@ -44,6 +46,29 @@ class LateCallsTest {
 
       String call = "{'id':1,'op':'call','actor':'SingleLog','key':'silent','method':'entries'}";
       assertThat(ask(socket, call)).contains("this node is").contains("behind");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("L9")
+  void aCallOnAnOpenConnectionIsAnsweredInTimeThoughItsLoopGetsNoTurn() throws IOException {
+    String call = "POST /v1/actors/SingleLog/a/entries HTTP/1.1\r\nHost: a\r\n\r\n";
+    CompletableFuture<Void> held = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    try (Socket http = connect("GET /nothing HTTP/1.1\r\nHost: a\r\n\r\n")) {
+      readTo(http, "}\n");
+      node.loop.execute(
+          () -> {
+            held.complete(null);
+            released.join();
+          });
+      held.join();
+
+      http.getOutputStream().write(call.getBytes(ISO_8859_1));
+      http.setSoTimeout(2000);
+      assertThat(readTo(http, "}\n")).contains("refused");
+    } finally {
+      released.complete(null);
     }
   }
 
