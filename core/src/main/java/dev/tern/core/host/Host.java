@@ -224,7 +224,7 @@ public final class Host implements Tenant {
 
   @Override
   public void release(int shard, Runnable released) {
-    slots.at(shard).release(released);
+    slots.release(shard, released);
   }
 
   @Override

@@ -23,6 +23,7 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -64,6 +65,29 @@ final class StuckShardsTest {
     assertThat(confirmedOfAll())
         .as("11 minutes after its restart, while it says ready=%s", node.ready())
         .isEqualTo(ACTORS);
+  }
+
+  @Test
+  void suchANodeIsGivenNoShardsAgainUntilItReachesItsStore() {
+    awaitHealth();
+    SimNode node =
+        region.nodes().stream()
+            .filter(it -> !it.name().equals(it.status().coordinator().host()))
+            .findFirst()
+            .orElseThrow();
+    Links.Cut cut = (from, to) -> isWayToStore(node, from, to) || isWayToStore(node, to, from);
+    cluster.links().add(cut);
+    node.crash();
+    node.start();
+    world.runForMs(10_000);
+
+    for (int s = 10; s < 50; s += 2) {
+      assertThat(confirmedOfAll()).as("%d s after its restart", s).isEqualTo(ACTORS);
+    }
+
+    cluster.links().remove(cut);
+    world.runForMs(60_000);
+    assertThat(node.status().hosts()).hasSize(3).allMatch(host -> host.shards() > 0);
   }
 
   @Test
