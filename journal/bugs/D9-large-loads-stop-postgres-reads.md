@@ -12,3 +12,5 @@ and the next round waits until the loop has taken the last.
 The first case, rerun: 16 of 20 new players were served in the 20 s after the burst, and then all.
 
 **Cost** Each statement of reads also sums their lengths, and a burst of large loads takes more round trips. We measured neither.
+
+**Attacked** By reading only. A read that is put off is made again whole, and checks its epoch and sequence in the statement that brings its value, so it cannot be stale.

@@ -10,3 +10,5 @@ still holds 256 MiB for them, outside any budget.
 **Test** `EndlessGrowthTest.callsThatHaveTimedOutAreNotHeldUntilTheStoreReturns`, the first case, which failed before the fix and now passes.
 
 **Cost** Those calls are also refused while too many writes await the store, where they might have got through.
+
+**Attacked** By reading only. A call that may have run elsewhere is answered in doubt, and not refused. Nothing was found.

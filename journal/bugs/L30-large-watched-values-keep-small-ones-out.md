@@ -9,3 +9,5 @@
 **Test** `GreedyWatchesTest.largeValuesGiveWayToSmallOnesAtAHostAndAtACaller`, which failed at both before the fix.
 
 **Cost** In a full budget, an honest large watch may be ended for a small one. Values of about one size still go by who came first.
+
+**Attacked** By reading only, and nothing was found.

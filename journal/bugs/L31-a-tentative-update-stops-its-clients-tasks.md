@@ -10,3 +10,5 @@ each of which updated one single-instance actor of its own region, the rest ende
 **Test** `EndlessGrowthTest.aTentativeUpdateDoesNotHoldDownTheFloorOfItsClientsTasks`, which failed before the fix.
 
 **Cost** None. A service on an older Java client still has the bug.
+
+**Attacked** By reading only. The floor never passes an open task, which is all that a task's calls are numbered by. Nothing was found.

@@ -14,3 +14,6 @@ A sibling: an actor whose load was stuck counted as in memory, so calls and batc
 The first case, rerun: no node died in 70 s of a full disk. Virginia held 38 MiB and the others at most 23, and all 111,596 updates were confirmed within 10 s of the disk having room. That was before the rule for the second half took its last form.
 
 **Cost** A dropped batch comes again after 0.8 to 3.2 s, with all that followed it, so a backlog that outruns its sequencer on a small host may drain more slowly. We did not measure that. `tern_host_queued_bytes` now includes the inboxes.
+
+**Attacked** Queues that wait for something other than the store could fill the whole budget, and stop all other sequencers: [L40](L40-waiting-queues-stop-all-shared-actors.md).
+Before that was mended, 300 fresh seeds passed with the budget for inboxes cut to 600 bytes and that for copies to none, so that batches were dropped and spilled at every chance.

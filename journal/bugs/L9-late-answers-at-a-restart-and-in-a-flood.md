@@ -19,7 +19,10 @@ A loop that is behind writes a lone answer at once, and ends connections that ha
 - The check's `restarts`: none in one run. In another, whose cores were saturated even before any fault, 401 were late, and R6.b broke too. Before the fix it had 641, 3,410 and 1,052,
   which followed the time that the nodes took to become ready, and so show no regression.
 
-**Left** A request on a connection that a loop has taken is late if that loop gets no turn for 2 s. `./tern bugs L9` shows that in about one restart in five, so it may pass by chance.
+**Left** A request on a connection that a loop has taken is late if that loop gets no turn for 2 s. `LateCallsTest.aCallOnAnOpenConnectionIsAnsweredInTimeThoughItsLoopGetsNoTurn` is expected to fail, and does so every time. `./tern bugs L9` shows it with real nodes in about one restart in five.
 Answering from another thread is not safe, since the loop may close the descriptor meanwhile. A loop for HTTP alone has not been tried. Under TLS the accepting thread refuses nothing.
 
 **Cost** A restarted node passes on no calls over HTTP for its first seconds. Socket calls are refused or given up by a node that is behind. A proxy that pipelines loses its connections to such a node.
+
+**Attacked** A flooder that opens each closed connection again made no answer late in one run: the slowest of about 1,000 took 1.7 s. A node that was restarted in a cut-off region took tentative updates 3 s later,
+and `./tern audit --quick` passed. By reading, each new refusal is given before its call is passed on, a call that is given up is in doubt, and a warm-up holds back no operator's request.

@@ -10,3 +10,5 @@ JVM's cache of names runs out.
 **Test** `NameLookupsTest`, which needs the new seam, and so cannot be run on the old code. The first case, rerun: none of 735 calls failed, and the worst took 67 ms.
 
 **Cost** A thread is started for each dial of a name.
+
+**Attacked** `NameLookupsTest` hangs, and so fails, if the name is looked up on the loop. By reading, nothing else was found.

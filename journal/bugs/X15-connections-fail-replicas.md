@@ -13,3 +13,6 @@ The first case, rerun: after 224,400 connections no replica had failed, and no u
 
 **Cost** Under 40,960 files a node holds fewer connections: with 20,000, about 4,300 over HTTP and 2,600 at Tern's port. A `network.max_sockets` above its default can still use up the files.
 A `NoteFile` or an identity file that cannot be opened still counts as missing.
+
+**Attacked** The first case was run again with 1,024 files: after 192,600 connections no replica had failed, and no update was missing. `OpenFilesTest` fails with the old fixed rooms, and `SyncMarkTest` without the look at the folder.
+By reading, connections that wait in an `AcceptQueue` count in no room, so a flood at a stalled loop is bounded only by the limits on its rate. That was not tried.

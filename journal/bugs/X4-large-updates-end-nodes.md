@@ -17,3 +17,6 @@ The service's flood, rerun with heaps of 512 MiB: he sent 14 GB, 2.1 GB were acc
 
 **Not shown** The check at the start is a floor, and no proof that all bounds fit together. With a heap of under a few GiB, the bounds of HTTP, of connections and of JRaft's log in memory (252 MiB)
 still add up to more than it holds. No case that we have fills them at once, and we did not try to build one.
+
+**Attacked** The check at the start refused Tern's own defaults on many cores with little memory: [L41](L41-default-loops-do-not-fit-the-heap.md). Its test fails with the check taken out, and a real node refused 4 loops in 192 MiB.
+By reading, a narrow window still lets an entry of any size out, and every way in which a call to a follower ends gives its bytes back.
