@@ -247,6 +247,8 @@ public final class Visit implements Peer {
   private CallMessage scoped(Ask ask) {
     return switch (ask) {
       case Call it when scope.isShared() || isQuery(it) -> it;
+      // Only a task may have a postmark kept.
+      case Call it when it.id().named() && it.floor() != 0 -> scoped(it.withFloor(0));
       case Call it when it.position() instanceof StreamPosition position ->
           it.withId(inward(it.id()))
               .withPosition(position.inStream(inwardOfClient(position.stream())));

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The form of an answer on wire and disk. A tentative answer's receipt is not part of it. */
 public final class Answers {
+  public static final Answer OLD_POSTMARK =
+      new Answer.InDoubt("this update of a task came so long ago that its key may be forgotten");
+
   private Answers() {}
 
   /** As {@link #write}, with a rejection's basis, which only its caller needs and no disk holds. */

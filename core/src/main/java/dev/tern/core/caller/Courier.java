@@ -348,8 +348,7 @@ final class Courier {
   private void giveUp(Exchange exchange) {
     land(exchange, null);
     Answer refusal = exchange.refusal == null ? TIMED_OUT : exchange.refusal;
-    // A task's host knows why it is in doubt, and whether a retry can help.
-    Answer doubt = exchange.isTask() && exchange.doubt != null ? exchange.doubt : IN_DOUBT;
+    Answer doubt = exchange.explainedDoubt() instanceof Answer why ? why : IN_DOUBT;
     finish(exchange, exchange.writes() && exchange.doubtful ? doubt : refusal, 0);
   }
 

@@ -4,6 +4,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,11 @@ abstract class Exchange {
   boolean tooOldToSend(long nowMs, long wallMs, long deadlineMs) {
     return nowMs - openedMs >= deadlineMs
         || (writes() && wallMs - openedWallMs > CallerSettings.LONGEST_DEADLINE_MS + SLACK_MS);
+  }
+
+  /** The last doubt, if its host knows better than the caller whether a retry can help. */
+  @Nullable Answer explainedDoubt() {
+    return isTask() || Answers.OLD_POSTMARK.equals(doubt) ? doubt : null;
   }
 
   boolean isTask() {

@@ -42,7 +42,7 @@ final class Exposures {
         continue;
       }
       call.doubtful = !earlier.isTakenBack();
-      if ((call.doubtful && call.awaited == null && earlier.tooOldAt(now))
+      if ((call.doubtful && call.ages() && earlier.tooOldAt(now))
           || (call.kind == Kind.REGIONAL_UPDATE && topology.passesLoss(earlier.region()))) {
         call.state = State.STRANDED;
       } else if (!call.doubtful) {

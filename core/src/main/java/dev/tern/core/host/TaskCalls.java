@@ -15,6 +15,7 @@ import dev.tern.core.caller.Caller;
 import dev.tern.core.host.TaskCall.Kind;
 import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Postmark;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -135,10 +136,17 @@ final class TaskCalls implements TaskContext {
         number(
             toCopy ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
             content,
-            then -> caller.call(request, id, call.floor(), then),
+            (it, then) -> caller.call(request, id, it.floorNow(), then),
             watched);
-    update.awaited = id.awaited() ? new TaskCall.Awaited(callee, id) : null;
-    if (!multi && callee.equals(call.actor())) {
+    update.floor = floorFor(id);
+    boolean own = !multi && callee.equals(call.actor());
+    if (id.awaited()) {
+      update.awaited = new TaskCall.Awaited(callee, id);
+    } else if (request.idempotencyKey() != null && call.id().named() && !own) {
+      update.postmark = Postmark.insteadOf(log.childId(-count));
+      update.awaited = new TaskCall.Awaited(callee, update.postmark.id());
+    }
+    if (own) {
       update.ownUpdate = ownUpdate(request, id);
     } else if (update.kind == Kind.REGIONAL_UPDATE) {
       update.regional = message(callee, request, id);
@@ -172,6 +180,10 @@ final class TaskCalls implements TaskContext {
     return new CallId(id.named() || named, id.client(), id.sequence());
   }
 
+  private long floorFor(CallId id) {
+    return id.named() ? 0 : call.floor();
+  }
+
   /** Null for a call that needs the host's door, to be traced or found too large. */
   private TaskCall.@Nullable OwnUpdate ownUpdate(Request it, CallId id) {
     if (it.method().kind() != ActorMethod.Kind.UPDATE
@@ -188,7 +200,7 @@ final class TaskCalls implements TaskContext {
             callee,
             it.method().id(),
             id,
-            call.floor(),
+            floorFor(id),
             it.view(),
             it.ifVersion(),
             false,
@@ -198,11 +210,11 @@ final class TaskCalls implements TaskContext {
 
   private void add(
       Kind kind, Output content, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
-    onCall.accept(number(kind, content, sender, listener));
+    onCall.accept(number(kind, content, (_, then) -> sender.accept(then), listener));
   }
 
   private TaskCall number(
-      Kind kind, Output content, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
+      Kind kind, Output content, TaskCall.Sender sender, Consumer<Answer> listener) {
     content.writeByte(kind.ordinal()).writeLong(fingerprint);
     fingerprint = CallId.digestOf(content.toBytes()).client() | 1;
     return new TaskCall(count++, kind, sender, listener);

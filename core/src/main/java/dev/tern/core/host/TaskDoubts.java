@@ -44,6 +44,9 @@ final class TaskDoubts {
     if (Answers.turnedAway(failure) || failure.equals(QUARANTINED)) {
       return TURNED_AWAY;
     }
+    if (failure.equals(Answers.OLD_POSTMARK)) {
+      return STRANDED;
+    }
     return failure.equals(DIVERGED) || failure.equals(STRANDED) || failure.equals(TURNED_AWAY)
         ? failure
         : INTERRUPTED;

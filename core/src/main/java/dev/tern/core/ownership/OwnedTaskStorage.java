@@ -4,6 +4,7 @@ import dev.tern.core.CallId;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Postmark;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.TaskStorage;
 import java.util.function.Consumer;
@@ -25,6 +26,22 @@ final class OwnedTaskStorage implements TaskStorage {
     this.home = home;
     this.resident = resident;
     this.unpin = home.pinned(() -> {});
+  }
+
+  /** Goes on with an attempt once its postmark is checked, and then releases this storage. */
+  void checkPostmark(Attempt attempt, Runnable goOn) {
+    Postmark.check(
+        shard,
+        attempt,
+        this,
+        () -> {
+          if (home.houses(resident)) {
+            goOn.run();
+          } else {
+            home.call(attempt);
+          }
+          release();
+        });
   }
 
   @Override

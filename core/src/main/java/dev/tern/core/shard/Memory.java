@@ -110,9 +110,13 @@ public record Memory(
     return new Memory(nowS, method, answer, era, earlierS, term, generation);
   }
 
-  /** Whether this has been awaited for so long that its task has surely been given up. */
+  /**
+   * Whether this has been awaited for so long that its task has surely been given up. A postmark is
+   * cancelled sooner, since at its region's heir it would be young again.
+   */
   boolean uncollected(long nowS) {
-    return term == Term.AWAITED && ageS(nowS) > LASTING_S && !answer.equals(NEVER_COLLECTED);
+    long awaitedS = answer.equals(Postmark.STAMP) ? Postmark.GOOD_FOR_S : LASTING_S;
+    return term == Term.AWAITED && ageS(nowS) > awaitedS && !answer.equals(NEVER_COLLECTED);
   }
 
   /** What stays of such a memory. A task's clock may have stood still, and it must not repeat. */

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The east has applied an update of a task in the west, which never heard the answer. */
 final class UnheardUpdateTest {
@@ -78,9 +77,76 @@ final class UnheardUpdateTest {
   }
 
   @Test
-  @ExpectedToFail("E31")
   void norOneWithAKeyOfItsOwnIfTheWallClockHidesIt() {
     retryAfterAnOutage(UNDER_ITS_OWN_KEY, -35 * 60_000);
+  }
+
+  @Test
+  void norOneWhoseReceiverHasMovedSince() {
+    Request payOut = payOutUnheard(UNDER_ITS_OWN_KEY);
+    hideAnOutage();
+    confirmed(scenario.inWest, TreasuryRef.Requests.balance("far").withMoveHere());
+
+    assertThat(scenario.call(scenario.inWest, payOut).getFirst().toString()).contains("part done");
+    assertThat(balance("far")).isEqualTo(90);
+  }
+
+  @Test
+  void norDoesANestedTaskWithAKeyOfItsOwnStartAgain() {
+    confirmed(scenario.inEast, TreasuryRef.Requests.change("far", 90));
+    Request collect = TreasuryRef.Requests.collectUnderKey("crown", "far").withIdempotencyKey("k");
+    Links.Cut noAnswers = (from, to) -> from.region().equals("east") && to.region().equals("west");
+    scenario.cluster.links().add(noAnswers);
+    scenario.call(scenario.inWest, collect);
+    restartWest();
+    scenario.cluster.links().remove(noAnswers);
+    scenario.world.runForMs(15_000);
+    confirmed(scenario.inEast, TreasuryRef.Requests.payOutAll("far", "crown").withIdempotencyKey("collect"));
+    hideAnOutage();
+    confirmed(scenario.inEast, TreasuryRef.Requests.change("far", 5));
+
+    assertThat(scenario.call(scenario.inWest, collect).getFirst())
+        .isInstanceOf(Answer.InDoubt.class);
+    assertThat(balance("far")).isEqualTo(5);
+  }
+
+  /** Only the task's shard stands still, because it is asked nothing and each crash sets it back. */
+  @Test
+  void norIsACopyUpdatedAgainUnderAKeyOfItsOwn() {
+    String register = scenario.inEast.caller().mintKey();
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append(register, 0, 0));
+    scenario.partition();
+    Request task = TreasuryRef.Requests.noteUnderKey("crown", register).withIdempotencyKey("once");
+    assertThat(scenario.call(scenario.inWest, task).getFirst()).isInstanceOf(Answer.InDoubt.class);
+    restartWest();
+    scenario.heal();
+    scenario.world.runForMs(90 * 60_000);
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.west.nodes().forEach(node -> node.process().stepWallClock(-90 * 60_000));
+    scenario.world.runForMs(15_000);
+
+    scenario.settled(scenario.inWest, task);
+    assertThat(scenario.latestLog(register)).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void anUpdateOfACopyUnderAKeyOfItsOwnOutlastsACutIfItsTaskIsRetried() {
+    String register = scenario.inEast.caller().mintKey();
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append(register, 0, 0));
+    scenario.partition();
+    Request task = TreasuryRef.Requests.noteUnderKey("crown", register).withIdempotencyKey("once");
+    for (int i = 0; i < 4; i++) {
+      scenario.call(scenario.inWest, task);
+      scenario.world.runForMs(10 * 60_000);
+    }
+    scenario.heal();
+    scenario.world.runForMs(15_000);
+
+    confirmed(scenario.inWest, task);
+    assertThat(scenario.latestLog(register)).containsExactly(0L, 1L);
+    scenario.world.runForMs(80 * 60_000);
+    assertThat(outcomesOf(MultiProbeType.INSTANCE.id(), register)).isZero();
   }
 
   @Test
@@ -212,6 +278,19 @@ final class UnheardUpdateTest {
     assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "crown")).isZero();
     assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "far")).isZero();
     assertThat(outcomesOf(MultiProbeType.INSTANCE.id(), register)).isZero();
+  }
+
+  private void restartWest() {
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.west.nodes().forEach(SimNode::start);
+  }
+
+  private void hideAnOutage() {
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.world.runForMs(35 * 60_000);
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.west.nodes().forEach(node -> node.process().stepWallClock(-35 * 60_000));
+    scenario.world.runForMs(15_000);
   }
 
   private void hideAnOutageOfWeeks() {

@@ -91,6 +91,21 @@ public class Treasury {
         .thenApply(opposite -> -opposite);
   }
 
+  /** As {@link #collect}, and the other's task has a key of its own. */
+  @Task
+  public static CompletableFuture<Long> collectUnderKey(TaskContext context, String from) {
+    return TreasuryRef.of(context, from).withIdempotencyKey("collect").payOutAll(context.key());
+  }
+
+  /** Notes a fee in a multi-instance actor, under a key of its own. */
+  @Task
+  public static CompletableFuture<Void> noteUnderKey(TaskContext context, String register) {
+    return MultiProbeRef.of(context, register)
+        .withIdempotencyKey("note")
+        .append(1, 0)
+        .thenAccept(_ -> {});
+  }
+
   /** Has another treasury pay all that it has to this one. */
   @Task
   public static CompletableFuture<Long> collect(TaskContext context, String from) {

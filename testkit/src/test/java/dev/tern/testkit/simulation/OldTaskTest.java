@@ -1,0 +1,81 @@
+package dev.tern.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.Catalog;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.treasury.TreasuryRef;
+import dev.tern.testkit.treasury.TreasuryType;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A task began under disk format 3, and its last update was applied unheard. */
+final class OldTaskTest {
+  private static final ActorId CROWN = ActorId.of(TreasuryType.INSTANCE.id(), "crown");
+  private static final CallId TASK = CallId.named("once");
+
+  /** What a step has gained since: two wall clocks, a generation, and a count of amendments. */
+  private static final int NEWER_BYTES = 18;
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+
+  @Test
+  void itGoesOnUnderTheIdsThatItHad() {
+    scenario.deploy(new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE)));
+    scenario.settled(scenario.inEast, TreasuryRef.Requests.change("far", 0));
+    scenario.settled(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
+    assertThat(balance("far")).isZero();
+    Request payOut = TreasuryRef.Requests.payOutAll("crown", "far").withIdempotencyKey("once");
+    scenario.partition();
+    scenario.inWest.caller().call(payOut, _ -> {});
+    scenario.world.runForMs(300);
+    scenario.west.nodes().forEach(SimNode::crash);
+
+    long seed = new Input(makeOld(0, 0)).readLong();
+    makeOld(seed, 1);
+    CallId payment = TASK.withClient(TASK.client() ^ seed).child(CROWN, 1);
+    scenario.inEast.caller().call(TreasuryRef.Requests.change("far", 90), payment, 0, _ -> {});
+    scenario.world.runForMs(5000);
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.heal();
+    scenario.world.runForMs(15_000);
+    assertThat(balance("far")).isEqualTo(90);
+
+    assertThat(scenario.settled(scenario.inWest, payOut)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
+  }
+
+  /** Rewrites a step as format 3 had it, and returns that. */
+  private byte[] makeOld(long seed, int index) {
+    Output name = new Output().writeLong(seed).writeInt(index);
+    TASK.write(name);
+    byte[] key = Keys.outcome(CROWN, 0, CallId.digestOf(name.toBytes()));
+    Memory stored = Memory.read(scenario.west.store().peek(CROWN.shard(), key).orElseThrow());
+    byte[] step = result(stored.answer());
+    byte[] old = Arrays.copyOf(step, step.length - NEWER_BYTES);
+    Memory rewritten = new Memory(stored.keptAtS(), stored.method(), new Answer.Confirmed(0, old));
+    scenario.west.store().poke(CROWN.shard(), key, rewritten.toBytes());
+    return old;
+  }
+
+  private long balance(String key) {
+    Answer answer = scenario.settled(scenario.inWest, TreasuryRef.Requests.balance(key));
+    return TreasuryType.BALANCE.decode(result(answer));
+  }
+
+  private static byte[] result(Answer answer) {
+    return requireNonNull(((Answer.Confirmed) answer).result());
+  }
+}
