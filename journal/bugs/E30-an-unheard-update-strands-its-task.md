@@ -14,5 +14,7 @@ and so has the 16 minutes; see [E31](E31-an-outage-makes-an-update-look-young.md
 `#everyOutcomeThatATaskHasHeardIsForgottenInTheEnd` guards the other side. The tests of the 16 minutes now give the update a key of its own.
 
 **Cost** One more message and write for each update of a task that has a key, off the caller's path. A release is not acknowledged. An outcome whose release is lost, or whose task is never retried,
-keeps its result for a week, and then stays as a stub of about 130 bytes for good. So does one that a move or a leave left behind before it was released. That takes a fault or a move at the very moment, and no budget counts it.
+keeps its result for a week, and then stays as a stub of about 130 bytes for good. So does one that a move or a leave left behind before it was released. That takes a fault or a move at the very moment, and no budget counts it; see [G40](G40-an-awaited-outcome-stays-for-good.md).
 Wire and disk format 4.
+
+**Attacked** `OldTaskTest` resumes a task whose steps are in disk format 3. It passes, and pays twice if the task takes the new ids. By reading, no release comes before its answer is durable. An update with a key of its own still strands its task, in doubt.

@@ -11,3 +11,5 @@ The first fix was to leave such a task part done; that special case is gone.
 **Test** `NestedTaskTest#whatATaskDidLateInALeaveIsNotDoneInAnotherWayAtTheHeir` now asks that the task is confirmed, with each update made once. Before, it ended in doubt.
 
 **Cost** A nested task of a multi-instance actor needs its sequencer's region within reach, and reads that region's views.
+
+**Attacked** By reading. A task with no key that called such a task under disk format 3 is in doubt when it is retried after the upgrade, since its call has another kind now. It repeats nothing.

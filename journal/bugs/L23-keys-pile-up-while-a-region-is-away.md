@@ -16,3 +16,5 @@ in ordinary use is, over 1,024 shards, more than any disk. It would have to come
 **Test** `KeyHorizonTest#keysAreForgottenThoughARegionRestartsEveryQuarterOfAnHour` failed before and passes. `#keysDoNotPileUpWithoutEndWhileARegionIsAway` is expected to fail.
 
 **Cost** Two numbers more in a message of wire format 4.
+
+**Attacked** By reading, with restarts between two answers and changes of topology. Nothing was found.

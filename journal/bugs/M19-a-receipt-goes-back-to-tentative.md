@@ -10,3 +10,6 @@
 **Test** `ExceptionsAtCopiesTest#aReceiptDoesNotSayTentativeOnceItsUpdateWasAcknowledgedAsConfirmed`, the first case, failed before and passes.
 
 **Cost** A hot copy writes every result to its archive, and deletes it when the client's floor has passed. For 100,000 updates that is 6.1 MB, where `ManyVerdictsTest` used to allow 1.2 MB. What it costs a hot actor's throughput was not measured.
+
+**Attacked** The cost could be less, since only the kind and version of a verdict must be saved first, but that would bring back a second path. It is bounded: a result is archived once, or if over 8 KiB stays in the header, which sheds.
+`ManyVerdictsTest#largeResultsThatComeAllAtOnce*` sends 100 MB of results to a slow store, and none is lost. It also passed with 240 MB.

@@ -14,3 +14,5 @@ An update with a key is in no account, and nobody acknowledges its verdict. To k
 **Test** `AbsentClientTest#aClientThatWasAwayForLongStillHearsItsVerdict`, the first case with a longer absence, and `#andVerdictsThatWereTooManyForTheHeader` fail without the fix. `#andThatOfAnUpdateWithAnIdempotencyKey` is expected to fail.
 
 **Cost** A client's last verdict is seldom acknowledged, so most accounts leave one small record for a week. None is kept while a host's key filters take over a sixteenth of `host.memory_mib`.
+
+**Attacked** The first case, with its 25 minutes, is run again beside the longer one, and passes. By reading, no way to a wrong verdict was found. A client ends in doubt if its account closes into a full batch, or twice within one span.

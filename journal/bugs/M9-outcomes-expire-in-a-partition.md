@@ -20,3 +20,4 @@ So do the keys of a copy whose shard changed hands in or just before the outage.
 The 15 minutes after healing are not saved, so a restart cuts them short, and the receipt then says that it does not know.
 
 **Attacked** A test showed that an applied key could still be called lost after an outage, [L20](L20-an-applied-key-was-called-lost.md). The wait for dormant copies is sound, and now has `KeyHorizonTest#aKeyIsKeptWhileItsRepeatWaitsInADormantCopy`, which fails without it. Keys that pile up are [L23](L23-keys-pile-up-while-a-region-is-away.md).
+Case (c) was attacked only by reading: no outcome is swept before its receipt is durably written off.

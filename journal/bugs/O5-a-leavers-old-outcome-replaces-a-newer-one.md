@@ -12,3 +12,5 @@ Two earlier tries failed. To go by an outcome's age did not mend the case, and t
 **Test** `LateBequestTest#anOldOutcomeDoesNotReplaceThatOfAKeyWhichWasUsedAgain`, the first case, failed before and passes.
 
 **Cost** A byte or so in each outcome that has moved, in disk format 4. A bequest of outcomes loads the homes of their actors at the heir.
+
+**Attacked** By reading, with a handover that goes back to its sender, a sealed region that installs it, and a restore. Nothing was found.

@@ -6,7 +6,8 @@ import dev.tern.core.port.Loop;
 /**
  * Notices that a node's loop has been frozen for long. A call that lay in its socket meanwhile may
  * have been retried elsewhere, and that outcome been forgotten. It cannot be told from a fresh
- * call, so all are refused until the sockets have been drained.
+ * call, so all are refused until the sockets have been drained. The steady clock stops while a
+ * machine is suspended, so a wall clock that leaps ahead counts too.
  */
 public final class Slumber {
   public static final Answer JUST_ENDED =
@@ -21,19 +22,23 @@ public final class Slumber {
 
   private final Loop loop;
   private long awakeAtMs;
+  private long awakeAtWallMs;
   private long drainedAtMs = Long.MIN_VALUE;
 
   public Slumber(Loop loop) {
     this.loop = loop;
     this.awakeAtMs = loop.millis();
+    this.awakeAtWallMs = loop.wallMs();
     look();
   }
 
   public boolean justEnded(long nowMs) {
-    if (nowMs - awakeAtMs > LONG_MS) {
+    long wallMs = loop.wallMs();
+    if (nowMs - awakeAtMs > LONG_MS || wallMs - awakeAtWallMs > LONG_MS) {
       drainedAtMs = nowMs + DRAIN_MS;
     }
     awakeAtMs = nowMs;
+    awakeAtWallMs = wallMs;
     return nowMs < drainedAtMs;
   }
 

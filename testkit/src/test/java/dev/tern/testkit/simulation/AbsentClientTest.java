@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client's updates get their verdicts while it is cut off for longer than outcomes are kept. */
@@ -24,10 +26,11 @@ final class AbsentClientTest {
     scenario.partition();
   }
 
-  @Test
-  void aClientThatWasAwayForLongStillHearsItsVerdict() {
+  @ParameterizedTest
+  @ValueSource(ints = {25, 45})
+  void aClientThatWasAwayForLongStillHearsItsVerdict(int minutes) {
     List<Answer> answers = scenario.call(scenario.inEast, append(1));
-    stayAway();
+    stayAway(minutes);
 
     assertThat(scenario.latestLog("m")).containsExactly(0L, 1L, 2L);
     assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
@@ -40,7 +43,7 @@ final class AbsentClientTest {
       Request update = append(10 + i);
       calls.add(scenario.call(scenario.inEast, i % 100 == 7 ? update.withIfVersion(0) : update));
     }
-    stayAway();
+    stayAway(45);
 
     for (int i = 0; i < calls.size(); i++) {
       assertThat(calls.get(i).getLast())
@@ -52,18 +55,18 @@ final class AbsentClientTest {
   @ExpectedToFail("M20")
   void andThatOfAnUpdateWithAnIdempotencyKey() {
     List<Answer> answers = scenario.call(scenario.inEast, append(1).withIdempotencyKey("k"));
-    stayAway();
+    stayAway(45);
 
     assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
   }
 
-  private void stayAway() {
+  private void stayAway(int minutes) {
     scenario.world.runForMs(100);
     Links.Cut away =
         (from, to) -> from == scenario.inEast.process() || to == scenario.inEast.process();
     scenario.cluster.links().add(away);
     scenario.heal();
-    scenario.world.runForMs(45 * 60_000);
+    scenario.world.runForMs(minutes * 60_000L);
     scenario.settled(scenario.inWest, append(2));
     scenario.cluster.links().remove(away);
     scenario.world.runForMs(10_000);

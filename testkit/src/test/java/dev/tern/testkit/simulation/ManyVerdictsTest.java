@@ -163,6 +163,25 @@ final class ManyVerdictsTest {
     assertThat(archivedBytes).isLessThan(110_000L * PACKED_BYTES);
   }
 
+  /** The smaller results go to the archive, and the larger stay in the header. */
+  @ParameterizedTest
+  @ValueSource(ints = {8000, 200_000})
+  void largeResultsThatComeAllAtOnceFitTheCommitsOfASlowStore(int resultBytes) {
+    Request large = built(Requests.addOne("w", resultBytes));
+    scenario.partition();
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int i = 0; i < 100_000_000 / resultBytes; i++) {
+      calls.add(scenario.call(scenario.inEast, large));
+    }
+    scenario.east.store().slowDown(500);
+    scenario.heal();
+    scenario.world.runForMs(240_000);
+
+    assertThat(calls)
+        .allMatch(
+            it -> it.getLast() instanceof Answer.Confirmed last && last.result() != null);
+  }
+
   @Test
   void verdictsThatHaveJustLeftStandThoughItsHostDies() {
     scenario.partition();

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The east has applied an update of a task in the west, which never heard the answer. */
 final class UnheardUpdateTest {
@@ -110,7 +111,7 @@ final class UnheardUpdateTest {
     assertThat(balance("far")).isEqualTo(5);
   }
 
-  /** Only the task's shard stands still, because it is asked nothing and each crash sets it back. */
+  /** The task's shard writes nothing meanwhile, so a crash sets its clock back. */
   @Test
   void norIsACopyUpdatedAgainUnderAKeyOfItsOwn() {
     String register = scenario.inEast.caller().mintKey();
@@ -153,6 +154,8 @@ final class UnheardUpdateTest {
   void aWallClockThatStepsAheadStrandsNoTask() {
     Request payOut = payOutUnheard(UNDER_ITS_OWN_KEY);
     scenario.west.nodes().forEach(node -> node.process().stepWallClock(3_600_000));
+    // A node takes that for a suspension, and refuses updates for a moment.
+    scenario.world.runForMs(15_000);
 
     assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
   }
@@ -278,6 +281,15 @@ final class UnheardUpdateTest {
     assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "crown")).isZero();
     assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "far")).isZero();
     assertThat(outcomesOf(MultiProbeType.INSTANCE.id(), register)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("G40")
+  void andSoIsOneWhoseTaskWasNeverRetried() {
+    payOutUnheard(PAY_OUT);
+    hideAnOutageOfWeeks();
+
+    assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "far")).isZero();
   }
 
   private void restartWest() {
