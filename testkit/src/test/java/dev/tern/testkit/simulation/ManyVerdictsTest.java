@@ -178,8 +178,7 @@ final class ManyVerdictsTest {
     scenario.world.runForMs(240_000);
 
     assertThat(calls)
-        .allMatch(
-            it -> it.getLast() instanceof Answer.Confirmed last && last.result() != null);
+        .allMatch(it -> it.getLast() instanceof Answer.Confirmed last && last.result() != null);
   }
 
   @Test

@@ -102,7 +102,9 @@ final class UnheardUpdateTest {
     restartWest();
     scenario.cluster.links().remove(noAnswers);
     scenario.world.runForMs(15_000);
-    confirmed(scenario.inEast, TreasuryRef.Requests.payOutAll("far", "crown").withIdempotencyKey("collect"));
+    confirmed(
+        scenario.inEast,
+        TreasuryRef.Requests.payOutAll("far", "crown").withIdempotencyKey("collect"));
     hideAnOutage();
     confirmed(scenario.inEast, TreasuryRef.Requests.change("far", 5));
 
