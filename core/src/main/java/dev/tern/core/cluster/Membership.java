@@ -8,6 +8,7 @@ import dev.tern.core.cluster.ClusterMessage.Ping;
 import dev.tern.core.cluster.ClusterMessage.Relay;
 import dev.tern.core.cluster.ClusterMessage.Released;
 import dev.tern.core.cluster.ClusterMessage.Report;
+import dev.tern.core.cluster.ClusterMessage.Trust;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -35,7 +36,8 @@ public final class Membership extends ChartedRoutes implements Cluster {
   private final Member self;
   private final Abroad abroad;
   private final Watchers watchers;
-  private final Attendance.Parts parts;
+  private final StoreTrust storeTrust;
+  private final Parts parts;
   private @Nullable Running running;
   private boolean servedAll;
 
@@ -46,8 +48,9 @@ public final class Membership extends ChartedRoutes implements Cluster {
         new Member(settings.self(), loop.random().nextLong(), settings.node(), settings.zone());
     this.abroad = new Abroad(loop, network, self, chart, this::tellListeners);
     this.watchers = new Watchers(loop);
-    this.parts =
-        new Attendance.Parts(loop, network, store, directory, settings, self, chart, abroad);
+    this.storeTrust =
+        new StoreTrust(loop, network, self.address(), chart, this::isolated, this::releaseAll);
+    this.parts = new Parts(loop, network, store, directory, settings, self, chart, abroad);
   }
 
   /** As {@link #start(Tenant, NodeBuild)}, in a process that remembers no build. */
@@ -104,6 +107,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
     return servedAll
         && !running.attendance().draining()
         && !isolated()
+        && !storeTrust.stopped()
         && !topology().lost(region());
   }
 
@@ -128,7 +132,13 @@ public final class Membership extends ChartedRoutes implements Cluster {
     if (running != null && !running.gate().problem().isEmpty()) {
       return running.gate().problem();
     }
-    return office == null || office.problem().isEmpty() ? null : office.problem();
+    if (storeTrust.stopped()) {
+      return storeTrust.problem();
+    }
+    String problem =
+        office == null || office.problem().isEmpty() ? lastingRivalry() : office.problem();
+    problem = problem.isEmpty() ? storeTrust.problem() : problem;
+    return problem.isEmpty() ? null : problem;
   }
 
   private List<MembershipStatus.Host> hosts() {
@@ -214,6 +224,27 @@ public final class Membership extends ChartedRoutes implements Cluster {
     return running == null ? Long.MIN_VALUE : running.attendance().touch().doubtedAtMs();
   }
 
+  @Override
+  public StoreTrust storeTrust() {
+    return storeTrust;
+  }
+
+  private void releaseAll() {
+    if (running != null) {
+      running.holdings().close();
+    }
+  }
+
+  @Override
+  public boolean rivalled(int shard) {
+    return running != null && running.holdings().rivalled(shard);
+  }
+
+  @Override
+  public String lastingRivalry() {
+    return chart.assignment().rivals().problem();
+  }
+
   /** Whether this host has lost touch with its region for longer than any failover takes. */
   public boolean isolated() {
     return running != null && running.attendance().isolated();
@@ -251,6 +282,11 @@ public final class Membership extends ChartedRoutes implements Cluster {
       }
       case Released released -> started.holdings().released(released);
       case Ping ping -> abroad.heard(ping);
+      case Trust trust -> {
+        if (isNeighbour(trust.from())) {
+          storeTrust.heard(trust);
+        }
+      }
     }
   }
 

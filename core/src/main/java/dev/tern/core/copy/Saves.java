@@ -27,6 +27,7 @@ final class Saves {
 
   private final Shard shard;
   private final Deliveries deliveries;
+  private final ViewGate gate;
   private final IntSupplier write;
   private final Activation activation;
   private final Prefix prefix;
@@ -39,9 +40,15 @@ final class Saves {
 
   /** {@code write} adds the copy as it stands to the open batch, and gives its header's size. */
   Saves(
-      Shard shard, Activation activation, Deliveries deliveries, IntSupplier write, Prefix prefix) {
+      Shard shard,
+      Activation activation,
+      Deliveries deliveries,
+      ViewGate gate,
+      IntSupplier write,
+      Prefix prefix) {
     this.shard = shard;
     this.deliveries = deliveries;
+    this.gate = gate;
     this.write = write;
     this.activation = activation;
     this.prefix = prefix;
@@ -72,7 +79,7 @@ final class Saves {
     if (deliveries.held()) {
       then(() -> attempt.answer(verdict));
     } else {
-      attempt.answerAfterCommit(verdict);
+      gate.answer(attempt, verdict);
     }
   }
 
@@ -83,7 +90,7 @@ final class Saves {
     headerBytes = write.getAsInt();
     deliveries.hold(false);
     deliveries.release();
-    waiting.forEach(shard::afterCommit);
+    waiting.forEach(gate::hold);
     waiting.clear();
   }
 
@@ -98,7 +105,7 @@ final class Saves {
     if (dirty) {
       waiting.add(output);
     } else {
-      shard.afterCommit(output);
+      gate.hold(output);
     }
   }
 

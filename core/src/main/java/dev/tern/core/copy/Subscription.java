@@ -58,6 +58,9 @@ final class Subscription {
   /** From the push that ends a doubt until it is shown, when what is shown was last current. */
   private long shownCurrentAtWallS = NOT_BEHIND;
 
+  /** Whether the region's own shard has said that it neither has the sequencer nor knows where. */
+  private boolean notHere;
+
   private long askedUnder;
   private long askedAtMs;
   private @Nullable Peer askedHost;
@@ -97,7 +100,12 @@ final class Subscription {
 
   /** Returns whether the hint was news. */
   boolean learn(Location location) {
+    notHere |= location.region() == 0;
     boolean news = location.generation() > sequencer.generation();
+    if (news && current && receivedStaleMs() > 0) {
+      // The link to its new region may never have been down, and says nothing of what was missed.
+      missedPush = shard.nextTicket();
+    }
     sequencer = news ? location : sequencer;
     return news;
   }
@@ -185,8 +193,14 @@ final class Subscription {
     if (!current && currentAtWallS == 0 && FirstContact.underWay(shard, sequencer.region())) {
       return true;
     }
-    return (settling || ((!current || mayHaveGoneBack) && reachable()))
+    return (settling || ((!current || mayHaveGoneBack) && mayAnswer()))
         && shard.site().loop().millis() - askedAtMs < COLD_WAIT_MS;
+  }
+
+  private boolean mayAnswer() {
+    return sequencer.region() == 0
+        ? !notHere || !shard.site().links().cutOff(shard.number())
+        : reachable();
   }
 
   /** At most for how long what the copy shows has been missing confirmed updates. */
@@ -213,7 +227,9 @@ final class Subscription {
   }
 
   private long lastLapse() {
-    return Math.max(missedPush, shard.lapses().lastOutage(region()));
+    long lapse = Math.max(missedPush, shard.lapses().lastOutage(region()));
+    int left = sequencer.region();
+    return left == 0 || left == region() ? lapse : Math.max(lapse, shard.lapses().lastOutage(left));
   }
 
   long currentAtWallS() {

@@ -1,8 +1,11 @@
 package dev.tern.core.link;
 
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
+import dev.tern.core.witness.Postmark;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** One host's way to the owners of its shards in every region, its own included. */
@@ -20,9 +23,9 @@ public final class Links {
   }
 
   /** Returns false if the message certainly did not leave. */
-  public boolean send(int region, int shard, ShardMessage body) {
+  public boolean send(int region, int shard, Postmark postmark, ShardMessage body) {
     if (region != cluster.region()) {
-      return sendToOwner(region, shard, body);
+      return sendToOwner(region, shard, postmark, body);
     }
     sent++;
     Envelope envelope = new Envelope(region, region, shard, body);
@@ -30,16 +33,33 @@ public final class Links {
     return true;
   }
 
-  /** As {@link #send}, for a shard that in this region may be another host's. */
+  /** As {@link #send}, for a shard that in this region may be another host's. It bears no mark. */
   public boolean sendToOwner(int region, int shard, ShardMessage body) {
+    return sendToOwner(region, shard, Postmark.NONE, body);
+  }
+
+  private boolean sendToOwner(int region, int shard, Postmark postmark, ShardMessage body) {
     sent++;
-    Envelope envelope = new Envelope(cluster.region(), region, shard, body);
+    Envelope envelope = new Envelope(cluster.region(), region, shard, postmark, body);
     Peer owner = cluster.owner(region, shard);
     return owner != null && !cluster.topology().lost(region) && owner.send(envelope);
   }
 
   public boolean reachable(int region, int shard) {
     return outageMs(region, shard) == 0;
+  }
+
+  /** Whether there are other regions, and none of them is within reach. */
+  public boolean cutOff(int shard) {
+    List<Topology.Region> others = others();
+    return !others.isEmpty() && others.stream().noneMatch(it -> reachable(it.id(), shard));
+  }
+
+  /** The other regions that have neither left nor been lost. */
+  public List<Topology.Region> others() {
+    return cluster.topology().regions().stream()
+        .filter(it -> it.id() != cluster.region() && !it.standing().gone())
+        .toList();
   }
 
   /** For how long a region has been out of reach, or 0 if it is within reach. */

@@ -142,6 +142,11 @@ public final class Attempt implements Runnable, Origin {
     return list == null;
   }
 
+  /** Whether so many attempts are open that to keep this one waiting could have others refused. */
+  public boolean crowded() {
+    return list != null && list.halfFull();
+  }
+
   /** Ties the attempt to an epoch, with whose end it is cut short. */
   public void enter(Shard owner) {
     shard = owner;
@@ -224,7 +229,11 @@ public final class Attempt implements Runnable, Origin {
     if (close(null)) {
       from.send(
           new Envelope(
-              in.to(), in.from(), in.shard(), new ShardMessage.Redirect(call.ticket(), location)));
+              in.to(),
+              in.from(),
+              in.shard(),
+              Objects.requireNonNull(shard).witnesses().postmark(),
+              new ShardMessage.Redirect(call.ticket(), location)));
     }
   }
 

@@ -34,9 +34,6 @@ public final class Keys {
   /** Sorts just before the outbox, so that opening a shard takes one scan. */
   static final byte[] META = {'w'};
 
-  /** Says that the shard has {@link #quarantine}. The scan that opens it finds this too. */
-  static final byte[] HAS_QUARANTINE = {'w', 'q'};
-
   static final byte[] OUTBOX_END = {OUTBOX + 1};
 
   private Keys() {}
@@ -64,6 +61,21 @@ public final class Keys {
   /** In one shard, the key of the region's bans. A backup leaves it out. */
   public static byte[] quarantine() {
     return new byte[] {'q'};
+  }
+
+  /** The mark of the shard's last batch. The scan that opens it finds this, and the next two. */
+  public static byte[] lastMark() {
+    return new byte[] {'w', 'm'};
+  }
+
+  /** The marks at which the epochs before that one ended. */
+  public static byte[] earlierMarks() {
+    return new byte[] {'w', 'e'};
+  }
+
+  /** The marks that other regions have left with the shard. */
+  public static byte[] othersMarks() {
+    return new byte[] {'w', 'o'};
   }
 
   public static byte[] outboxes() {
