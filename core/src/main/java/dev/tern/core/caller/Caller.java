@@ -324,9 +324,7 @@ public final class Caller implements Tern {
           tooLarge("the arguments have", request.arguments().length, Limits.ARGUMENT_BYTES));
       return false;
     }
-    if (slumber != null
-        && request.method().kind() != ActorMethod.Kind.QUERY
-        && slumber.justEnded(loop.millis())) {
+    if (slumber != null && slumber.bars(request.method(), loop.millis())) {
       decline(listener, Slumber.JUST_ENDED);
       return false;
     }

@@ -1,5 +1,7 @@
 package dev.tern.core.caller;
 
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.port.Loop;
 
@@ -24,6 +26,7 @@ public final class Slumber {
   private long awakeAtMs;
   private long awakeAtWallMs;
   private long drainedAtMs = Long.MIN_VALUE;
+  private long drainedAfterLeapAtMs = Long.MIN_VALUE;
 
   public Slumber(Loop loop) {
     this.loop = loop;
@@ -32,18 +35,29 @@ public final class Slumber {
     look();
   }
 
-  public boolean justEnded(long nowMs) {
+  /** Whether a call of this method is to be refused. */
+  public boolean bars(ActorMethod method, long nowMs) {
+    notice(nowMs);
+    // The clock may only have been set, and that must not stop tentative updates (promise 5).
+    boolean tentative =
+        method.kind() == ActorMethod.Kind.UPDATE && method.type().instances() == Instances.MULTI;
+    return method.kind() != ActorMethod.Kind.QUERY
+        && (nowMs < drainedAtMs || (nowMs < drainedAfterLeapAtMs && !tentative));
+  }
+
+  private void notice(long nowMs) {
     long wallMs = loop.wallMs();
-    if (nowMs - awakeAtMs > LONG_MS || wallMs - awakeAtWallMs > LONG_MS) {
+    if (nowMs - awakeAtMs > LONG_MS) {
       drainedAtMs = nowMs + DRAIN_MS;
+    } else if (wallMs - awakeAtWallMs > LONG_MS) {
+      drainedAfterLeapAtMs = nowMs + DRAIN_MS;
     }
     awakeAtMs = nowMs;
     awakeAtWallMs = wallMs;
-    return nowMs < drainedAtMs;
   }
 
   private void look() {
-    justEnded(loop.millis());
+    notice(loop.millis());
     loop.scheduleMs(LOOK_EVERY_MS, this::look);
   }
 }

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.caller.Slumber;
 import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import org.junit.jupiter.api.Test;
 
@@ -26,5 +27,15 @@ final class SuspendedNodeTest {
     assertThat(scenario.settled(scenario.inWest, SingleProbeRef.Requests.append("a", 3, 0)))
         .isInstanceOfSatisfying(
             Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(3));
+  }
+
+  @Test
+  void itGoesOnTakingTentativeUpdatesSinceItsClockMayOnlyHaveBeenSet() {
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 1, 0));
+
+    scenario.west.nodes().forEach(node -> node.process().stepWallClock(40 * 60_000));
+
+    assertThat(scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 2, 0)))
+        .isInstanceOf(Answer.Confirmed.class);
   }
 }
