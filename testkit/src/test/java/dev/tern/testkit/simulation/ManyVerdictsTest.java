@@ -175,7 +175,7 @@ final class ManyVerdictsTest {
     }
     scenario.east.store().slowDown(500);
     scenario.heal();
-    scenario.world.runForMs(240_000);
+    scenario.world.runUntil(() -> calls.getLast().size() > 1, 15 * MINUTE_MS);
 
     assertThat(calls)
         .allMatch(it -> it.getLast() instanceof Answer.Confirmed last && last.result() != null);
