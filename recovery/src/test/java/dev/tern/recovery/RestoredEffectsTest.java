@@ -62,6 +62,8 @@ final class RestoredEffectsTest {
     confirm("west", Requests.books("giver"));
     BackupFolder backup = drill.backUp(folder, "west");
     drill.region("west").nodes().forEach(node -> node.process().stepWallClock(86_400_000));
+    // A node takes that for a suspension, and refuses updates for a moment.
+    drill.world.runForMs(15_000);
     confirm("west", Requests.give("giver", new Gift(1, "giver", friend, 1, Fate.WELCOME)));
     drill.world.runForMs(3000);
     drill.region("west").destroy();
