@@ -1,12 +1,15 @@
 package dev.tern.core.caller;
 
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.port.Loop;
 
 /**
  * Notices that a node's loop has been frozen for long. A call that lay in its socket meanwhile may
  * have been retried elsewhere, and that outcome been forgotten. It cannot be told from a fresh
- * call, so all are refused until the sockets have been drained.
+ * call, so all are refused until the sockets have been drained. The steady clock stops while a
+ * machine is suspended, so a wall clock that leaps ahead counts too.
  */
 public final class Slumber {
   public static final Answer JUST_ENDED =
@@ -21,24 +24,40 @@ public final class Slumber {
 
   private final Loop loop;
   private long awakeAtMs;
+  private long awakeAtWallMs;
   private long drainedAtMs = Long.MIN_VALUE;
+  private long drainedAfterLeapAtMs = Long.MIN_VALUE;
 
   public Slumber(Loop loop) {
     this.loop = loop;
     this.awakeAtMs = loop.millis();
+    this.awakeAtWallMs = loop.wallMs();
     look();
   }
 
-  public boolean justEnded(long nowMs) {
+  /** Whether a call of this method is to be refused. */
+  public boolean bars(ActorMethod method, long nowMs) {
+    notice(nowMs);
+    // The clock may only have been set, and that must not stop tentative updates (promise 5).
+    boolean tentative =
+        method.kind() == ActorMethod.Kind.UPDATE && method.type().instances() == Instances.MULTI;
+    return method.kind() != ActorMethod.Kind.QUERY
+        && (nowMs < drainedAtMs || (nowMs < drainedAfterLeapAtMs && !tentative));
+  }
+
+  private void notice(long nowMs) {
+    long wallMs = loop.wallMs();
     if (nowMs - awakeAtMs > LONG_MS) {
       drainedAtMs = nowMs + DRAIN_MS;
+    } else if (wallMs - awakeAtWallMs > LONG_MS) {
+      drainedAfterLeapAtMs = nowMs + DRAIN_MS;
     }
     awakeAtMs = nowMs;
-    return nowMs < drainedAtMs;
+    awakeAtWallMs = wallMs;
   }
 
   private void look() {
-    justEnded(loop.millis());
+    notice(loop.millis());
     loop.scheduleMs(LOOK_EVERY_MS, this::look);
   }
 }
