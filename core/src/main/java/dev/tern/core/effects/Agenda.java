@@ -3,9 +3,11 @@ package dev.tern.core.effects;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Effect.Reminder;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Agenda {
   private static final long NO_ALARM = 0;
 
+  private final Shard shard;
   private final Alarms alarms;
   private final ActorId id;
   private final Map<String, Reminder> byName = new HashMap<>();
@@ -29,8 +32,9 @@ final class Agenda {
   /** Of those added since the alarm was set. Older ones may be overdue, and wait for the alarm. */
   private long earliestAddedMs = Long.MAX_VALUE;
 
-  Agenda(Alarms alarms, ActorId id) {
-    this.alarms = alarms;
+  Agenda(Post post, ActorId id) {
+    this.shard = post.shard();
+    this.alarms = post.alarms();
     this.id = id;
   }
 
@@ -40,6 +44,36 @@ final class Agenda {
 
   @Nullable Reminder find(String name) {
     return byName.get(name);
+  }
+
+  /** Adds what an update asked for. If the clock may be behind, the delay is also counted down. */
+  void set(Reminder asked) {
+    if (shard.site().actorClock().inDoubt()) {
+      add(asked.withTermEnd(shard.clock().nowMs() + asked.termEndMs()));
+      // Or the next host's clock would start from long before the term began.
+      shard.meta().saveClockIfAheadS(1);
+    } else {
+      add(asked.withTermEnd(Reminder.NO_TERM));
+    }
+  }
+
+  /** Puts back a reminder that was taken as due, and says so, if its term has yet to end. */
+  boolean putOffIfEarly(Reminder due, long wallMs) {
+    long nowMs = shard.clock().nowMs();
+    boolean early = nowMs < due.termEndMs();
+    if (early) {
+      add(new Reminder(due.name(), wallMs + due.termEndMs() - nowMs, due.termEndMs(), due.letter()));
+    }
+    return early;
+  }
+
+  /** Restates the terms on this shard's clock. The shift is in whole seconds, so one is added. */
+  void shiftClock(long byS) {
+    for (Reminder it : List.copyOf(byTime)) {
+      if (it.termEndMs() != Reminder.NO_TERM) {
+        add(it.withTermEnd(it.termEndMs() + 1000 * (byS + 1)));
+      }
+    }
   }
 
   void add(Reminder reminder) {

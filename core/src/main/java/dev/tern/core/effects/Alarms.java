@@ -84,14 +84,14 @@ public final class Alarms {
     }
     if (!sweeping && earliestMs != NEVER) {
       long restMs = Math.max(restUntilMs, loop.millis()) - loop.millis();
-      long sleepMs = Math.clamp(earliestMs - loop.wallMs(), restMs, LONGEST_SLEEP_MS);
+      long sleepMs = Math.clamp(earliestMs - shard.site().actorClock().nowMs(), restMs, LONGEST_SLEEP_MS);
       sleep = loop.scheduleMs(sleepMs, () -> shard.run(this::wake));
     }
   }
 
   private void wake() {
     shard.meta().saveClockIfAheadS(UNSAVED_CLOCK_S);
-    if (earliestMs > loop.wallMs()) {
+    if (earliestMs > shard.site().actorClock().nowMs()) {
       sleep();
       return;
     }
@@ -110,7 +110,7 @@ public final class Alarms {
   }
 
   private void ringDue(Store.Page page) {
-    long wallMs = loop.wallMs();
+    long wallMs = shard.site().actorClock().nowMs();
     List<byte[]> keys = page.entries().stream().map(Store.Entry::key).toList();
     List<byte[]> due = keys.stream().takeWhile(key -> Keys.timeOfAlarm(key) <= wallMs).toList();
     if (due.size() < keys.size()) {

@@ -129,6 +129,6 @@ final class Expiry {
   }
 
   private long wallMs() {
-    return shard.site().loop().wallMs();
+    return shard.site().actorClock().nowMs();
   }
 }

@@ -22,6 +22,7 @@ import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.recovery.Desk;
 import dev.tern.core.recovery.RecoveryMessage;
 import dev.tern.core.schema.Schema;
+import dev.tern.core.shard.ActorClock;
 import dev.tern.core.shard.Budget;
 import dev.tern.core.shard.Chores;
 import dev.tern.core.shard.CopyMemory;
@@ -98,6 +99,7 @@ public final class Host implements Tenant {
             new SlowCalls(loop),
             new StopQueue(loop),
             new WallClocks(loop),
+            new ActorClock(loop),
             stats,
             new ActorFailures(loop::wallMs),
             new Quarantine(loop, network, cluster, catalog, stats),

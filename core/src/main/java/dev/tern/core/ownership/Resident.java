@@ -332,7 +332,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
       attempt.answer(banned);
       return;
     }
-    Answer answer = query(call, shard.site().loop().wallMs());
+    Answer answer = query(call, shard.site().actorClock().nowMs());
     if (live().stop() instanceof Stop stop) {
       revert();
       shard.stoppedRuns().pause(id, false, true);

@@ -48,6 +48,7 @@ public record Site(
     SlowCalls slowCalls,
     StopQueue sequencerStops,
     WallClocks wallClocks,
+    ActorClock actorClock,
     Stats stats,
     ActorFailures failures,
     Quarantine quarantine,

@@ -69,22 +69,50 @@ public sealed interface Effect {
     }
   }
 
-  /** A letter that waits, durably, for a time on the wall clock. */
-  record Reminder(String name, long dueMs, Send letter) implements Effect {
+  /**
+   * A letter that waits, durably, for a time on the wall clock.
+   *
+   * @param termEndMs when its delay is over: counted from the update that asks for it, and once it
+   *     is set, on the shard's clock. Only one that a doubtful clock has set keeps its term.
+   */
+  record Reminder(String name, long dueMs, long termEndMs, Send letter) implements Effect {
     /** Starts the names that the runtime keeps for itself. */
     public static final String RESERVED = "tern:";
 
+    public static final long NO_TERM = Long.MIN_VALUE;
+
+    /** Stands where the time would. */
+    private static final long TERM_FOLLOWS = 0;
+
+    public Reminder(String name, long dueMs, Send letter) {
+      this(name, dueMs, NO_TERM, letter);
+    }
+
     public static Reminder read(Input in) {
-      return new Reminder(in.readString(), in.readVarLong(), Send.read(in));
+      String name = in.readString();
+      long dueMs = in.readVarLong();
+      return dueMs == TERM_FOLLOWS
+          ? new Reminder(name, in.readVarLong(), in.readLong(), Send.read(in))
+          : new Reminder(name, dueMs, Send.read(in));
+    }
+
+    public Reminder withTermEnd(long atMs) {
+      return new Reminder(name, dueMs, atMs, letter);
     }
 
     public void write(Output out) {
-      letter.write(out.writeString(name).writeVarLong(dueMs));
+      out.writeString(name);
+      if (termEndMs != NO_TERM || dueMs == TERM_FOLLOWS) {
+        out.writeVarLong(TERM_FOLLOWS).writeVarLong(dueMs).writeLong(termEndMs);
+      } else {
+        out.writeVarLong(dueMs);
+      }
+      letter.write(out);
     }
 
     @Override
     public Reminder causedBy(String player) {
-      return new Reminder(name, dueMs, letter.causedBy(player));
+      return new Reminder(name, dueMs, termEndMs, letter.causedBy(player));
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.effects.DeadLetterOrder.Action;
 import dev.tern.core.effects.Delivery;
+import dev.tern.core.shard.ActorClock;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.invariant.Violation;
@@ -45,6 +46,9 @@ public final class Market {
 
   /** More than all the steps of a wall clock in one storm. */
   private static final long LEAP_MS = 30L * 24 * 3_600_000;
+
+  /** Enough for a host to see that its clock has stepped. */
+  private static final long NOTICE_MS = 2000;
 
   /** Enough for a dead letter that is sent again. */
   private static final long RETRY_MS = 5000;
@@ -112,6 +116,7 @@ public final class Market {
   public void audit(boolean clocksStepped) {
     if (clocksStepped) {
       cluster.nodes().forEach(node -> node.process().stepWallClock(LEAP_MS));
+      world.runForMs(ActorClock.SETTLES_MS + NOTICE_MS);
     }
     awaitAll(List.of(ArchiveRef.Requests.mend(Archive.KEY)));
     world.runForMs(QUIET_MS);

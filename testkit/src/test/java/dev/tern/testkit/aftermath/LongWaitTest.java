@@ -7,14 +7,12 @@ import dev.tern.api.spi.Request;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.world.Links;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sound reminders and tasks, under a wrong clock and a long cut. */
 final class LongWaitTest {
   private static final long DAY_MS = 86_400_000;
 
   @Test
-  @ExpectedToFail("E25")
   void aClockThatIsAheadForAMinuteFiresNoReminderDaysEarly() {
     Town town = new Town(1);
     town.call(town.player(0, "ana"), PouchRef.Requests.promise("auction", 7 * DAY_MS));
@@ -27,7 +25,6 @@ final class LongWaitTest {
   }
 
   @Test
-  @ExpectedToFail("E25")
   void aReminderThatIsSetWhileTheClockIsAheadIsNotAnHourLate() {
     Town town = new Town(1);
     town.cluster.nodes().getFirst().process().stepWallClock(3_600_000);
