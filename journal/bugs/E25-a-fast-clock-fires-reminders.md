@@ -1,13 +1,19 @@
 # E25. A clock that is ahead for a minute fires reminders days early
 
-**Shows** A host's wall clock is 8 days ahead for a minute. A reminder with 7 days to go fires, and that is confirmed.
+**Showed** A host's wall clock was 8 days ahead for a minute. A reminder with 7 days to go fired, and that was confirmed. And one of 2.5 s, set while a clock was an hour ahead,
+was an hour late once that was put back, which broke R45 in [the check of the promises](../../audit/promises/RESULTS.md).
 
-**Cause** `Affairs.fireReminders` asks only the wall clock.
+**Cause** Reminders were set and fired by the bare wall clock.
 
-**Fix** Not tried yet. Discount any large step of the wall clock against the monotonic one, and raise an alert. A host that starts with a wrong clock would
-still be believed.
+**Fix** An actor's owner reads `ActorClock`, for `context.now()` and for reminders alike. It notices a step against the monotonic clock. That may be a mistake, a correction or a suspend,
+so until the step has lasted two minutes it gives the earlier of the two times. The earlier may be the wrong one, so a reminder that is set meanwhile also keeps a term on the shard's clock,
+which is never fast, and is put off until that has run, on whichever host.
 
-**Test** `LongWaitTest#aClockThatIsAheadForAMinuteFiresNoReminderDaysEarly` is expected to fail.
+We did not let the shard's clock fire a reminder that the wall clock had set late: the actor would see a `context.now()` before the time that it had asked for.
+What is left is [E60](E60-a-clock-that-stays-wrong.md).
 
-**Seen again** [The check of the promises](../../audit/promises/RESULTS.md) on `20f2f3b0` broke R45 once: a reminder of 2.5 s, set as a clock that was an hour ahead was put back, had not rung 45 s later.
-By reading it was stored as due in an hour. `LongWaitTest#aReminderThatIsSetWhileTheClockIsAhead*` shows that, and is expected to fail.
+**Test** The two cases in `LongWaitTest` failed before, and pass. `SteppedClockTest` adds a suspend, a correction either way, a clock that is behind, and a failover. The check with real processes was not rerun.
+The simulator's market ends with a leap of all clocks, to bring out every reminder. It now waits until the leap is believed.
+
+**Cost** For two minutes after a suspend or a correction ahead, an owner's `context.now()` is behind, and the reminders that came due in the gap wait. One that is set in the two minutes after a step is late by as long
+as its shard has no host, as `deleteAfter` is. It takes 9 bytes more, in a form that is new in disk format 4 and backup format 3. Older reminders are read as they are.

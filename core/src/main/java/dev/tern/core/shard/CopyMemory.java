@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>As it fills, first those that are idle and get no verdicts fall dormant: all but their names
  * is in the store, and is read again when there is room and reason. Then copies with an old backlog
- * take no more updates, and at last none does. What a shard's last owner left begins dormant too,
+ * take no more updates, the heavy ones first, and at last none does. What a shard's last owner left begins dormant too,
  * so a host can take over any number of journals.
  */
 public final class CopyMemory implements Chores.Chore {
@@ -34,6 +34,8 @@ public final class CopyMemory implements Chores.Chore {
 
   /** So that even a tiny host can take the largest call. */
   private static final long LEAST_LIMIT_BYTES = 32 << 20;
+
+  private static final long HEAVY_BYTES = 256 << 10;
 
   private static final int LOOKS_A_ROUND = 512;
   private static final int MOST_LOADS = 128;
@@ -90,12 +92,21 @@ public final class CopyMemory implements Chores.Chore {
   /**
    * Null if a copy may take another update; otherwise why not.
    *
-   * @param ownBytes what it holds under bounds of its own. One copy always has room for that.
+   * @param ownBytes what it holds under bounds of its own. A lone copy always has room for that.
    * @param stuck whether its sequencer is not keeping up, so that the update would stay for long
    */
   public Answer.@Nullable Refused refusalToGrow(long ownBytes, boolean stuck) {
     long limitBytes = stuck ? awake.limitBytes() / 4 * 3 : awake.limitBytes();
-    return awake.usedBytes() - ownBytes > limitBytes || (stuck && names.exceeded()) ? FULL : null;
+    boolean full = awake.usedBytes() - ownBytes > limitBytes;
+    return full || (stuck && (names.exceeded() || crowdsOthersOut(ownBytes))) ? FULL : null;
+  }
+
+  /** Heavy copies leave an eighth to the light ones, unless one has the host nearly to itself. */
+  private boolean crowdsOthersOut(long ownBytes) {
+    long eighth = awake.limitBytes() / 8;
+    return ownBytes > HEAVY_BYTES
+        && awake.usedBytes() > 5 * eighth
+        && awake.usedBytes() - ownBytes > eighth;
   }
 
   /** Hears what a dormant copy turned out to weigh. */

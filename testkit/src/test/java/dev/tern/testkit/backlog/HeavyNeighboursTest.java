@@ -7,14 +7,12 @@ import dev.tern.api.spi.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a cut-off host has no room for all copies, those that hold most must be refused first. */
 final class HeavyNeighboursTest {
   private final VaultCluster vaults = new VaultCluster(128 << 20);
 
   @Test
-  @ExpectedToFail("P-12")
   void aSmallCopyTakesUpdatesWhileLargeOnesFillTheHost() {
     vaults.partition();
     List<Answer> small = new ArrayList<>();
