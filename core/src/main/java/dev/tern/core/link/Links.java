@@ -4,6 +4,7 @@ import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
+import dev.tern.core.witness.Postmark;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,9 +23,9 @@ public final class Links {
   }
 
   /** Returns false if the message certainly did not leave. */
-  public boolean send(int region, int shard, ShardMessage body) {
+  public boolean send(int region, int shard, Postmark postmark, ShardMessage body) {
     if (region != cluster.region()) {
-      return sendToOwner(region, shard, body);
+      return sendToOwner(region, shard, postmark, body);
     }
     sent++;
     Envelope envelope = new Envelope(region, region, shard, body);
@@ -32,10 +33,14 @@ public final class Links {
     return true;
   }
 
-  /** As {@link #send}, for a shard that in this region may be another host's. */
+  /** As {@link #send}, for a shard that in this region may be another host's. It bears no mark. */
   public boolean sendToOwner(int region, int shard, ShardMessage body) {
+    return sendToOwner(region, shard, Postmark.NONE, body);
+  }
+
+  private boolean sendToOwner(int region, int shard, Postmark postmark, ShardMessage body) {
     sent++;
-    Envelope envelope = new Envelope(cluster.region(), region, shard, body);
+    Envelope envelope = new Envelope(cluster.region(), region, shard, postmark, body);
     Peer owner = cluster.owner(region, shard);
     return owner != null && !cluster.topology().lost(region) && owner.send(envelope);
   }

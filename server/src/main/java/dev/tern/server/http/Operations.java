@@ -64,6 +64,9 @@ public interface Operations {
   /** Has this node's groups go on without what only emptied or damaged disks held. */
   CompletableFuture<Progress> acceptLoss();
 
+  /** An operator's word that the region's store is no old copy, while no other region can say. */
+  CompletableFuture<Progress> vouch();
+
   /** False from the node's start until it is fit to answer calls in time. */
   boolean warm();
 }

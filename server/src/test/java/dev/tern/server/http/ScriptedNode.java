@@ -202,6 +202,11 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Progress> vouch() {
+    return CompletableFuture.completedFuture(new Progress(true, "accepted"));
+  }
+
+  @Override
   public boolean warm() {
     return warm;
   }
