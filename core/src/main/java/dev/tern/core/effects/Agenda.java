@@ -62,7 +62,9 @@ final class Agenda {
     long nowMs = shard.clock().nowMs();
     boolean early = nowMs < due.termEndMs();
     if (early) {
-      add(new Reminder(due.name(), wallMs + due.termEndMs() - nowMs, due.termEndMs(), due.letter()));
+      add(
+          new Reminder(
+              due.name(), wallMs + due.termEndMs() - nowMs, due.termEndMs(), due.letter()));
     }
     return early;
   }

@@ -84,7 +84,8 @@ public final class Alarms {
     }
     if (!sweeping && earliestMs != NEVER) {
       long restMs = Math.max(restUntilMs, loop.millis()) - loop.millis();
-      long sleepMs = Math.clamp(earliestMs - shard.site().actorClock().nowMs(), restMs, LONGEST_SLEEP_MS);
+      long sleepMs =
+          Math.clamp(earliestMs - shard.site().actorClock().nowMs(), restMs, LONGEST_SLEEP_MS);
       sleep = loop.scheduleMs(sleepMs, () -> shard.run(this::wake));
     }
   }

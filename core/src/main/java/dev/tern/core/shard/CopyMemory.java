@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>As it fills, first those that are idle and get no verdicts fall dormant: all but their names
  * is in the store, and is read again when there is room and reason. Then copies with an old backlog
- * take no more updates, the heavy ones first, and at last none does. What a shard's last owner left begins dormant too,
- * so a host can take over any number of journals.
+ * take no more updates, the heavy ones first, and at last none does. What a shard's last owner left
+ * begins dormant too, so a host can take over any number of journals.
  */
 public final class CopyMemory implements Chores.Chore {
   /** A copy that has entries in the outbox, and is not in memory. */
