@@ -12,7 +12,7 @@ which is never fast, and is put off until that has run, on whichever host.
 We did not let the shard's clock fire a reminder that the wall clock had set late: the actor would see a `context.now()` before the time that it had asked for.
 What is left is [E60](E60-a-clock-that-stays-wrong.md).
 
-**Test** The two cases in `LongWaitTest` failed before, and pass. `SteppedClockTest` adds a suspend, a correction either way, a clock that is behind, and a failover. The check with real processes was not rerun.
+**Test** The two cases in `LongWaitTest` failed before, and pass. `SteppedClockTest` adds a suspend, a correction either way, a clock that is behind, and a failover. Three of its cases failed with the term taken out. The check with real processes was not rerun.
 The simulator's market ends with a leap of all clocks, to bring out every reminder. It now waits until the leap is believed.
 
 **Cost** For two minutes after a suspend or a correction ahead, an owner's `context.now()` is behind, and the reminders that came due in the gap wait. One that is set in the two minutes after a step is late by as long
