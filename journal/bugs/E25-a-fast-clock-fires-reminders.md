@@ -6,7 +6,7 @@ was an hour late once that was put back, which broke R45 in [the check of the pr
 **Cause** Reminders were set and fired by the bare wall clock.
 
 **Fix** An actor's owner reads `ActorClock`, for `context.now()` and for reminders alike. It notices a step against the monotonic clock. That may be a mistake, a correction or a suspend,
-so until the step has lasted two minutes it gives the earlier of the two times. The earlier may be the wrong one, so a reminder that is set meanwhile also keeps a term on the shard's clock,
+so until the step has lasted 70 s it gives the earlier of the two times. The earlier may be the wrong one, so a reminder that is set meanwhile also keeps a term on the shard's clock,
 which is never fast, and is put off until that has run, on whichever host.
 
 We did not let the shard's clock fire a reminder that the wall clock had set late: the actor would see a `context.now()` before the time that it had asked for.
@@ -15,5 +15,5 @@ What is left is [E60](E60-a-clock-that-stays-wrong.md).
 **Test** The two cases in `LongWaitTest` failed before, and pass. `SteppedClockTest` adds a suspend, a correction either way, a clock that is behind, and a failover. Three of its cases failed with the term taken out. The check with real processes was not rerun.
 The simulator's market ends with a leap of all clocks, to bring out every reminder. It now waits until the leap is believed.
 
-**Cost** For two minutes after a suspend or a correction ahead, an owner's `context.now()` is behind, and the reminders that came due in the gap wait. One that is set in the two minutes after a step is late by as long
+**Cost** For 70 s after a suspend or a correction ahead, an owner's `context.now()` is behind, and the reminders that came due in the gap wait. One that is set in the 70 s after a step is late by as long
 as its shard has no host, as `deleteAfter` is. It takes 9 bytes more, in a form that is new in disk format 4 and backup format 3. Older reminders are read as they are.

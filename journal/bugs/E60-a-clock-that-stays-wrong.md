@@ -2,7 +2,7 @@
 
 Open. It is what the fix of [E25](E25-a-fast-clock-fires-reminders.md) left.
 
-**Shows** A host's wall clock is two hours ahead for over two minutes. A reminder with an hour to go fires. By reading, the same happens at once if a node starts with such a clock, and the reminders that
+**Shows** A host's wall clock is two hours ahead for over 70 s. A reminder with an hour to go fires. By reading, the same happens at once if a node starts with such a clock, and the reminders that
 it sets are late after the clock is put back. A multi-instance actor's reminder counts from the bare wall clock of the copy that accepted the update, so it is off by any error of that clock.
 
 **Cause** One host cannot tell such a clock from a suspend, an outage or a correction, after which reminders must fire.

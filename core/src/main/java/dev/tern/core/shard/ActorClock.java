@@ -11,7 +11,7 @@ import dev.tern.core.port.Loop;
  */
 public final class ActorClock {
   /** A step that has lasted this long is believed. */
-  public static final long SETTLES_MS = 120_000;
+  public static final long SETTLES_MS = 70_000;
 
   /** Anything less is believed at once. */
   private static final long LEAST_STEP_MS = 2000;

@@ -28,7 +28,7 @@ final class LongWaitTest {
   void aReminderThatIsSetWhileTheClockIsAheadIsNotAnHourLate() {
     Town town = new Town(1);
     town.cluster.nodes().getFirst().process().stepWallClock(3_600_000);
-    town.call(town.player(0, "ana"), PouchRef.Requests.promise("auction", 10_000));
+    town.confirm(town.player(0, "ana"), PouchRef.Requests.promise("auction", 10_000));
 
     town.cluster.nodes().getFirst().process().stepWallClock(-3_600_000);
     town.world.runForMs(60_000);

@@ -72,7 +72,7 @@ final class SteppedClockTest {
   }
 
   private void remind(long delayMs) {
-    town.call(ana, PouchRef.Requests.promise("auction", delayMs));
+    town.confirm(ana, PouchRef.Requests.promise("auction", delayMs));
   }
 
   private void step(long ms) {

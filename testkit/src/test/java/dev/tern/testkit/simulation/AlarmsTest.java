@@ -7,6 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
+import dev.tern.core.shard.ActorClock;
 import dev.tern.core.shard.Stats.Event;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.market.ArchiveType;
@@ -28,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class AlarmsTest {
   /** Several pages of alarms. */
@@ -89,10 +89,12 @@ final class AlarmsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aClockThatStepsAheadDeletesNothingEarlyHereOrAfterAMove(boolean byExpiry) {
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void aClockThatStepsAheadDeletesNothingEarlyHereOrAfterAMove(boolean byExpiry, boolean believed) {
+    long settleMs = believed ? ActorClock.SETTLES_MS : 0;
+    long termMs = MINUTE_MS + settleMs;
     Scenario scenario = new Scenario(Wiring.DIRECT);
-    Catalog build = new Catalog(List.of(mayflyOf(MINUTE_MS), SingleTraderType.INSTANCE, ARCHIVE));
+    Catalog build = new Catalog(List.of(mayflyOf(termMs), SingleTraderType.INSTANCE, ARCHIVE));
     scenario.deploy(build);
     // The two shards' clocks are now minutes apart.
     scenario.world.runForMs(3 * MINUTE_MS);
@@ -102,12 +104,12 @@ final class AlarmsTest {
     String key = scenario.inWest.caller().mintKey();
     scenario.call(
         scenario.inWest,
-        byExpiry ? MayflyRef.Requests.touch(key) : SingleTraderRef.Requests.close(key, MINUTE_MS));
+        byExpiry ? MayflyRef.Requests.touch(key) : SingleTraderRef.Requests.close(key, termMs));
     Request look = byExpiry ? MayflyRef.Requests.books(key) : SingleTraderRef.Requests.books(key);
 
     scenario.west.nodes().getFirst().process().stepWallClock(DAY_MS);
     scenario.east.nodes().getFirst().process().stepWallClock(2 * DAY_MS);
-    scenario.world.runForMs(20_000);
+    scenario.world.runForMs(settleMs + 20_000);
     assertThat(scenario.call(scenario.inEast, look.withMoveHere()))
         .hasExactlyElementsOfTypes(Answer.Confirmed.class);
     scenario.world.runForMs(38_000);
