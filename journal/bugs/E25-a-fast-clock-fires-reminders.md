@@ -17,3 +17,6 @@ The simulator's market ends with a leap of all clocks, to bring out every remind
 
 **Cost** For 70 s after a suspend or a correction ahead, an owner's `context.now()` is behind, and the reminders that came due in the gap wait. One that is set in the 70 s after a step is late by as long
 as its shard has no host, as `deleteAfter` is. It takes 9 bytes more, in a form that is new in disk format 4 and backup format 3. Older reminders are read as they are.
+
+**Attacked** A step was at first believed after two minutes. By reading, that would have failed `EffectsIT`, which gives a reminder 90 s after a step, so it is now 70 s. Three cases set their reminder in the moment for which
+[K16](K16-a-held-attempt-is-applied-again.md) refuses updates, and failed. They now call again. The cases in which a step must delete nothing early ended before it was believed. `AlarmsTest` now also waits for that, and `EffectsIT` does not.

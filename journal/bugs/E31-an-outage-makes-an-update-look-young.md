@@ -21,4 +21,4 @@ A repeat whose postmark is over 17 minutes old is left in doubt. The date is ren
 **Cost** Sixteen bytes in each step, in disk format 4. A task with an unanswered update under a key of its own is stranded if it passes between hosts whose clocks have differed by about 16 minutes ever since they started.
 A postmark costs its receiver two small writes and a message, and travels in a call's floor, in wire format 4. An update that was first sent under disk format 3 has none until it is repeated.
 
-**Attacked** The case that was left was mended with the postmark, which nobody else has attacked. By reading, a postmark that is about to be cancelled when its copy's region leaves is young again at the heir, but so is its outcome unless that was swept first.
+**Attacked** The case that was left was mended with the postmark. Reading that found [E70](E70-a-query-has-postmarks-kept.md). By reading, a postmark that is about to be cancelled when its copy's region leaves is young again at the heir, but so is its outcome unless that was swept first.

@@ -11,3 +11,5 @@ The handler that `MonitorWeaver` adds no longer covers a return, where force cou
 **Test** `DeepStackTest` hung for a synchronized method before the fix. Whether a case hangs depends on what has been compiled, and the other two did not. Once, 21,884 classes of common libraries were woven, and all passed the verifier.
 
 **Cost** One more local variable for each such check.
+
+**Attacked** By reading only, which found nothing.

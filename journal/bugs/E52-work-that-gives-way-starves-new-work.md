@@ -9,3 +9,5 @@
 **Test** The same test, unchanged. Under that load it then passed 48 times of 48.
 
 **Cost** While carriers are short, work that computes may pause for a quarter of a second at each turn.
+
+**Attacked** By reading only, which found nothing.

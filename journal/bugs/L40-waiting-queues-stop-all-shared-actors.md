@@ -12,3 +12,5 @@ By reading, the last could also wait for a receiver whose own batches were dropp
 
 **Cost** While the store is well, the budget may be passed by 64 KiB for each sequencer, and by one batch for each of its regions. That is taken from the idle actors.
 Beside such queues, another actor's backlog drains slowly: about that much for each time that it is sent again.
+
+**Attacked** By reading only. Nothing but the number of waiting sequencers bounds what they hold past the budget, and a first batch may be large.

@@ -10,3 +10,5 @@ So did a node with no `host.loops`, on eight cores or more.
 **Test** `MachineTest`, which fails without the fix. The node's own default uses the same rule, and has no test.
 
 **Cost** None. A number that somebody has set is still refused if it does not fit.
+
+**Attacked** By reading only, which found nothing.

@@ -10,3 +10,5 @@ A node that lost its store while it ran caused no such failures.
 **Test** `StuckShardsTest.suchANodeIsGivenNoShardsAgainUntilItReachesItsStore`, which failed before the fix. It was not tried with real processes.
 
 **Cost** Such a host sends up to five empty commits a second.
+
+**Attacked** By reading only. The empty commit is the one with which `StallJudge` already probes the stores.

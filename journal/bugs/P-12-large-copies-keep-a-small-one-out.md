@@ -14,3 +14,5 @@ A copy whose neighbours hold less than an eighth is exempt, so that the largest 
 **Test** `HeavyNeighboursTest`. Eight copies take 100 kB each in turn. Before, 174 of 300 small updates of a ninth were refused, and now none is. The scenario `large` was not rerun.
 
 **Cost** In a cut, heavy copies are refused sooner. A host can still fill: with light copies, with heavy ones that reads bring in, or, if it is tiny, with one copy near the largest size. Light copies are then refused as before.
+
+**Attacked** By reading only, which found nothing.

@@ -28,8 +28,9 @@ public record Postmark(long number) {
     return new Postmark((id.client() ^ id.sequence()) >>> 2 | 1);
   }
 
-  public static boolean isOn(Call call) {
-    return call.id().named() && call.floor() != 0;
+  /** A query has none, whatever it says, or one who may only read could have records kept. */
+  public static boolean isOn(Attempt attempt) {
+    return attempt.call().id().named() && attempt.call().floor() != 0 && !attempt.isQuery();
   }
 
   /** The id of its record at the receiver. */

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
@@ -73,6 +74,35 @@ final class HoardingTest {
     siege.requireService();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQueryThatBearsAPostmarkHasNothingKept(boolean multi) {
+    Request append =
+        multi ? MultiProbeRef.Requests.append("k", 1, 0) : SingleProbeRef.Requests.append("k", 1, 0);
+    Request look = multi ? MultiProbeRef.Requests.look("k") : SingleProbeRef.Requests.look("k");
+    send(append, 0, 0);
+    siege.world.runForMs(2000);
+    int before = memoriesOf(actorOf(look));
+
+    for (int ticket = 1; ticket <= 10; ticket++) {
+      send(look, CallId.named("look"), ticket, 2 * ticket);
+    }
+    siege.world.runForMs(2000);
+
+    assertThat(siege.unanswered).isEmpty();
+    assertThat(memoriesOf(actorOf(look))).isEqualTo(before);
+  }
+
+  private int memoriesOf(ActorId actor) {
+    return siege.cluster.everyRegion().stream()
+        .mapToInt(it -> it.store().keys(actor.shard(), Keys.memories(actor)).size())
+        .sum();
+  }
+
+  private static ActorId actorOf(Request request) {
+    return ActorId.of(request.method().type().id(), request.key());
+  }
+
   private void call(Request request, long sequence, long floor) {
     send(request, sequence, floor);
     if (sequence % 100 == 99) {
@@ -81,14 +111,18 @@ final class HoardingTest {
   }
 
   private void send(Request request, long sequence, long floor) {
+    send(request, CallId.numbered(1, sequence), sequence, floor);
+  }
+
+  private void send(Request request, CallId id, long ticket, long floor) {
     siege.send(
         siege.hosts.getFirst(),
-        sequence,
+        ticket,
         new CallMessage.Call(
-            sequence,
-            ActorId.of(request.method().type().id(), request.key()),
+            ticket,
+            actorOf(request),
             request.method().id(),
-            CallId.numbered(1, sequence),
+            id,
             floor,
             request.view(),
             request.ifVersion(),
