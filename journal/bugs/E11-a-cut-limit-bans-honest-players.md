@@ -15,3 +15,5 @@ Callers that speak for many, such as a service, are not excused either.
 **Test** `QuarantineTest#aLimitThatWasCutConvictsOnlyThoseWhoHaveBeenStoppedBefore`. The first case, on a real node, now passes. `#norDoesItConvictAnAcceptedUpdate` is expected to fail.
 
 **Cost** When many players meet a bug at once, each loop convicts one new player in two seconds, and the others' retries cost 10 ms each.
+
+**Attacked** By reading the fix and its cases. Nothing was found beyond what is left above.

@@ -10,3 +10,5 @@
 
 **Cost** A bug that all players meet goes on costing up to ten stops a second on each loop, and an offender has three more every ten minutes.
 Stops for memory on 16 actors still close the method to all, for ten minutes, since to run it may cost a node.
+
+**Attacked** By reading, and nothing was found. The changed case gives up the bound of 16 stops with the closing that was the bug, and bounds their rate.

@@ -11,3 +11,5 @@ Two players with one burst each closed a single-instance hub. That lasted until 
 
 **Cost** A sender's header can be larger by the one burst that gets in before its first letter fails. While that room is full, a letter to a region that has just joined is refused until the host has heard of it.
 Letters that die of a bug in their receiver still share one room for each method, as [the guide](../../docs/effects.md#dead-letters) says.
+
+**Attacked** By reading, and nothing was found. `DeadLetterTest#aFullListHoldsBackOnlyLettersOfTheMethodThatFilledIt` fills the list with letters that throw, since misaddressed ones no longer can, and asserts all as before.

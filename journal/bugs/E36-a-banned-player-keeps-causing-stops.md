@@ -16,3 +16,6 @@ Updates that a copy has accepted are each still run and stopped once, since the 
 `AftermathTest#aPlayerCannotGoOnCausingStopsThroughTheLettersOfAMultiInstanceActor` is expected to fail.
 
 **Cost** For ten minutes such a player can send nothing, by any method. That can befall one whose three gifts went to another's spoiled actor.
+
+**Attacked** By reading, and nothing was found. The cases that moved to `BannedLettersTest` demand fewer stops than before, and exactly the two bans.
+The five leaking reminders are now set together, since their player may set none after the third stop; they fall due as far apart as before.

@@ -32,8 +32,8 @@ final class Channel {
 
   private record Numbered(long number, Send letter) {}
 
-  /** {@code cause} is null if the receiver rejected the letter deliberately. */
-  record Rejection(Send letter, DeadLetter.@Nullable Cause cause) {}
+  /** {@code cause} is null if the receiver applied the letter, or rejected it deliberately. */
+  record Outcome(Send letter, boolean rejected, DeadLetter.@Nullable Cause cause) {}
 
   final ActorId to;
   private final ArrayDeque<Numbered> letters = new ArrayDeque<>(2);
@@ -101,11 +101,11 @@ final class Channel {
   }
 
   /**
-   * Drops the letters that have had their turn, passes on the rejected ones among them, and returns
-   * whether the channel is finished.
+   * Drops the letters that have had their turn, passes on what came of each, and returns whether
+   * the channel is finished.
    */
   boolean acknowledged(
-      Delivery sent, Acknowledgement ack, long nowMs, Consumer<Rejection> onRejected) {
+      Delivery sent, Acknowledgement ack, long nowMs, Consumer<Outcome> onOutcome) {
     if (sent.items().isEmpty() && letters.isEmpty()) {
       return true;
     }
@@ -120,9 +120,8 @@ final class Channel {
     while (!letters.isEmpty() && letters.element().number <= ack.through()) {
       Numbered done = letters.remove();
       weightBytes -= done.letter.weightBytes();
-      if (rejected.contains(done.number)) {
-        onRejected.accept(new Rejection(done.letter, causes.get(done.number)));
-      }
+      onOutcome.accept(
+          new Outcome(done.letter, rejected.contains(done.number), causes.get(done.number)));
     }
     stampMs = Math.max(stampMs, ack.restampMs());
     underWay = false;

@@ -15,10 +15,11 @@ import dev.tern.core.state.Effect.Send;
 public record DeadLetter(long number, long failedMs, Cause cause, Send letter) {
   /** Why a letter failed, other than by its receiver's own decision. */
   public enum Cause {
-    FAULT("its update threw or was stopped; see the receiver's log"),
+    FAULT("its update threw, was stopped, or was held and overtaken; see the receiver's log"),
     UNFIT("its method was dropped, its arguments do not fit, or it made the state too large"),
     NO_REGION("its receiver's key names a region that had not joined"),
-    HELD("letters like it had to be stopped; it runs by itself when their quarantine ends");
+    HELD(
+        "letters like it had to be stopped; it runs when their quarantine ends, unless it is overtaken");
 
     private static final Cause[] ALL = values();
     private final String phrase;

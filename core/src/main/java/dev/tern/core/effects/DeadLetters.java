@@ -14,7 +14,9 @@ import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.FailedSends;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -100,17 +102,27 @@ final class DeadLetters {
     return !letters.isEmpty() && letters.stream().anyMatch(DeadLetters::isHeld);
   }
 
-  boolean anyToRelease() {
-    return !letters.isEmpty() && letters.stream().anyMatch(this::mayBeReleased);
+  /** The first letter that is held for each receiver, in a map that is the caller's own. */
+  Map<ActorId, DeadLetter> heldByReceiver() {
+    Map<ActorId, DeadLetter> firsts = new HashMap<>();
+    for (DeadLetter dead : letters) {
+      if (isHeld(dead)) {
+        firsts.putIfAbsent(dead.letter().to(), dead);
+      }
+    }
+    return firsts;
   }
 
-  /** Sends again what bans have held back. If there was any, the header must be saved. */
-  boolean release(Consumer<Send> resend) {
-    if (!anyToRelease()) {
-      return false;
-    }
-    take(letters.stream().filter(this::mayBeReleased).toList()).forEach(resend);
-    return true;
+  /** Takes off the list, in their order, all the letters that are held for some receivers. */
+  List<Send> takeHeld(Set<ActorId> receivers) {
+    return take(
+        letters.stream().filter(it -> isHeld(it) && receivers.contains(it.letter().to())).toList());
+  }
+
+  boolean mayBeReleased(DeadLetter held) {
+    Send letter = held.letter();
+    return Math.abs(post.shard().site().loop().wallMs() - held.failedMs()) >= TRY_HELD_AFTER_MS
+        && !quarantine().setsAside(callerOf(letter), letter.to(), letter.method());
   }
 
   /** Whether one of the actor's own reminders or timers must wait for the end of a ban. */
@@ -214,13 +226,6 @@ final class DeadLetters {
 
   private static boolean isHeld(DeadLetter dead) {
     return dead.cause() == DeadLetter.Cause.HELD;
-  }
-
-  private boolean mayBeReleased(DeadLetter dead) {
-    Send letter = dead.letter();
-    return isHeld(dead)
-        && Math.abs(post.shard().site().loop().wallMs() - dead.failedMs()) >= TRY_HELD_AFTER_MS
-        && !quarantine().setsAside(callerOf(letter), letter.to(), letter.method());
   }
 
   private String callerOf(Send letter) {

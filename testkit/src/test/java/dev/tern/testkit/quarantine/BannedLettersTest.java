@@ -205,14 +205,50 @@ final class BannedLettersTest extends Casino {
     Fouls.KIND.set(RunStopped.Kind.MEMORY);
     IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
     call(rogue, TableRef.Requests.relayOrKeep("hub", "t", false));
-    call(honest, TableRef.Requests.relay("hub", "t", false));
+    call(honest, TableRef.Requests.relay("hub", "u", false));
+    call(honest, TableRef.Requests.relay("other", "t", false));
     restartAll();
-    assertThat(listed()).isEqualTo(1);
-    assertThat(moves("t")).as("the honest letter behind it").isEqualTo(1);
+    assertThat(List.of(listed(), moves("t"), moves("u"))).containsExactly(1L, 1L, 1L);
 
     release();
 
     assertThat(List.of(listed(), moves("t"), moves("hub"))).containsExactly(0L, 2L, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeldLetterIsNeverAppliedAfterALaterOne(boolean inOneDelivery) {
+    Fouls.KIND.set(RunStopped.Kind.MEMORY);
+    IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
+    rogue.caller().call(TableRef.Requests.relayOrKeep("hub", "t", false), _ -> {});
+    world.runForMs(inOneDelivery ? 0 : 2500);
+    call(rogue, TableRef.Requests.chat("hub", "t", 0));
+    call(honest, TableRef.Requests.relay("hub", "t", false));
+    restartAll();
+    assertThat(moves("t")).as("the letters behind it").isEqualTo(2);
+
+    release();
+
+    assertThat(List.of(listed(), moves("t"), moves("hub"))).containsExactly(0L, 2L, 1L);
+  }
+
+  @Test
+  void heldLettersGoOnInTheirOrderWhicheverBanEndsFirst() {
+    Fouls.KIND.set(RunStopped.Kind.MEMORY);
+    for (SimClient player : List.of(rogue, connect(home, "reformed"))) {
+      IntStream.range(0, 3).forEach(_ -> call(player, move("t", true)));
+      call(player, TableRef.Requests.relay("hub", "t", false));
+    }
+    Quarantine operator = home.nodes().getFirst().quarantine();
+    operator.bans().stream()
+        .filter(it -> it.caller().endsWith("reformed"))
+        .forEach(it -> operator.release(it.id()));
+    world.runForMs(10_000);
+    assertThat(moves("t")).isZero();
+
+    release();
+
+    assertThat(List.of(listed(), moves("t"))).containsExactly(0L, 2L);
   }
 
   @Test
