@@ -14,3 +14,6 @@ A node that missed both came back on its old jar, and turned ready. What it then
 **Cost** A release that changes only code waits for the directory, so it cannot be started in a region that is cut off. Nor can the first start on this release of Tern.
 A drop stops the hosts whose jars are not the last recorded: after a going back, or if each node's jar was built apart. `tern check` knows only schemas, and does not foresee that.
 The topology has a new part, behind a flag, so older disks and backups are still read.
+
+**Attacked** Old code in jars that were built again got round the check: [U42](U42-old-code-built-again-passed-for-new.md). Three regions on disks of format 3 started on this release, and kept their data.
+By reading, a restore does not take over the backup's list of builds, so it cannot tell the release that moved a value from the one before.

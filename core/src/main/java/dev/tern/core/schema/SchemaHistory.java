@@ -135,7 +135,7 @@ public record SchemaHistory(
         secret);
   }
 
-  /** Whether another build of the same schema came after this one. */
+  /** Whether the last build of this schema to have been recorded is another. */
   private boolean superseded(Schema schema, long digest) {
     return builds.reversed().stream()
         .filter(it -> it.fingerprint() == schema.fingerprint())

@@ -116,6 +116,23 @@ final class LongAbsentBuildTest {
   }
 
   @Test
+  void andFromJarsThatWereBuiltAgain() {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    restart(UNMOVED, west.nodes());
+    restart(MOVING, west.nodes());
+    restart(MOVED, west.nodes().subList(0, 1));
+    SimNode absent = west.nodes().getLast();
+
+    cluster.deploy(build(UNMOVED), 2);
+    absent.crash();
+    absent.start();
+    world.runForMs(30_000);
+
+    assertThat(west.nodes()).extracting(SimNode::ready).containsExactly(true, true, false);
+    assertThat(absent.refusal()).contains("Purse.gold", "latest build");
+  }
+
+  @Test
   void theReleaseThatMovedItServesOnWhileTheDropRollsOut() {
     assertThat(cluster.awaitReady(20_000)).isTrue();
     restart(UNMOVED, west.nodes());
