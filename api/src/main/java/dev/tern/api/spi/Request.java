@@ -62,6 +62,11 @@ public record Request(
     return new Request(method, key, arguments, View.TENTATIVE, null, ANY_VERSION, false);
   }
 
+  public Request withArguments(byte[] others) {
+    return new Request(
+        method, key, others, view, idempotencyKey, ifVersion, moveHere, trace, caller);
+  }
+
   public Request withView(View newView) {
     return new Request(
         method, key, arguments, newView, idempotencyKey, ifVersion, moveHere, trace, caller);

@@ -5,8 +5,10 @@ import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.codec.OmittedFields;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
@@ -40,6 +42,9 @@ final class TaskCalls implements TaskContext {
   /** The task's calls are held against whoever called the task. */
   private final String callerName;
 
+  /** What the task's caller was too old to send. The task's calls do not make up values for it. */
+  private final @Nullable OmittedFields omitted;
+
   private final Consumer<TaskCall> onCall;
   private final Function<Throwable, String> reporter;
   private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
@@ -66,6 +71,7 @@ final class TaskCalls implements TaskContext {
     this.log = log;
     this.call = attempt.call();
     this.callerName = attempt.caller();
+    this.omitted = OmittedFields.of(attempt.method().parameters(), new Input(call.arguments()));
     this.onCall = onCall;
   }
 
@@ -108,7 +114,7 @@ final class TaskCalls implements TaskContext {
 
   @Override
   public void call(Request asked, Consumer<Answer> listener) {
-    Request request = asked.withTrace(call.trace()).withCaller(callerName);
+    Request request = lessOmitted(asked).withTrace(call.trace()).withCaller(callerName);
     ActorId callee = ActorId.of(request.method().type().id(), request.key());
     Consumer<Answer> watched =
         answer -> {
@@ -144,6 +150,12 @@ final class TaskCalls implements TaskContext {
       update.regional = message(callee, request, id);
     }
     onCall.accept(update);
+  }
+
+  private Request lessOmitted(Request asked) {
+    return omitted == null
+        ? asked
+        : asked.withArguments(omitted.leftOutOf(asked.method().parameters(), asked.arguments()));
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -13,6 +14,9 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All of one build that stored bytes depend on, under the names that it is stored by: each type's
@@ -30,6 +34,8 @@ public final class Schema {
   private final byte[] bytes;
 
   private final long fingerprint;
+
+  private volatile @Nullable Map<String, List<Shape.Struct>> structsByName;
 
   private Schema(byte[] bytes, long fingerprint) {
     this.bytes = bytes;
@@ -94,8 +100,24 @@ public final class Schema {
     return new Input(bytes).readBoolean();
   }
 
+  /** Whether a field of another build is dropped by every struct that has its owner's name here. */
+  public boolean hasDropped(Field field) {
+    Map<String, List<Shape.Struct>> byName = structsByName;
+    if (byName == null) {
+      ShapeTable shapes = new ShapeTable();
+      types(shapes);
+      byName = shapes.structs().stream().collect(Collectors.groupingBy(Shape.Struct::name));
+      structsByName = byName;
+    }
+    return byName.get(field.owner()) instanceof List<Shape.Struct> named
+        && named.stream().allMatch(it -> it.dropped().contains(field.storedName()));
+  }
+
   List<StoredType> types() {
-    ShapeTable shapes = new ShapeTable();
+    return types(new ShapeTable());
+  }
+
+  private List<StoredType> types(ShapeTable shapes) {
     return new Input(bytes, 1, bytes.length - 1)
         .readList(
             in ->

@@ -124,6 +124,11 @@ final class ShapeTable {
     return read.get(number);
   }
 
+  /** All that have been read. */
+  List<Shape.Struct> structs() {
+    return read;
+  }
+
   private static Output begin(Kind kind, Output out) {
     return out.writeByte(kind.ordinal());
   }

@@ -9,6 +9,7 @@ import dev.tern.core.directory.RegionCheck;
 import dev.tern.core.link.Links;
 import dev.tern.core.port.Loop;
 import dev.tern.core.quarantine.Quarantine;
+import dev.tern.core.schema.SchemaHistory;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.store.Store;
@@ -59,7 +60,11 @@ public record Site(
     Thresholds thresholds) {
   /** A state as an object that runs on this host. */
   public LiveState instantiate(ActorType<?> type, ActorId id, byte[] state, long version) {
-    long secret = cluster.topology().schemas().secret();
-    return new LiveState(type, id, state, version, secret, scratch, failures);
+    return new LiveState(type, id, state, version, this::deployed, scratch, failures);
+  }
+
+  /** Any thread may ask, and may be told what is a little out of date. */
+  public SchemaHistory deployed() {
+    return cluster.topology().schemas();
   }
 }

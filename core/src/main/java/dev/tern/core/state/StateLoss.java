@@ -1,15 +1,20 @@
 package dev.tern.core.state;
 
 import dev.tern.api.Rejected;
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.OmittedFields;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
+import dev.tern.core.schema.SchemaHistory;
 import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Why a call is declined that would lose some of its actor's state. */
 final class StateLoss {
@@ -36,6 +41,23 @@ final class StateLoss {
         Answer.Cause.STORE_UNAVAILABLE,
         "this build of %s cannot read the state of '%s' (%s); deploy one that can"
             .formatted(type.name(), id.key(), where));
+  }
+
+  static Answer.Refused unwritable(ActorType<?> type, ActorId id, ActorFailures failures) {
+    String reason =
+        "this node's build lacks a field of a record or class within %s '%s', which an update could lose; try again once every node has the newer build"
+            .formatted(type.name(), id.key());
+    failures.warn(type.name(), "unwritable", reason);
+    return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, reason);
+  }
+
+  /** A caller that leaves out a field which has since been dropped is newer, and not older. */
+  static @Nullable OmittedFields omittedBy(
+      Update update, ActorType<?> type, Supplier<SchemaHistory> deployed) {
+    return type.method(update.method()) instanceof ActorMethod method
+            && OmittedFields.of(method.parameters(), update.arguments()) instanceof OmittedFields it
+        ? it.without(deployed.get().latest()::hasDropped)
+        : null;
   }
 
   static Answer erasing(Field field) {

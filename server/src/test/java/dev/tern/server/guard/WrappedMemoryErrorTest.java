@@ -12,6 +12,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.schema.SchemaHistory;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.Update;
@@ -35,7 +36,15 @@ class WrappedMemoryErrorTest {
   void anErrorOutsideTheGuardGetsNoVerdict(String failing) {
     ActorType<?> type = typeThat(method -> method.equals(failing) ? runOut() : usual(method));
     var failures = new ActorFailures(() -> 0);
-    var state = new LiveState(type, ActorId.of(1, "key"), NOTHING, 0, 0, new Output(), failures);
+    var state =
+        new LiveState(
+            type,
+            ActorId.of(1, "key"),
+            NOTHING,
+            0,
+            () -> SchemaHistory.NONE,
+            new Output(),
+            failures);
     var update = new Update(CallId.NONE, 7, Request.ANY_VERSION, 0, NOTHING, 0, 0);
 
     assertThatThrownBy(() -> state.applyAndEncode(update)).isInstanceOf(OutOfMemoryError.class);

@@ -12,11 +12,16 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,7 @@ final class NewComponentTest {
       @Task static java.util.concurrent.CompletableFuture<Long> fetch(TaskContext context, Sword given) {
         return KnightRef.of(context, "ana").wield(given).thenApply(_ -> 0L);
       }
+      @Update void post(UpdateContext context, Sword given) { context.send(KnightRef.to("ana").wield(given)); }
       @Query Sword sword() { return sword; }
       @Task static java.util.concurrent.CompletableFuture<Long> handBack(TaskContext context) {
         KnightRef ana = KnightRef.of(context, "ana");
@@ -143,6 +149,32 @@ final class NewComponentTest {
 
   @ParameterizedTest
   @EnumSource
+  void norIsACallerThatHasDroppedItTakenForAnOlderOne(Instances instances) {
+    kind = instances;
+    World world = new World(1);
+    SimCluster cluster = new SimCluster(world, new Catalog(List.of(type(NEWER))), Wiring.DIRECT);
+    SimRegion west = cluster.start(new RegionShape("west", 1, 1, 1, 1 << 20));
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    SimClient client = west.connect(CallerSettings.defaults());
+    client.caller().call(request("ana", "carve"), _ -> {});
+    world.runForMs(5000);
+    String dropped =
+        OLDER.replace("record Sword", "@Dropped(\"runes\") record Sword")
+            + "@Update void carve() {} @Update void armAna() {}";
+    cluster.deploy(new Catalog(List.of(type(dropped))));
+    cluster.start(new RegionShape("east", 1, 1, 1, 1 << 20));
+    world.runForMs(15_000);
+    assertThat(cluster.nodes()).allMatch(SimNode::ready);
+
+    List<Answer> answers = new ArrayList<>();
+    client.caller().call(withOlderSword("wield"), answers::add);
+    world.runForMs(3000);
+
+    assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aLetterThatBringsTheComponentWaits(Instances instances) {
     kind = instances;
     createOnAnOlderHost();
@@ -215,14 +247,35 @@ final class NewComponentTest {
     assertThat(read("edge")).isEqualTo(5);
   }
 
-  /** The task cannot tell that its sword never had the component. */
   @Test
-  @ExpectedToFail("K11")
   void norDoesOneWhoseRecordNewerCodePassesOn() {
     deploy(scenario.west, NEWER);
     call(scenario.inWest, request("ana", "carve"));
 
     call(scenario.inWest, withOlderSword("fetch"));
+
+    assertThat(read("runes")).isEqualTo(1);
+  }
+
+  @Test
+  void itsTaskIsServedTooWhileThereIsNothingToErase() {
+    deploy(scenario.west, NEWER);
+    call(scenario.inWest, request("ana", "sharpen"));
+
+    call(scenario.inWest, withOlderSword("fetch"));
+
+    assertThat(read("edge")).isEqualTo(5);
+  }
+
+  /** The sender cannot tell that its sword never had the component. */
+  @Test
+  @ExpectedToFail("K11")
+  void norDoesOneWhoseRecordIsPassedOnInALetter() {
+    deploy(scenario.west, NEWER);
+    call(scenario.inWest, request("ana", "carve"));
+    byte[] sword = withOlderSword("post").arguments();
+
+    call(scenario.inWest, request("bo", "post").withArguments(sword));
 
     assertThat(read("runes")).isEqualTo(1);
   }

@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Code that the compiler's checks let through, and that changes state outside a good update. */
 final class UnprovedPurityTest {
@@ -98,6 +99,51 @@ final class UnprovedPurityTest {
 
     assertThat(((TypedMethod<?>) first.method()).decode(requireNonNull(shown.result())))
         .isEqualTo("zoe");
+  }
+
+  @Test
+  void aLookIntoAMapInOrderOfAccessChangesNoOtherAnswer() {
+    ActorType<?> shelf = shelf(Instances.SINGLE);
+    scenario.deploy(new Catalog(List.of(shelf)));
+
+    List<Answer> answers = together(shelf, "fill", "look", "order");
+
+    assertThat(result(shelf, "order", answers.getLast())).isEqualTo("[a, b]");
+  }
+
+  /** To close this, each query of a view with updates pending would cost a save and a load. */
+  @Test
+  @ExpectedToFail("U40")
+  void norThatOfATentativeView() {
+    ActorType<?> shelf = shelf(Instances.MULTI);
+    scenario.deploy(new Catalog(List.of(shelf)));
+    scenario.settled(scenario.inWest, request(shelf, "fill"));
+    Request order = request(shelf, "order");
+    scenario.settled(scenario.inEast, order);
+    scenario.partition();
+    scenario.call(scenario.inEast, request(shelf, "fill"));
+
+    scenario.call(scenario.inEast, request(shelf, "look"));
+    var shown = (Answer.Tentative) scenario.call(scenario.inEast, order).getFirst();
+
+    assertThat(((TypedMethod<?>) order.method()).decode(requireNonNull(shown.result())))
+        .isEqualTo("[a, b]");
+  }
+
+  private static ActorType<?> shelf(Instances kind) {
+    return CompiledActors.type(
+        "Shelf",
+        kind,
+        """
+        static class Recent {
+          static Map<String, Long> map() { return new LinkedHashMap<>(4, 1, true); }
+        }
+        byte[] ballast = new byte[5000];
+        Map<String, Long> books = new LinkedHashMap<>();
+        @Update public void fill() { books = Recent.map(); books.put("a", 0L); books.put("b", 0L); }
+        @Query public long look() { return books.get("a"); }
+        @Query public String order() { return books.keySet().toString(); }
+        """);
   }
 
   private void assertCopiesAgreeAfterASort(int ballastBytes) {

@@ -3,10 +3,12 @@ package dev.tern.api.spi.codec;
 import dev.tern.api.spi.ActorMethod.Parameter;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +32,10 @@ public final class OmittedFields {
     void visit(Field field, Shape.Struct of, Content content);
   }
 
-  /** For each, whether it would be read as zero. That of a class has its initial value. */
-  private final Map<Name, Boolean> omitted = new HashMap<>();
+  /** The field of a record is read as zero. That of a class has its initial value. */
+  private record Omission(Field field, boolean readAsZero) {}
+
+  private final Map<Name, Omission> omitted = new HashMap<>();
 
   private OmittedFields() {}
 
@@ -44,7 +48,7 @@ public final class OmittedFields {
     Visitor noting =
         (field, of, content) -> {
           if (content == Content.ABSENT) {
-            found.omitted.put(Name.of(field), !of.isClass());
+            found.omitted.put(Name.of(field), new Omission(field, !of.isClass()));
           }
         };
     try {
@@ -55,13 +59,77 @@ public final class OmittedFields {
     return found.omitted.isEmpty() ? null : found;
   }
 
+  /** Forgets some of them. Returns null if none is left. */
+  public @Nullable OmittedFields without(Predicate<Field> which) {
+    omitted.values().removeIf(it -> which.test(it.field()));
+    return omitted.isEmpty() ? null : this;
+  }
+
+  /**
+   * Arguments that this build has written, less those of these components that are zero. They are
+   * read the same, and their receiver can tell that nobody has given the components a value.
+   */
+  public byte[] leftOutOf(List<Parameter> parameters, byte[] arguments) {
+    Input in = new Input(arguments);
+    Output out = new Output(arguments.length);
+    parameters.forEach(it -> copy(it.shape(), in, out));
+    return out.toBytes();
+  }
+
+  private void copy(Shape shape, Input in, Output out) {
+    int start = in.position();
+    if (!holdsStruct(shape) || Sizes.read(ahead(in)) == Sizes.NULL) {
+      Signatures.skip(shape.bare(), in, 0);
+      out.writeRaw(in.array(), start, in.position() - start);
+    } else if (shape.bare() instanceof Shape.Struct struct) {
+      copyFields(struct, in, out);
+    } else {
+      int size = Sizes.read(in);
+      Sizes.write(size, out);
+      for (; size > 0; size--) {
+        shape.arguments().forEach(part -> copy(part, in, out));
+      }
+    }
+  }
+
+  private void copyFields(Shape.Struct struct, Input in, Output out) {
+    List<Field> unseen = new ArrayList<>(struct.fields().get());
+    Output kept = new Output();
+    int count = 0;
+    for (int left = Sizes.read(in); left > 0; left--) {
+      int start = in.position();
+      int tag = in.readInt();
+      Field field = take(tag, unseen);
+      Input value = field == null ? in : field.open(tag, in);
+      if (field == null) {
+        Field.skip(tag, in);
+        kept.writeRaw(in.array(), start, in.position() - start);
+      } else if (isStillUnset(field, value)) {
+        Signatures.skip(field.shape().bare(), value, 0);
+        continue;
+      } else {
+        field.writeHeader(kept);
+        copy(field.shape(), value, kept);
+      }
+      count++;
+    }
+    Sizes.write(count, out);
+    out.writeRaw(kept.array(), 0, kept.size());
+  }
+
+  private boolean isStillUnset(Field field, Input value) {
+    return omitted.get(Name.of(field)) instanceof Omission it
+        && it.readAsZero()
+        && isZero(field.shape(), value);
+  }
+
   /** One of them of which a state holds a value that the arguments could replace, or null. */
   public @Nullable Field heldIn(Shape.Struct shape, Input state) {
     Field[] held = {null};
     Visitor seeking =
         (field, _, content) -> {
-          if (omitted.get(Name.of(field)) instanceof Boolean readAsZero
-              && (content == Content.VALUE || (content == Content.ZERO && !readAsZero))) {
+          if (omitted.get(Name.of(field)) instanceof Omission it
+              && (content == Content.VALUE || (content == Content.ZERO && !it.readAsZero()))) {
             held[0] = field;
           }
         };
@@ -125,11 +193,16 @@ public final class OmittedFields {
     return null;
   }
 
-  /** Whether the next value is zero, null or empty. It is left unread. */
+  private static Input ahead(Input in) {
+    return new Input(in.array(), in.position(), in.remaining());
+  }
+
+  /** Whether the next value is what an absent component is read as. It is left unread. */
   private static boolean isZero(Shape shape, Input in) {
-    Input value = new Input(in.array(), in.position(), in.remaining());
+    Input value = ahead(in);
     if (!(shape instanceof Shape.Primitive primitive)) {
-      return Sizes.read(value) <= 0;
+      boolean readAsNull = shape.arguments().isEmpty() || shape.bare() instanceof Shape.Boxed;
+      return Sizes.read(value) == (readAsNull ? Sizes.NULL : 0);
     }
     int bits = 0;
     for (int i = 0; i < primitive.widthBytes(); i++) {
