@@ -63,8 +63,8 @@ final class QuarantineTest extends Casino {
       call(abroad, enter(true));
     }
 
-    // In each region three are let in. Each is stopped by its copy, and by the sequencer.
-    assertThat(stops()).isEqualTo(12);
+    // In each region three are let in. Each is stopped by its copy, and goes no further.
+    assertThat(stops()).isEqualTo(6);
     assertQuarantined(call(abroad, enter(false)));
     assertThat(call(honest, enter(false))).isInstanceOf(Answer.Confirmed.class);
     assertThat(call(connect(away, "other"), enter(false))).isInstanceOf(Answer.Confirmed.class);
@@ -233,9 +233,13 @@ final class QuarantineTest extends Casino {
   @Test
   @ExpectedToFail("E11")
   void norDoesItConvictAnAcceptedUpdate() {
-    call(honest, HallRef.Requests.arm("h", true));
+    call(honest, HallRef.Requests.arm("h", false));
+    SimClient abroad = connect(away, "other");
+    call(abroad, enter(false));
     Fouls.CUT_SHORT.set(true);
+    // The copy abroad accepts the update before it hears of this, so only the sequencer stops it.
+    honest.caller().call(HallRef.Requests.arm("h", true), _ -> {});
 
-    assertThat(call(honest, enter(true))).isNotInstanceOf(Answer.Rejected.class);
+    assertThat(call(abroad, enter(true))).isNotInstanceOf(Answer.Rejected.class);
   }
 }
