@@ -76,10 +76,20 @@ public final class SimNode {
     return loops.getFirst().host().quarantine();
   }
 
-  /** Dies of a run that cannot be stopped, with just the time to tell the other hosts. */
-  public void condemnAndCrash(ActorId actor, int method) {
+  /** Tells the region of a run that may never end. */
+  public void condemn(ActorId actor, int method) {
     Run first = loops.getFirst();
     quarantine().condemn(first.loop(), first.network(), actor, method);
+  }
+
+  /** Says, once, that it has ended after all. */
+  public void pardon(ActorId actor, int method) {
+    quarantine().pardon(loops.getFirst().network(), actor, method);
+  }
+
+  /** Dies of a run that cannot be stopped, with just the time to tell the other hosts. */
+  public void condemnAndCrash(ActorId actor, int method) {
+    condemn(actor, method);
     cluster.world.after(2 * World.MS, this::crash);
   }
 
@@ -172,6 +182,16 @@ public final class SimNode {
   public void requestLeave(String heir) {
     Run first = loops.getFirst();
     first.loop().execute(() -> first.membership().requestLeave(heir, _ -> {}));
+  }
+
+  /** Whether it runs, and knows that its region's store has gone back. */
+  public boolean stoppedForItsStore() {
+    return process.alive() && loops.getFirst().membership().storeTrust().stopped();
+  }
+
+  /** Gives an operator's word that the region's store is no old copy. */
+  public void vouch() {
+    loops.forEach(it -> it.loop().execute(it.membership().storeTrust()::vouch));
   }
 
   /** Makes a call as the node does for an operator. If the node is down or dies, nobody answers. */
