@@ -1,5 +1,6 @@
 package dev.tern.core.effects;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
@@ -15,7 +16,6 @@ import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.FailedSends;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -235,8 +235,10 @@ final class DeadLetters {
     return letters.size() + heldReminders.size();
   }
 
+  /** Those of a type that this build lacks are listed by the first owner that has it. */
   private void index(int count) {
-    String type = Objects.requireNonNull(post.catalog().type(id.type())).name();
-    post.deadLetters().set(type + "/" + id.key(), count);
+    if (post.catalog().type(id.type()) instanceof ActorType<?> type) {
+      post.deadLetters().set(type.name() + "/" + id.key(), count);
+    }
   }
 }

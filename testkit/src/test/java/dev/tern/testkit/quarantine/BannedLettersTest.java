@@ -6,8 +6,10 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
 import dev.tern.core.access.Role;
 import dev.tern.core.quarantine.Quarantine;
+import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.Links;
@@ -213,6 +215,22 @@ final class BannedLettersTest extends Casino {
     release();
 
     assertThat(List.of(listed(), moves("t"), moves("hub"))).containsExactly(0L, 2L, 0L);
+  }
+
+  @Test
+  void aLetterThatIsReleasedUnderABuildWithoutItsSenderWaitsForOneThatHasIt() {
+    Fouls.KIND.set(RunStopped.Kind.MEMORY);
+    IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
+    call(rogue, TableRef.Requests.relay("hub", "t", false));
+    cluster.deployUnchecked(new Catalog(List.of(HallType.INSTANCE)));
+    restartAll();
+
+    release();
+    assertThat(cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+    cluster.deployUnchecked(new Catalog(List.of(TableType.INSTANCE, HallType.INSTANCE)));
+    restartAll();
+
+    assertThat(moves("t")).isEqualTo(1);
   }
 
   @Test

@@ -7,6 +7,9 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.DeadLetter;
+import dev.tern.core.effects.DeadLetter.Cause;
+import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
@@ -14,6 +17,7 @@ import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.Links;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +48,20 @@ final class UnknownTypeLeaveTest {
 
     assertThat(scenario.settled(scenario.inEast, send)).isInstanceOf(Answer.Confirmed.class);
     assertThat(List.of(taken(ana), taken(bo))).containsExactly(1L, 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void aDeadLetterGoesAlong(boolean leaverLacks, boolean heirLacks) {
+    scenario.deploy(FULL);
+    String ana = scenario.inWest.caller().mintKey();
+    String bo = scenario.inEast.caller().mintKey();
+    scenario.settled(scenario.inWest, MailerRef.Requests.send(ana, bo, "throw", 0));
+    scenario.world.runForMs(5000);
+
+    leave(leaverLacks, heirLacks);
+
+    assertThat(deadLettersOf(ana)).extracting(DeadLetter::cause).containsExactly(Cause.FAULT);
   }
 
   @Test
@@ -99,6 +117,15 @@ final class UnknownTypeLeaveTest {
     region.nodes().forEach(SimNode::crash);
     region.nodes().forEach(SimNode::start);
     scenario.world.runForMs(15_000);
+  }
+
+  private List<DeadLetter> deadLettersOf(String key) {
+    var order = new DeadLetterOrder(DeadLetterOrder.Action.LIST, 0, Long.MAX_VALUE);
+    List<Answer> answers = new ArrayList<>();
+    scenario.east.nodes().getFirst().call(order.toRequest(MailerType.INSTANCE, key), answers::add);
+    scenario.world.runForMs(3000);
+    byte[] report = requireNonNull(((Answer.Confirmed) answers.getLast()).result());
+    return DeadLetterOrder.Report.of(report).letters();
   }
 
   private long taken(String key) {
