@@ -7,6 +7,7 @@ import dev.tern.core.store.StoppedStore;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Copies what is left of a region's store, which must not serve again because it may have gone
@@ -27,9 +28,18 @@ public final class StoppedBackup {
     List<String> digests = new ArrayList<>();
     long actors = 0;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
-      Snapshot snapshot = Snapshot.ofStored(store.entries(shard));
-      actors += snapshot.sightings().filter(Sighting::holdsState).count();
-      digests.add(folder.write(shard, List.of(snapshot)));
+      List<Snapshot> histories =
+          Stream.concat(Stream.of(store.entries(shard)), store.rivals(shard).stream())
+              .map(Snapshot::ofStored)
+              .toList();
+      actors +=
+          histories.stream()
+              .flatMap(Snapshot::sightings)
+              .filter(Sighting::holdsState)
+              .map(Sighting::actor)
+              .distinct()
+              .count();
+      digests.add(folder.write(shard, histories));
     }
     List<Integer> regions = List.of(stored.region().id());
     Manifest manifest =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Request;
 import dev.tern.core.store.StoppedStore;
+import dev.tern.core.store.Store;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -68,8 +69,37 @@ final class StoppedBackupTest {
   }
 
   @Test
+  void aNewerDiskIsRestoredThoughTheStoreWentOnFromAnOlderOne() {
+    List.of("stays", "leaves").forEach(key -> drill.confirm("west", append(key, 1)));
+    StoppedStore older = drill.region("west").store().asStopped();
+    List.of("stays", "newborn").forEach(key -> drill.confirm("west", append(key, 2)));
+    drill.confirm("south", append("leaves", 2).withMoveHere());
+    StoppedStore newer = drill.region("west").store().asStopped();
+    lose();
+
+    drill.giveUp("west");
+    drill.restore("east", backUp(new Forked(older, newer)));
+
+    assertThat(drill.confirm("east", append("stays", 3))).containsExactly(1L, 2L, 3L);
+    assertThat(drill.confirm("east", append("newborn", 3))).containsExactly(2L, 3L);
+    assertThat(drill.confirm("east", append("leaves", 3))).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
   void aStoreThatNamesNoRegionIsRefused() {
     assertThatThrownBy(() -> backUp(_ -> List.of())).hasMessageContaining("which region");
+  }
+
+  private record Forked(StoppedStore furthest, StoppedStore rival) implements StoppedStore {
+    @Override
+    public List<Store.Entry> entries(int shard) {
+      return furthest.entries(shard);
+    }
+
+    @Override
+    public List<List<Store.Entry>> rivals(int shard) {
+      return List.of(rival.entries(shard));
+    }
   }
 
   private void lose() {

@@ -12,6 +12,14 @@ public interface StoppedStore extends AutoCloseable {
   /** All that a shard holds, as of one instant. It blocks. */
   List<Store.Entry> entries(int shard);
 
+  /**
+   * The same of each other history that is left. There is one if the store went on from old disks
+   * and a newer one has survived, and then either may hold confirmed updates that the other lacks.
+   */
+  default List<List<Store.Entry>> rivals(int shard) {
+    return List.of();
+  }
+
   @Override
   default void close() {}
 

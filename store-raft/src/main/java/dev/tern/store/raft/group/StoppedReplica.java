@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import dev.tern.api.spi.Input;
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.guard.Guard;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.log.Background;
 import dev.tern.store.raft.group.log.Folders;
@@ -12,7 +13,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A replica that does not run, opened in a copy so that its own folder stays as it is. Nobody can
@@ -41,7 +45,7 @@ public final class StoppedReplica implements AutoCloseable {
             Disk.Doubt.MACHINE,
             _ -> {});
     try {
-      salvage();
+      salvageFrom(List.of(this));
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -60,12 +64,66 @@ public final class StoppedReplica implements AutoCloseable {
     }
   }
 
-  private void salvage() throws IOException {
-    for (byte[] found = disk.salvage(end()); found.length > 0; found = disk.salvage(end())) {
+  /**
+   * Of a group's replicas, those that hold something which no other does, the furthest first. That
+   * is one, unless the group went on from old disks: their later term then stands for nothing that
+   * a newer disk has. Damaged logs are first mended from the others.
+   */
+  public static List<StoppedReplica> histories(List<StoppedReplica> replicas) throws IOException {
+    for (StoppedReplica replica : replicas) {
+      if (replica.isCutShort()) {
+        replica.salvageFrom(Stream.concat(Stream.of(replica), replicas.stream()).toList());
+      }
+    }
+    List<StoppedReplica> histories = new ArrayList<>();
+    for (StoppedReplica replica :
+        replicas.stream().sorted(Comparator.comparing(StoppedReplica::end).reversed()).toList()) {
+      if (!replica.end().equals(Position.NONE) && histories.stream().allMatch(replica::forksFrom)) {
+        histories.add(replica);
+      }
+    }
+    return histories;
+  }
+
+  private void salvageFrom(List<StoppedReplica> sources) throws IOException {
+    for (byte[] found = nextIn(sources); found.length > 0; found = nextIn(sources)) {
       if (disk.log.appendEntries(Salvage.entries(end(), found)) == 0) {
         throw new IOException("cannot write to " + copy + "; check its room");
       }
     }
+  }
+
+  private byte[] nextIn(List<StoppedReplica> sources) throws IOException {
+    byte[] found = {};
+    for (StoppedReplica source : sources) {
+      found = found.length > 0 ? found : source.disk.salvage(end());
+    }
+    return found;
+  }
+
+  /**
+   * Whether it shows that a replica which goes further lacks something that was committed here. A
+   * deposed leader's last entries do not count, and nor does what an operator has given up.
+   */
+  private boolean forksFrom(StoppedReplica further) {
+    if (Guard.predatesLoss(end(), further.end())) {
+      return false;
+    }
+    Position known = disk.everApplied().max(disk.log.notedCommitted());
+    Position committed = end().reaches(known) ? known : end();
+    Lineage theirs = further.disk.terms.lineage();
+    return disk.terms.lineage().forksFrom(theirs, end())
+        || Stream.of(
+                further.end(),
+                further.disk.applied(),
+                further.disk.log.positionAt(committed.index()),
+                new Position(theirs.termAt(committed.index()), committed.index()))
+            .anyMatch(it -> committed.index() > 0 && it.term() > 0 && committed.contradicts(it));
+  }
+
+  /** Whether damage keeps it from reaching entries that its disk had. */
+  public boolean isCutShort() {
+    return !end().reaches(disk.damage.lost());
   }
 
   /** The last entry that it can apply, or {@code NONE}. */

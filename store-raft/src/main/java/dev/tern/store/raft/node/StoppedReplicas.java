@@ -4,6 +4,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.KeptData;
 import dev.tern.store.raft.group.StoppedReplica;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.log.Folders;
@@ -13,13 +14,15 @@ import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.wire.GroupView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The best copy of each of a region's groups that some stopped nodes hold. */
+/** The best copies of each of a region's groups that some stopped nodes hold, or have kept aside. */
 public final class StoppedReplicas implements StoppedStore {
   /** A stopped node, and the folder of its store. */
   public record Node(Address address, Path folder) {}
@@ -27,8 +30,10 @@ public final class StoppedReplicas implements StoppedStore {
   private final StoreIdentity store;
   private final Path scratch;
   private final MemoryBudget memory;
-  private final Map<Integer, StoppedReplica> best = new HashMap<>();
-  private final Map<Integer, TableMachine> machines = new HashMap<>();
+  private final List<StoppedReplica> open = new ArrayList<>();
+
+  /** For each group, a machine for each of its histories. */
+  private final List<List<TableMachine>> machines = new ArrayList<>();
 
   /**
    * @param scratch a folder of its own with room for copies of the replicas, deleted on closing
@@ -46,14 +51,7 @@ public final class StoppedReplicas implements StoppedStore {
     memory = new MemoryBudget(settings, scratch);
     try {
       for (int group = 0; group < store.fixed().groups(); group++) {
-        for (int i = 0; i < nodes.size(); i++) {
-          consider(group, nodes.get(i), scratch.resolve(group + "-" + i), progress);
-        }
-        if (best.get(group) instanceof StoppedReplica replica) {
-          machines.put(group, (TableMachine) replica.replay());
-        } else {
-          progress.accept("No copy of " + GroupView.nameOf(group) + " is left on these nodes.");
-        }
+        machines.add(read(group, nodes, progress));
       }
     } catch (IOException | RuntimeException e) {
       close();
@@ -61,38 +59,82 @@ public final class StoppedReplicas implements StoppedStore {
     }
   }
 
-  private void consider(int group, Node node, Path copy, Consumer<String> progress)
+  private List<TableMachine> read(int group, List<Node> nodes, Consumer<String> progress)
       throws IOException {
-    StoreFolder folder = new StoreFolder(node.folder());
-    if (!folder.holds(group)) {
-      return;
+    Map<StoppedReplica, Path> found = new LinkedHashMap<>();
+    for (Node node : nodes) {
+      for (Path folder : replicasIn(new StoreFolder(node.folder()).of(group))) {
+        found.put(open(group, node, folder, scratch.resolve(group + "-" + found.size())), folder);
+      }
     }
-    if (folder.isForeign(group, store.id())) {
-      throw new IOException(folder.of(group) + " is a replica of another store");
+    List<StoppedReplica> histories = StoppedReplica.histories(List.copyOf(found.keySet()));
+    found.forEach((replica, folder) -> progress.accept(folder + describe(replica)));
+    for (StoppedReplica replica : found.keySet()) {
+      if (!histories.contains(replica)) {
+        open.remove(replica);
+        replica.close();
+      }
+    }
+    if (histories.isEmpty()) {
+      progress.accept("No copy of " + GroupView.nameOf(group) + " is left on these nodes.");
+    } else if (histories.size() > 1) {
+      progress.accept(
+          "%s went on from older disks. The backup holds %d histories of it, and a restore takes each actor's highest version."
+              .formatted(GroupView.nameOf(group), histories.size()));
+    }
+    List<TableMachine> replayed = new ArrayList<>();
+    for (StoppedReplica replica : histories) {
+      replayed.add((TableMachine) replica.replay());
+    }
+    return replayed;
+  }
+
+  private static List<Path> replicasIn(Path place) throws IOException {
+    List<Path> folders = new ArrayList<>(KeptData.wholeReplicas(place));
+    if (Files.isDirectory(place)) {
+      folders.addFirst(place);
+    }
+    return folders;
+  }
+
+  private StoppedReplica open(int group, Node node, Path folder, Path copy) throws IOException {
+    if (StoreFolder.isForeign(folder, store.id())) {
+      throw new IOException(folder + " is a replica of another store");
     }
     RegionRules rules = new RegionRules(group, store.fixed().groups());
-    StoppedReplica replica =
+    open.add(
         new StoppedReplica(
-            folder.of(group),
+            folder,
             copy,
             node.address().withEndpoint(StoreSettings.ENDPOINT),
-            path -> new TableMachine(path, rules, memory.storage(group)));
+            path -> new TableMachine(path, rules, memory.storage(group))));
+    return open.getLast();
+  }
+
+  private static String describe(StoppedReplica replica) {
     Position end = replica.end();
-    progress.accept(
-        folder.of(group)
-            + (end.equals(Position.NONE) ? " holds nothing." : " reaches " + end + "."));
-    Position toBeat = best.get(group) instanceof StoppedReplica other ? other.end() : Position.NONE;
-    if ((toBeat.reaches(end) ? replica : best.put(group, replica))
-        instanceof StoppedReplica worse) {
-      worse.close();
-    }
+    return (end.equals(Position.NONE) ? " holds nothing." : " reaches " + end + ".")
+        + (replica.isCutShort() ? " It is damaged, and had gone further." : "");
   }
 
   @Override
   public List<Store.Entry> entries(int shard) {
-    TableMachine machine = machines.get(Store.groupOf(shard, store.fixed().groups()));
+    List<TableMachine> histories = machinesOf(shard);
+    return histories.isEmpty() ? List.of() : entries(histories.getFirst(), shard);
+  }
+
+  @Override
+  public List<List<Store.Entry>> rivals(int shard) {
+    return machinesOf(shard).stream().skip(1).map(it -> entries(it, shard)).toList();
+  }
+
+  private List<TableMachine> machinesOf(int shard) {
+    return machines.get(Store.groupOf(shard, store.fixed().groups()));
+  }
+
+  private static List<Store.Entry> entries(TableMachine machine, int shard) {
     try {
-      return machine == null ? List.of() : machine.entries(shard);
+      return machine.entries(shard);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -101,7 +143,7 @@ public final class StoppedReplicas implements StoppedStore {
   @Override
   public void close() {
     try {
-      for (StoppedReplica replica : best.values()) {
+      for (StoppedReplica replica : open) {
         replica.close();
       }
       memory.close();

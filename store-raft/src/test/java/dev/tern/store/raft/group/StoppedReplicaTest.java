@@ -6,11 +6,12 @@ import dev.tern.store.raft.group.LocalGroup.Node;
 import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One disk of a group is read with no help from the others. */
+/** What is left of a group is read while none of it runs. */
 class StoppedReplicaTest {
   @TempDir Path root;
 
@@ -32,18 +33,71 @@ class StoppedReplicaTest {
 
       assertThat(read(survivor)).isEqualTo(history);
       assertThat(Folders.list(survivor.folder.path())).isEqualTo(before);
-      assertThat(root.resolve("copy")).doesNotExist();
+      assertThat(root.resolve("copy-0")).doesNotExist();
+    }
+  }
+
+  @Test
+  void twoLogsThatAreDamagedInDifferentPlacesMendEachOther() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      group.start();
+      for (int batch = 0; batch < 4; batch++) {
+        group.write(10);
+        group.assertNothingLost(group.nodes);
+      }
+      group.cutPower();
+      Node first = group.nodes.get(0);
+      Node second = group.nodes.get(1);
+      first.folder.flipBitIn(Ledger.entry(group.confirmed.get(5), 100));
+      second.folder.flipBitIn(Ledger.entry(group.confirmed.get(27), 100));
+
+      assertThat(historiesIn(root, first, List.of(first.folder.path(), second.folder.path())))
+          .singleElement()
+          .satisfies(it -> assertThat(it).containsAll(group.confirmed));
+    }
+  }
+
+  @Test
+  void whatADeposedLeaderNeverCommittedIsNoHistory() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node deposed = group.start();
+      group.write(5);
+      group.isolate(deposed);
+      long unconfirmed = group.freshNumber();
+      var _ = deposed.propose(unconfirmed, 100);
+      group.write(5, group.others(deposed));
+      group.cutPower();
+
+      List<Path> all = group.nodes.stream().map(it -> it.folder.path()).toList();
+      assertThat(historiesIn(root, deposed, all))
+          .singleElement()
+          .satisfies(it -> assertThat(it).containsAll(group.confirmed).doesNotContain(unconfirmed));
     }
   }
 
   private List<Long> read(Node node) throws IOException {
-    try (StoppedReplica replica =
-        new StoppedReplica(
-            node.folder.path(),
-            root.resolve("copy"),
-            node.address,
-            folder -> new Ledger(folder, () -> false))) {
-      return ((Ledger) replica.replay()).numbers();
+    return historiesIn(root, node, List.of(node.folder.path())).getFirst();
+  }
+
+  /** The numbers of each history that a backup would take from some replicas' folders. */
+  static List<List<Long>> historiesIn(Path room, Node reader, List<Path> folders)
+      throws IOException {
+    List<StoppedReplica> replicas = new ArrayList<>();
+    try {
+      for (Path folder : folders) {
+        Path copy = room.resolve("copy-" + replicas.size());
+        replicas.add(
+            new StoppedReplica(folder, copy, reader.address, it -> new Ledger(it, () -> false)));
+      }
+      List<List<Long>> histories = new ArrayList<>();
+      for (StoppedReplica replica : StoppedReplica.histories(replicas)) {
+        histories.add(((Ledger) replica.replay()).numbers());
+      }
+      return histories;
+    } finally {
+      for (StoppedReplica replica : replicas) {
+        replica.close();
+      }
     }
   }
 }
