@@ -3,6 +3,7 @@ package dev.tern.core.quarantine;
 import dev.tern.api.spi.Input;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Flags;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
 import java.util.List;
@@ -29,7 +30,7 @@ final class BanKeeper {
   BanKeeper(Shard shard, Network network, long build) {
     this.shard = shard;
     this.network = network;
-    loaded = !shard.hasQuarantine();
+    loaded = !shard.flags().has(Flags.Flag.QUARANTINE);
     if (loaded) {
       return;
     }
@@ -67,7 +68,7 @@ final class BanKeeper {
 
   private void answer(Peer to, List<Offence> counted, boolean changed) {
     if (changed) {
-      shard.putQuarantine(log.toBytes());
+      save();
       startAnnouncing();
     }
     QuarantineMessage bans = bans(counted);
@@ -88,7 +89,7 @@ final class BanKeeper {
   private void announce() {
     long nowMs = shard.site().loop().wallMs();
     if (log.release(it -> it.lapsedAt(nowMs))) {
-      shard.putQuarantine(log.toBytes());
+      save();
     }
     announcing = !log.bans().isEmpty();
     if (!announcing) {
@@ -100,5 +101,10 @@ final class BanKeeper {
           Quarantine.hostsIn(shard.site().cluster()).forEach(host -> network.peer(host).send(bans));
           shard.schedule(ANNOUNCE_EVERY_MS, this::announce);
         });
+  }
+
+  private void save() {
+    shard.flags().raise(Flags.Flag.QUARANTINE);
+    shard.put(Keys.quarantine(), log.toBytes());
   }
 }

@@ -21,7 +21,16 @@ public record History(
     Map<String, String> heirs,
     NavigableSet<Long> twinsSentNanos,
     List<EpochGrant> grants,
-    List<LinkStall> stalls) {
+    List<LinkStall> stalls,
+    Strains strains) {
+
+  /**
+   * What may keep a copy from serving though no fault is in force.
+   *
+   * @param stops whether runs of actor code were stopped, which brings pauses and bans
+   * @param evictions whether memory was so short during the faults that actors were evicted
+   */
+  public record Strains(boolean stops, boolean evictions) {}
 
   private boolean mayHaveTwin(Operation operation) {
     Long nextNanos = twinsSentNanos.ceiling(operation.startNanos());

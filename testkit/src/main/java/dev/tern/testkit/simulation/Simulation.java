@@ -66,6 +66,7 @@ public final class Simulation {
   private final Audience audience;
   private final StopDealer stops;
   final Nemesis nemesis;
+  private boolean evicted;
   private @Nullable Market market;
   private @Nullable TaskWorkload tasks;
 
@@ -142,6 +143,7 @@ public final class Simulation {
       world.trace(shape::toString);
       boot();
       storm.run();
+      evicted = cluster.count(Stats.Event.ACTOR_EVICTED) > 0;
       settle();
       auditMarket();
       check(readBack());
@@ -262,7 +264,8 @@ public final class Simulation {
         nemesis.heirs(),
         cluster.internet().twinsSentNanos(),
         grants(),
-        cluster.internet().stalls());
+        cluster.internet().stalls(),
+        new History.Strains(hasStops(seed), evicted));
   }
 
   private List<EpochGrant> grants() {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.Links;
@@ -14,7 +16,6 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promises 3 and 5 in a region whose own store is away. Its links to the others are healthy. */
 final class StoreAwayTest {
@@ -24,7 +25,6 @@ final class StoreAwayTest {
   private final World world = ticker.world;
 
   @Test
-  @ExpectedToFail("M11")
   void anActorThatTheRegionHasNotUsedIsServed() {
     ticker.call(ticker.farClient, TickerRef.Requests.publish("other", 7));
     world.runForMs(2000);
@@ -38,7 +38,6 @@ final class StoreAwayTest {
 
   /** The copy was idle, so its journal is empty, and the shard's owner knows that. */
   @Test
-  @ExpectedToFail("M11")
   void aCopyThatWasEvictedIsServed() {
     ticker.call(ticker.client, ticker.tick(false));
     world.runForMs(33 * 60_000);
@@ -49,7 +48,6 @@ final class StoreAwayTest {
 
   /** As over HTTP with no Idempotency-Key. The id was drawn for this call, so it is no repeat. */
   @Test
-  @ExpectedToFail("M11")
   void anUpdateWithoutAKeyIsServedBeforeANewOwnerHasReadTheKeys() {
     ticker.storeKeys(200_000);
     long loads = ticker.cluster.count(Stats.Event.ACTOR_LOADED);
@@ -154,6 +152,23 @@ final class StoreAwayTest {
     world.runForMs(5000);
 
     assertThat(((Answer.Confirmed) read()).staleMs()).isBetween(35_000L, 42_000L);
+  }
+
+  @Test
+  void aCopyThatWasCutOffIsNotCurrentForHearingThatItsSequencerHasMoved() {
+    ticker.cluster.start(new RegionShape("third", 1, 1, 1, 1 << 30));
+    world.runForMs(10_000);
+    Links.Cut partition =
+        ticker.cut((from, to) -> from.region().equals("far") && to.region().equals("near"));
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
+    world.runForMs(3000);
+    ticker.farClient.region().nodes().getFirst().requestLeave("near");
+    world.runUntil(() -> ticker.farClient.region().is(Topology.Standing.LEAVING), 5000);
+    ticker.near.store().slowDown(400);
+    world.runForMs(2000);
+    ticker.cluster.links().remove(partition);
+
+    assertThat(msOfFreshLookingViewsBelow(30)).as("ms for which it was shown").isZero();
   }
 
   private void publishToAll(SimClient client, long headline) {

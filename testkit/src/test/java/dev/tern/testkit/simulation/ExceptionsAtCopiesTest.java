@@ -28,7 +28,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Promises 3 and 5 as they are worded, in cases that docs/promises.md lists as exceptions. */
+/**
+ * Promises 3 and 5 as they are worded, in cases that docs/promises.md once listed as exceptions.
+ */
 final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   private static final long MINUTE_MS = 60_000;
 
@@ -44,7 +46,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
   /** A refusal would do, or a view with the update. One stop is chance: the machine was busy. */
   @Test
-  @ExpectedToFail("M17")
   void anUpdateThatWasStoppedOnceIsEitherRefusedOrInTheView() {
     scenario.deploy(new Catalog(List.of(new StoppableType<>(MultiProbeType.INSTANCE, this))));
     scenario.partition();
@@ -57,7 +58,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   }
 
   @Test
-  @ExpectedToFail("M12")
   void aLeavingRegionThatIsCutOffStillTakesTentativeUpdates() {
     join("north");
     Links.Cut noHeir = (from, to) -> from.region().equals("east") && to.region().equals("north");
@@ -71,9 +71,20 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
     assertThat(scenario.settled(scenario.inEast, append(1))).isInstanceOf(Answer.Tentative.class);
   }
 
+  @Test
+  @ExpectedToFail("M12")
+  void aLeavingRegionTakesTentativeUpdatesUntilItHasLeft() {
+    scenario.east.nodes().getFirst().requestLeave("west");
+    assertThat(world.runUntil(() -> scenario.east.is(Standing.LEAVING), MINUTE_MS)).isTrue();
+    world.runForMs(500);
+    assertThat(scenario.east.is(Standing.LEAVING)).isTrue();
+
+    assertThat(scenario.call(scenario.inEast, append(1)).getFirst())
+        .isInstanceOf(Answer.Tentative.class);
+  }
+
   /** The update has no key of its caller's, so it can be no repeat. */
   @Test
-  @ExpectedToFail("M13")
   void aRegionThatHasJoinedAgainTakesTentativeUpdatesWhileItsHeirIsCutOff() {
     SimRegion north = join("north");
     north.nodes().getFirst().requestLeave("west");
@@ -94,7 +105,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
   /** Any word would do: the new value, the old one marked as stale, or the end of the watch. */
   @Test
-  @ExpectedToFail("M7")
   void aWatchInARegionThatHasLeftDoesNotFallSilent() {
     List<Answer> pushed = new ArrayList<>();
     scenario.inEast.caller().watch(MultiProbeRef.Requests.look("m"), pushed::add);
@@ -111,7 +121,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
   /** The store is well, and the client is there to send the update again. */
   @Test
-  @ExpectedToFail("M15")
   void anUpdateThatWasAnsweredOutlivesItsHost() {
     List<List<Answer>> calls = new ArrayList<>();
     for (int tag = 1; tag <= 20; tag++) {
@@ -174,7 +183,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   }
 
   @Test
-  @ExpectedToFail("M21")
   void thePiecesOfAStateThatWasBeingStagedAreDeletedAfterACrash() {
     scenario.cluster.useThresholds(new Thresholds(4 << 20, 32 << 10, 60 << 10, 512, 1));
     restart(scenario.west);
