@@ -17,3 +17,6 @@ A cut-off region serves the actors that it owns however long the cut lasts, so i
 that backup saves it all. Afterwards it can be restored into a cluster of its own, and looked at.
 
 **Test** `SafeguardsTest#aRegionThatIsOnlyCutOffConfirmsNothingOnceItsActorsLiveElsewhere` is expected to fail.
+
+**Attacked** By reading. The three runs show that no fix lets a cut-off region confirm for ever. But none of the five promises asks for that: the fifth is about tentative calls, and a region
+that [restarts while cut off](K7-disks-that-go-back-together.md) already confirms nothing. So a fix exists, and its price is availability: a lease that stops only confirmations, and that an operator may extend as with `tern vouch`. That form has not been tried.

@@ -10,4 +10,4 @@
 
 **Cost** JRaft's own dumps can no longer be asked for. Tern uses `sun.misc.Signal`, as JRaft does.
 
-**Attacked** The marks, by reading only. Nothing was found.
+**Attacked** The marks, and the order in which the signal is taken and given back, by reading only. Nothing was found.

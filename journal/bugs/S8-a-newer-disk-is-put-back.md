@@ -14,3 +14,6 @@ entry does not fit that list, or whose log has a term that the leader knows unde
 
 The list is evidence, and where it is missing only the two positions are compared, as before. So it is for terms from before this release or before the last 256,
 for those of a group's only member, after a leader has lost its list, and for a disk that stopped within one fsync of hearing of a term.
+
+**Attacked** A cluster of disk format 3, with a laggard, was started on this code, and went through six kills and a move of its group. No disk was kept aside, and all 600 actors were whole.
+By reading, a torn, missing or stale `lineage` only loses evidence. A newer disk that was put back beside two old ones was kept, but [a backup did not read it](O40-a-stopped-backup-dropped-the-newer-disk.md).

@@ -28,3 +28,5 @@ could keep such a letter. Its sender cannot know whether or when the receiver's 
 **Attacked** Two faults of the hold were shown and mended: [a slow backup never ended](O20-a-slow-backup-never-ended.md), and
 [a shared actor's updates were rejected](M18-backlog-of-letters-was-rejected.md) once its held letters filled its outbox. In 24 random runs with gifts, moves, crashes and
 leaves during a backup, its restore had exactly the gold that there was; without the hold it had not. A hold outlasts its 30 s only while its shard changes owners more often than that. Every actor with a held letter stays in memory, which was not measured.
+
+The refusal of separate backups was attacked by reading only, and nothing was found.
