@@ -249,6 +249,10 @@ final class Callee {
       refuse(wire, envelope, "this replica has not caught up, or the candidate has not");
       return;
     }
+    if (isOfAnotherHistory(log, asked.getTerm())) {
+      refuse(wire, envelope, "the candidate lacks entries that this replica has applied");
+      return;
+    }
     // JRaft would not let a replica that has been removed vote for a shorter log than its own.
     RequestVoteRequest request =
         asked.toBuilder().setLastLogTerm(enough.term()).setLastLogIndex(enough.index()).build();
@@ -260,6 +264,14 @@ final class Callee {
           wire.background().await(ballot.saved());
           reply.sendResponse(response);
         });
+  }
+
+  /** Its later term would win it the vote, and this replica would then be kept aside. */
+  private boolean isOfAnotherHistory(Position log, long term) {
+    Position applied = disk.everApplied();
+    return log.term() > applied.term()
+        && log.index() <= applied.index()
+        && !Guard.predatesLoss(applied, new Position(term, 0));
   }
 
   void timeoutNow(Envelope envelope) {
