@@ -22,7 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The best copies of each of a region's groups that some stopped nodes hold, or have kept aside. */
+/**
+ * The best copies of each of a region's groups that some stopped nodes hold, or have kept aside.
+ */
 public final class StoppedReplicas implements StoppedStore {
   /** A stopped node, and the folder of its store. */
   public record Node(Address address, Path folder) {}
