@@ -17,13 +17,16 @@ final class Mischief {
 
   /**
    * @param how a name below; after "2nd-", it is harmless to an actor whose count is under 2,
-   *     and after "1st-" to one whose count is over 1
+   *     after "1st-" to one whose count is over 1, and after "late-" to a copy
    */
   static void make(String how, long count, List<byte[]> hoard) {
     if (how.startsWith("2nd-") && count < 2 || how.startsWith("1st-") && count > 1) {
       return;
     }
-    switch (how.replace("2nd-", "").replace("1st-", "")) {
+    if (how.startsWith("late-") && atACopy()) {
+      return;
+    }
+    switch (how.replace("2nd-", "").replace("1st-", "").replace("late-", "")) {
       case "nothing" -> {}
       case "toil" -> toil();
       case "waitForMonitor" -> waitForMonitor();
@@ -116,5 +119,10 @@ final class Mischief {
 
   private static long descend(long depth) {
     return 1 + descend(depth + 1);
+  }
+
+  private static boolean atACopy() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(it -> it.getClassName().startsWith("dev.tern.core.copy.")));
   }
 }
