@@ -131,7 +131,7 @@ final class Attendance {
         && election.nextInLine()
         && election.liveOffice() instanceof Office office) {
       // The better it knows when the coordinator fell silent, the less it must allow for.
-      parts.network().peer(office.holder()).send(heartbeat(List.of()));
+      parts.network().peer(office.holder()).send(heartbeat(office.holder(), List.of()));
     }
     if (coordinator != null) {
       coordinate(coordinator);
@@ -206,11 +206,10 @@ final class Attendance {
   }
 
   private Report report(Known known, List<Assignment> abroad, Lease lease) {
-    int officeAgeMs = coordinator != null ? 0 : election.silenceMs();
     return new Report(
         self,
         office(),
-        officeAgeMs,
+        coordinator != null ? 0 : election.silenceMs(),
         touch.silenceMs(),
         tenant.servedMs(),
         chart.topology().version(),
@@ -231,31 +230,31 @@ final class Attendance {
   private void extraBeat(Address to) {
     if (loop.millis() - extraBeatAtMs >= EXTRA_HEARTBEAT_GAP_MS) {
       extraBeatAtMs = loop.millis();
-      parts.network().peer(to).send(heartbeat(List.of()));
+      parts.network().peer(to).send(heartbeat(to, List.of()));
     }
   }
 
   private void beat(List<Load> loads) {
     Office office = election.office();
     if (coordinator != null) {
-      coordinator.heard(heartbeat(loads));
+      coordinator.heard(heartbeat(self, loads));
     } else if (office != null && !office.holder().equals(self)) {
-      uplink.send(heartbeat(loads), office.holder());
+      uplink.send(heartbeat(office.holder(), loads), office.holder());
     }
   }
 
-  private Heartbeat heartbeat(List<Load> loads) {
+  private Heartbeat heartbeat(Address to, List<Load> loads) {
     Office heard = coordinator != null ? coordinator.office() : election.office();
     boolean deaf = isolated() && office() == null;
-    News news =
-        new News(chart.topology().version() > coordinatorsTopology ? chart.topology() : null, null);
+    boolean ahead = chart.topology().version() > coordinatorsTopology;
     return new Heartbeat(
         parts.self(),
         clock.uptimeMs(),
         heard == null ? Office.NO_TAG : Office.tagOf(heard.holder()),
         heard == null ? 0 : heard.spokenAtMs(),
+        election.leasesLeftMs(to),
         chart.known(),
-        news,
+        new News(ahead ? chart.topology() : null, null),
         draining,
         !gate.problem().isEmpty(),
         tenant.stalled(),

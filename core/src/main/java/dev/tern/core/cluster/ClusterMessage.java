@@ -19,6 +19,8 @@ sealed interface ClusterMessage extends Message {
    * @param sentMs the host's uptime
    * @param heardTag the {@link Office#tagOf} of the coordinator that the host last heard
    * @param heardMs its {@link Office#spokenAtMs}, or 0
+   * @param formerLeasesMs how long leases may last that rest on its having heard another
+   *     coordinator
    * @param news a topology that the host heard of before the coordinator did
    * @param deaf whether the host has long heard from nobody
    * @param unadmitted whether its build is refused, or has long waited to be recorded
@@ -30,6 +32,7 @@ sealed interface ClusterMessage extends Message {
       long sentMs,
       int heardTag,
       long heardMs,
+      int formerLeasesMs,
       Known known,
       News news,
       boolean draining,
@@ -52,6 +55,7 @@ sealed interface ClusterMessage extends Message {
           in.readVarLong(),
           in.readVarInt(),
           in.readVarLong(),
+          in.readVarInt(),
           Known.read(in),
           News.read(in),
           (flags & DRAINING) != 0,
@@ -75,7 +79,10 @@ sealed interface ClusterMessage extends Message {
               | (stalled ? STALLED : 0)
               | (deaf ? DEAF : 0));
       from.write(out);
-      out.writeVarLong(sentMs).writeVarLong(heardTag).writeVarLong(heardMs);
+      out.writeVarLong(sentMs)
+          .writeVarLong(heardTag)
+          .writeVarLong(heardMs)
+          .writeVarLong(formerLeasesMs);
       known.write(out);
       news.write(out);
       out.writeByte(headroom.ordinal());

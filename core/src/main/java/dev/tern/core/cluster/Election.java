@@ -50,6 +50,9 @@ final class Election {
   /** The same, but never put back by a broken connection. */
   private long lastWordAtMs = Pace.NEVER;
 
+  /** The same, of those that were followed before the present one. */
+  private long formerWordAtMs = Pace.NEVER;
+
   private long vouchedAtMs = Pace.NEVER;
   private long askedAtMs = Pace.NEVER;
   private long canvassedAtMs = Pace.NEVER;
@@ -92,6 +95,16 @@ final class Election {
     return clock.since(lastWordAtMs);
   }
 
+  /** How long leases may last that rest on this host's having heard any coordinator but one. */
+  int leasesLeftMs(Address except) {
+    long wordAtMs = follows(except) ? formerWordAtMs : lastWordAtMs;
+    return (int) Math.max(0, Pace.LONGEST_LEASE_MS - clock.since(wordAtMs));
+  }
+
+  private boolean follows(Address holder) {
+    return office != null && office.holder().equals(holder);
+  }
+
   /** How long ago the coordinator was heard, up to the time at which it is given up. */
   int silenceMs() {
     return (int) Math.min(clock.since(heardAtMs), Pace.DEAD_MS);
@@ -107,6 +120,7 @@ final class Election {
     if (live != null && !same && !heard.outranks(live)) {
       return false;
     }
+    formerWordAtMs = follows(heard.holder()) ? formerWordAtMs : lastWordAtMs;
     office = heard;
     officeGivenUp = false;
     highestEpoch = Math.max(highestEpoch, heard.epoch());
@@ -122,7 +136,7 @@ final class Election {
 
   /** Takes the word of a host that is not a coordinator. */
   void hearsay(Report report) {
-    if (office != null && office.holder().equals(report.from())) {
+    if (follows(report.from())) {
       officeGivenUp = true;
       writeOff();
     }

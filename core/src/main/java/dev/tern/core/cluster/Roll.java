@@ -51,6 +51,9 @@ final class Roll {
     /** By when it will have stopped giving tentative answers, unless it is heard again. */
     long leaseEndsAtMs = Pace.NEVER;
 
+    /** Until it answers: how long its lease may outlast the last coordinator's last word. */
+    long formerLeaseMs;
+
     boolean relayed;
     boolean disconnected;
     boolean draining;
@@ -86,6 +89,11 @@ final class Roll {
   private long changedAtMs;
   private long struckLeasesEndAtMs = Pace.NEVER;
 
+  /** When an earlier coordinator was last heard by any host that has come over to this one. */
+  private long formerWordAtMs = Pace.NEVER;
+
+  private long struckFormerLeaseMs;
+
   Roll(WakingClock clock) {
     this.clock = clock;
     this.changedAtMs = clock.nowMs();
@@ -116,9 +124,10 @@ final class Roll {
   }
 
   /** Lists a host that has not been heard yet, and gives it so long to answer. */
-  void presume(Member member, long graceMs, long leaseLeftMs) {
+  void presume(Member member, long graceMs, long leaseMs, long silentMs) {
     Entry entry = new Entry(member, clock.nowMs() - ALLOWED_MS + graceMs);
-    entry.leaseEndsAtMs = clock.nowMs() + leaseLeftMs;
+    entry.leaseEndsAtMs = clock.nowMs() + leaseMs - silentMs;
+    entry.formerLeaseMs = leaseMs;
     entries.putIfAbsent(member.address(), entry);
   }
 
@@ -128,10 +137,13 @@ final class Roll {
 
   /** How long a host that was struck off may yet have a lease. A broken connection ends none. */
   long struckLeaseLeftMs() {
-    return Math.max(0, struckLeasesEndAtMs - clock.nowMs());
+    long endsAtMs = Math.max(struckLeasesEndAtMs, formerWordAtMs + struckFormerLeaseMs);
+    return Math.max(0, endsAtMs - clock.nowMs());
   }
 
   void heard(Heartbeat heartbeat, boolean relayed, boolean vouches, long backedAtMs) {
+    long agoMs = Math.max(0, Pace.LONGEST_LEASE_MS - heartbeat.formerLeasesMs());
+    formerWordAtMs = Math.max(formerWordAtMs, clock.nowMs() - agoMs);
     if (heartbeat.deaf()) {
       return; // It can speak but not hear, so it is no use as an owner.
     }
@@ -154,6 +166,7 @@ final class Roll {
     entry.backedAtMs = vouches ? Math.max(entry.backedAtMs, backedAtMs) : entry.backedAtMs;
     entry.assignment = heartbeat.known().assignment();
     entry.leaseEndsAtMs = Math.max(entry.leaseEndsAtMs, clock.nowMs() + Pace.UNSURE_MS);
+    entry.formerLeaseMs = 0;
     entry.answered = true;
     entry.relayed = relayed;
     entry.disconnected = false;
@@ -251,6 +264,7 @@ final class Roll {
           || processSilenceMs >= allowedMs + extraMs) {
         entries.remove(entry.address());
         struckLeasesEndAtMs = Math.max(struckLeasesEndAtMs, entry.leaseEndsAtMs);
+        struckFormerLeaseMs = Math.max(struckFormerLeaseMs, entry.formerLeaseMs);
         struckHeardAtMs.put(entry.member, entry.heardAtMs);
         changedAtMs = clock.nowMs();
       } else {

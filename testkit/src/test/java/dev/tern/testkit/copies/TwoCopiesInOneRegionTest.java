@@ -62,6 +62,46 @@ final class TwoCopiesInOneRegionTest {
     }
   }
 
+  /**
+   * Its lease rests on the node that it loses last, and the other may be the one that succeeds it.
+   */
+  @Test
+  void aCoordinatorLosesOneNodeAfterTheOther() {
+    for (int first = 0; first < 2; first++) {
+      for (int afterMs = 300; afterMs <= 500; afterMs += 50) {
+        Stage it = new Stage(true, true);
+        List<SimProcess> others = it.otherNodes();
+        it.pinReader();
+        it.separate(it.host, it.ticker.near.store().process());
+        it.separate(it.host, it.writer.process());
+        it.separate(it.host, others.get(first));
+        it.ticker.world.runForMs(afterMs);
+        it.separate(it.host, others.get(1 - first));
+
+        assertThat(it.staleViewsAtMs(5000)).isEmpty();
+      }
+    }
+  }
+
+  /** The node that was cut off takes the store after a while, and then wins the third over. */
+  @Test
+  void aCoordinatorsLastFollowerGoesOverToANodeThatItCannotHear() {
+    for (int afterMs = 3500; afterMs <= 5000; afterMs += 100) {
+      Stage it = new Stage(true, true);
+      List<SimProcess> others = it.otherNodes();
+      it.pinReader();
+      it.separate(it.host, it.ticker.near.store().process());
+      it.separate(it.host, it.writer.process());
+      it.separate(it.host, others.getFirst());
+      Links.Cut apart = it.separate(others.getFirst(), others.getLast());
+      it.ticker.world.runForMs(afterMs);
+      it.ticker.cluster.links().remove(apart);
+      it.separate(it.host, others.getLast());
+
+      assertThat(it.staleViewsAtMs(5000)).as("after %s ms", afterMs).isEmpty();
+    }
+  }
+
   @Test
   void aNodeThatIsLeftAloneServesCopiesOnceAnotherIsBack() {
     Stage it = new Stage(false);
@@ -149,6 +189,14 @@ final class TwoCopiesInOneRegionTest {
     private void pinReader() {
       SimProcess pinned = reader.process();
       ticker.cut((from, to) -> from == pinned ? to != host : to == pinned && from != host);
+    }
+
+    private Links.Cut separate(SimProcess a, SimProcess b) {
+      return ticker.cut((from, to) -> (from == a && to == b) || (from == b && to == a));
+    }
+
+    private List<SimProcess> otherNodes() {
+      return ticker.near.nodes().stream().map(SimNode::process).filter(it -> it != host).toList();
     }
 
     private boolean isNode(SimProcess process) {
