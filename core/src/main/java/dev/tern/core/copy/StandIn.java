@@ -84,7 +84,9 @@ public final class StandIn {
   private long probedAtMs = NOT_YET;
   private long firstGlanceAtMs = NOT_YET;
   private long nextGlanceAtMs = Long.MIN_VALUE;
-  private long glimpsedAtMs;
+
+  /** When the last glance that has been answered was sent. The answer may have been held up. */
+  private long glimpsedAtMs = Long.MIN_VALUE;
 
   StandIn(
       Shard shard,
@@ -126,6 +128,10 @@ public final class StandIn {
   }
 
   void take(Glimpse next) {
+    if (next.epoch() != shard.epoch() || next.askedMs() < firstGlanceAtMs) {
+      // It answers an earlier stand-in, and may lack what the region has shown since.
+      return;
+    }
     boolean restored = glimpse != null && next.sequencer().era() != glimpse.sequencer().era();
     if (stuck || restored || (glimpse != null && next.version() < glimpse.version())) {
       return;
@@ -135,7 +141,7 @@ public final class StandIn {
         return;
       }
     }
-    glimpsedAtMs = loop.millis();
+    glimpsedAtMs = Math.max(glimpsedAtMs, next.askedMs());
     serveWaiting();
   }
 
@@ -199,7 +205,8 @@ public final class StandIn {
     nextGlanceAtMs = nowMs + GLANCES_EVERY_MS;
     firstGlanceAtMs = Math.min(firstGlanceAtMs, nowMs);
     charge();
-    Glance glance = new Glance(copy.id(), glimpse == null ? Step.NO_BASE : glimpse.version());
+    long version = glimpse == null ? Step.NO_BASE : glimpse.version();
+    Glance glance = new Glance(copy.id(), version, shard.epoch(), nowMs);
     shard.send(shard.site().cluster().region(), glance);
     shard.site().links().others().stream()
         .filter(region -> shard.reaches(region.id()))

@@ -122,13 +122,18 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
         out.writeList(it.verdicts(), Envelope::writePage).writeVarLong(it.creditBytes());
         out.writeBoolean(it.heavy());
       }
-      case ShardMessage.Glance it -> begin(50, it, out).writeVarLong(it.version() + 1);
+      case ShardMessage.Glance it ->
+          begin(50, it, out)
+              .writeVarLong(it.version() + 1)
+              .writeVarLong(it.epoch())
+              .writeLong(it.sentMs());
       case ShardMessage.Glimpse it -> {
         it.sequencer().write(begin(51, it, out));
         out.writeVarLong(it.version()).writeVarLong(it.position()).writeBoolean(it.state() != null);
         if (it.state() != null) {
           out.writeBytes(it.state());
         }
+        out.writeVarLong(it.epoch()).writeLong(it.askedMs());
       }
       case Ahead it -> begin(14, it, out).writeList(it.verdicts(), Envelope::writePage);
     }
@@ -202,14 +207,18 @@ public record Envelope(int from, int to, int shard, ShardMessage body) implement
           new Relayed(
               in.readLong(), Answers.read(in), in.readBoolean() ? UpdateReceipt.read(in) : null);
       case 47 -> new Release(ActorId.read(in), CallId.read(in), in.readBoolean(), in.readVarInt());
-      case 50 -> new ShardMessage.Glance(ActorId.read(in), in.readVarLong() - 1);
+      case 50 ->
+          new ShardMessage.Glance(
+              ActorId.read(in), in.readVarLong() - 1, in.readVarLong(), in.readLong());
       case 51 ->
           new ShardMessage.Glimpse(
               ActorId.read(in),
               Location.read(in),
               in.readVarLong(),
               in.readVarLong(),
-              in.readBoolean() ? in.readBytes() : null);
+              in.readBoolean() ? in.readBytes() : null,
+              in.readVarLong(),
+              in.readLong());
       default -> throw new Malformed("unknown kind of shard message");
     };
   }

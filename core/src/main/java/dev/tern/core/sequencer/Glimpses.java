@@ -17,6 +17,12 @@ public final class Glimpses {
             .findAny()
             .orElse(0);
     return new Glimpse(
-        glance.actor(), at, version, position, version == glance.version() ? null : state);
+        glance.actor(),
+        at,
+        version,
+        position,
+        version == glance.version() ? null : state,
+        glance.epoch(),
+        glance.sentMs());
   }
 }

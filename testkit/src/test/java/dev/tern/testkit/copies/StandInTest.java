@@ -86,6 +86,30 @@ final class StandInTest {
     assertThat(TickerCluster.valueOf(read(confirmed))).isEqualTo(8);
   }
 
+  /** A connection delivers what a cut has held up. */
+  @Test
+  void aStateThatWasLongOnItsWayIsNotCalledCurrent() {
+    storeGoesAway();
+    Request confirmed = TickerRef.Requests.headline(KEY).withView(View.CONFIRMED);
+    read(confirmed);
+    for (long headline = 8; headline < 16; headline++) {
+      Links.Cut cut =
+          ticker.cut((from, to) -> from.region().equals("far") && to.region().equals("near"));
+      world.runForMs(2000);
+      ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, headline));
+      world.runForMs(4000);
+      ticker.cluster.links().remove(cut);
+
+      for (int i = 0; i < 200; i++, world.runForMs(20)) {
+        Answer.Confirmed view = (Answer.Confirmed) read(confirmed);
+        if (view.staleMs() == 0) {
+          assertThat(TickerCluster.valueOf(view)).isEqualTo(headline);
+        }
+      }
+      assertThat(((Answer.Confirmed) read(confirmed)).staleMs()).isZero();
+    }
+  }
+
   @Test
   void anUpdateThatDiesWithItsHostIsRejected() {
     Links.Cut stall = storeGoesAway();
