@@ -12,6 +12,7 @@ import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.store.Store;
+import dev.tern.core.witness.MarkExchange;
 
 /**
  * What all the shards of one host share.
@@ -38,6 +39,7 @@ public record Site(
     Directory directory,
     Cluster cluster,
     Links links,
+    MarkExchange marks,
     Chores chores,
     Reads reads,
     Silence ofLookUps,
