@@ -143,7 +143,6 @@ final class Attendance {
   private void stand() {
     if (election.backedByMost()) {
       touch.wasInTouchAt(clock.nowMs());
-      touch.leasedAt(clock.uptimeMs() - election.sinceCanvassMs());
     }
     Coordinator reign =
         new Coordinator(

@@ -178,10 +178,6 @@ final class Election {
     return !answered.isEmpty() && 2 * answered.size() >= electorate().size();
   }
 
-  long sinceCanvassMs() {
-    return clock.since(canvassedAtMs);
-  }
-
   /** Whether over half has. Half may elect, but cannot know what the other half has done. */
   boolean backedByMost() {
     return 2 * answered.size() > electorate().size();

@@ -5,6 +5,7 @@ import dev.tern.core.port.Address;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -223,9 +224,16 @@ final class Roll {
     return ofMost(processes, entry -> entry.vouchedAtMs);
   }
 
-  /** The same, as an uptime, for when they are known to have heard the coordinator. */
-  long mostBackedAtMs(List<Address> processes) {
-    return ofMost(processes, entry -> entry.backedAtMs);
+  /**
+   * The same, as an uptime, for when an assignment's members are known to have heard the
+   * coordinator. A node that has restarted since does not count: it may have forgotten a later one.
+   */
+  long mostBackedAtMs(Assignment assignment) {
+    Set<Member> members = new HashSet<>(assignment.members());
+    return ofMost(
+        assignment.processes(),
+        entry ->
+            members.isEmpty() || members.contains(entry.member) ? entry.backedAtMs : Pace.NEVER);
   }
 
   private long ofMost(List<Address> processes, ToLongFunction<Entry> atMs) {

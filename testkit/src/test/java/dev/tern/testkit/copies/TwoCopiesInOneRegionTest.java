@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One client still reaches a copy's host, and another reaches the host that replaces it. The first
@@ -71,9 +72,7 @@ final class TwoCopiesInOneRegionTest {
       for (int afterMs = 300; afterMs <= 500; afterMs += 50) {
         Stage it = new Stage(true, true);
         List<SimProcess> others = it.otherNodes();
-        it.pinReader();
-        it.separate(it.host, it.ticker.near.store().process());
-        it.separate(it.host, it.writer.process());
+        it.loseStoreAndWriter();
         it.separate(it.host, others.get(first));
         it.ticker.world.runForMs(afterMs);
         it.separate(it.host, others.get(1 - first));
@@ -89,9 +88,7 @@ final class TwoCopiesInOneRegionTest {
     for (int afterMs = 3500; afterMs <= 5000; afterMs += 100) {
       Stage it = new Stage(true, true);
       List<SimProcess> others = it.otherNodes();
-      it.pinReader();
-      it.separate(it.host, it.ticker.near.store().process());
-      it.separate(it.host, it.writer.process());
+      it.loseStoreAndWriter();
       it.separate(it.host, others.getFirst());
       Links.Cut apart = it.separate(others.getFirst(), others.getLast());
       it.ticker.world.runForMs(afterMs);
@@ -100,6 +97,49 @@ final class TwoCopiesInOneRegionTest {
 
       assertThat(it.staleViewsAtMs(5000)).as("after %s ms", afterMs).isEmpty();
     }
+  }
+
+  /** The third node backs a successor, and goes back before it has had the new assignment. */
+  @Test
+  @ExpectedToFail("M52")
+  void aNodeReturnsToTheReplacedCoordinator() {
+    for (int afterMs = 700; afterMs <= 1200; afterMs += 50) {
+      Stage it = new Stage(true, true);
+      List<SimProcess> others = it.otherNodes();
+      it.ticker.near.store().slowDown(80);
+      it.loseStoreAndWriter();
+      it.separate(it.host, others.getFirst());
+      Links.Cut away = it.separate(it.host, others.getLast());
+      it.ticker.world.runForMs(afterMs);
+      it.separate(others.getFirst(), others.getLast());
+      it.ticker.cluster.links().remove(away);
+
+      assertThat(it.staleViewsAtMs(8000)).as("after %s ms", afterMs).isEmpty();
+    }
+  }
+
+  /** The third node has had the new assignment, and forgets it. */
+  @Test
+  void aNodeRestartsAndFindsOnlyTheReplacedCoordinator() {
+    Stage it = new Stage(true, true);
+    List<SimProcess> others = it.otherNodes();
+    SimNode third =
+        it.ticker.near.nodes().stream()
+            .filter(node -> node.process() == others.getLast())
+            .findAny()
+            .orElseThrow();
+    it.loseStoreAndWriter();
+    it.separate(it.host, others.getFirst());
+    Links.Cut away = it.separate(it.host, others.getLast());
+    assertThat(it.staleViewsAtMs(2500)).isEmpty();
+
+    third.crash();
+    third.start();
+    it.ticker.cluster.links().remove(away);
+    it.separate(third.process(), others.getFirst());
+    it.separate(third.process(), it.ticker.near.store().process());
+
+    assertThat(it.staleViewsAtMs(10_000)).isEmpty();
   }
 
   @Test
@@ -189,6 +229,12 @@ final class TwoCopiesInOneRegionTest {
     private void pinReader() {
       SimProcess pinned = reader.process();
       ticker.cut((from, to) -> from == pinned ? to != host : to == pinned && from != host);
+    }
+
+    private void loseStoreAndWriter() {
+      pinReader();
+      separate(host, ticker.near.store().process());
+      separate(host, writer.process());
     }
 
     private Links.Cut separate(SimProcess a, SimProcess b) {
