@@ -106,7 +106,9 @@ final class DeputyTest {
     store.unreachableFrom = from -> group.stream().anyMatch(it -> it.has(from));
 
     // Each was last heard at its own time, and is replaced at its own time.
-    world.throughout(3000, () -> hosts(group).stream().allMatch(it -> inDoubt(it) || isMember(it)));
+    world.throughout(760, () -> hosts(group).stream().allMatch(it -> inDoubt(it) || isMember(it)));
+    // No lease outlasts the cut by more than its length.
+    world.throughout(2240, () -> hosts(group).stream().allMatch(this::inDoubt));
     assertThat(hosts(group)).noneMatch(this::isMember);
     assertThat(store.fences()).isGreaterThan(Limits.SHARDS);
   }

@@ -8,6 +8,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
+import dev.tern.core.Limits;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.shard.Thresholds;
@@ -130,6 +131,26 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
     assertThat(calls.stream().map(List::getLast).filter(it -> !(it instanceof Answer.Confirmed)))
         .isEmpty();
+  }
+
+  /** Past half of the host's room for open calls, answers do not wait for the journal. */
+  @Test
+  @ExpectedToFail("M15")
+  void anUpdateThatWasAnsweredInABurstOutlivesItsHost() {
+    String key = "k".repeat(Limits.KEY_BYTES);
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append(key, 0, 0));
+    scenario.east.store().slowDown(90);
+    List<Answer> heard = new ArrayList<>();
+    Request idle = MultiProbeRef.Requests.append(key, 1, 0).withIfVersion(0);
+    for (int i = 0; i < 16_000; i++) {
+      scenario.inEast.caller().call(idle, heard::add);
+    }
+    assertThat(world.runUntil(() -> heard.size() >= 1000, 2000)).isTrue();
+    restart(scenario.east);
+
+    assertThat(heard.stream().filter(it -> it instanceof Answer.Rejected no && no.lost()).count())
+        .as("updates that were lost")
+        .isZero();
   }
 
   @Test

@@ -112,6 +112,10 @@ final class StoppedRunTest implements StoppableType.Judge {
       scenario.call(scenario.inEast, MultiProbeRef.Requests.append("m", tag, 0));
     }
     List<Long> innocent = LongStream.rangeClosed(0, 100).boxed().toList();
+    // The first poison finds the log's length odd, and adds nothing.
+    LongStream shown = LongStream.rangeClosed(2, 100).flatMap(tag -> LongStream.of(-tag, tag));
+    assertThat(tentativeLog())
+        .isEqualTo(LongStream.concat(LongStream.of(0, 1), shown).boxed().toList());
     assertThat(scenario.cluster.count(Stats.Event.RUN_CONVICTED)).isZero();
 
     scenario.heal();
