@@ -22,3 +22,6 @@ Updates that may be repeats are refused too, as [the promises](../../docs/promis
 
 **Cost** A timer for each copy that a call loads, and two messages (wire 4). A first call waits up to a second while the stall is found out. A drawn id has 88 random bits, and not 128.
 If its first attempt reaches a new owner after its retry was accepted, and before the keys are read, the view shows it twice until its verdict.
+
+**Attacked** A state that a cut had held up was called current ([M51](M51-a-late-state-is-called-current.md), mended). Reading the handover, repeats, watches, leaves and memory found no other wrong answer.
+By reading, a call that waits for a load is refused as if the store were away whenever the shard's batch is full.

@@ -17,3 +17,5 @@ whose leave is short, still broke R37, in 117 of 505 calls where it had been 209
 Such calls would have to be forwarded to the heir's copy, with their receipts and their order. We did not try that.
 
 **Cost** A leave ends a little later. A shard that an earlier release sealed stays closed.
+
+**Attacked** By reading only, which found nothing. The changed case of `KeyAppliedTwiceTest` no longer had a key that only the heir takes, so that is a case again.

@@ -9,3 +9,5 @@
 **Test** `ExceptionsAtCopiesTest#aRegionThatHasJoinedAgainTakesTentativeUpdatesWhileItsHeirIsCutOff`. It failed before, and passes. Two cases of `RejoinTest` expected the refusal, and now expect the key to be applied once.
 
 **Cost** Until its verdict, the view may show a repeated key twice, as in any second region. Such a region still reports that it is not ready.
+
+**Attacked** By reading only. The two cases of `RejoinTest` still demand that the key is applied once, and that the region is not ready.

@@ -10,3 +10,5 @@ yet have confirmed it before 2 (promise 3).
 **Test** `ExceptionsAtCopiesTest#anUpdateThatWasStoppedOnceIsEitherRefusedOrInTheView`. It failed before, and passes. Cases of `StoppedRunTest` and `QuarantineTest` counted on the old way, and were changed.
 
 **Cost** An update that always spins is refused as `OVERLOADED`, and not rejected. Its caller's retries run it again, until the quarantine bans it.
+
+**Attacked** By reading, which found nothing. Two changed tests had become weaker. `HeapIT` again has a greedy update journaled and rejected, and `StoppedRunTest` again checks the cut-off view beside journaled poison.

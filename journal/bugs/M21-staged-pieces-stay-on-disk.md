@@ -9,3 +9,5 @@
 **Test** `ExceptionsAtCopiesTest#thePiecesOfAStateThatWasBeingStagedAreDeletedAfterACrash`. It failed before, and passes.
 
 **Cost** One small write and one deletion for each staging. Pieces that an earlier release left have no flag, and stay until their shard stages again.
+
+**Attacked** By reading only, which found nothing.

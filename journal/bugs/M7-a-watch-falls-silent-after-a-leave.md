@@ -9,3 +9,5 @@
 **Test** `ExceptionsAtCopiesTest#aWatchInARegionThatHasLeftDoesNotFallSilent`. It failed before, and passes. In the seeds, a watcher who is told so resumes elsewhere.
 
 **Cost** Such a watch no longer goes on by itself if the region joins again.
+
+**Attacked** By reading only, which found nothing. The seeds excuse a watch's end only once its region has left, and the watcher must still catch up elsewhere.

@@ -138,12 +138,14 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   @ExpectedToFail("M15")
   void anUpdateThatWasAnsweredInABurstOutlivesItsHost() {
     String key = "k".repeat(Limits.KEY_BYTES);
-    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append(key, 0, 0));
+    SimClient other = scenario.east.connect(CallerSettings.defaults());
+    scenario.settled(other, MultiProbeRef.Requests.append(key, 0, 0));
     scenario.east.store().slowDown(90);
     List<Answer> heard = new ArrayList<>();
     Request idle = MultiProbeRef.Requests.append(key, 1, 0).withIfVersion(0);
-    for (int i = 0; i < 16_000; i++) {
+    for (int i = 0; i < 10_000; i++) {
       scenario.inEast.caller().call(idle, heard::add);
+      other.caller().call(idle, heard::add);
     }
     assertThat(world.runUntil(() -> heard.size() >= 1000, 2000)).isTrue();
     restart(scenario.east);
