@@ -8,4 +8,5 @@
 
 **Test** `TwoCopiesInOneRegionTest#aNodeRestartsAndFindsOnlyTheReplacedCoordinator`. It failed before, and passes.
 
-**Cost** While the store is away, a restarted node counts as missing. If half the nodes are missing so, the rest refuse their copies until the store is back. A new coordinator has its lease one round of heartbeats later.
+**Cost** While the store is away, a restarted node counts as missing. If half the nodes are missing so, the rest refuse their copies until the store is back. A new coordinator has its lease one round of heartbeats later,
+and so may the nodes of a region that is slow to restart.
