@@ -50,6 +50,7 @@ public record Site(
     SlowCalls slowCalls,
     StopQueue sequencerStops,
     WallClocks wallClocks,
+    ActorClock actorClock,
     Stats stats,
     ActorFailures failures,
     Quarantine quarantine,

@@ -78,15 +78,86 @@ final class UnheardUpdateTest {
   }
 
   @Test
-  @ExpectedToFail("E31")
   void norOneWithAKeyOfItsOwnIfTheWallClockHidesIt() {
     retryAfterAnOutage(UNDER_ITS_OWN_KEY, -35 * 60_000);
+  }
+
+  @Test
+  void norOneWhoseReceiverHasMovedSince() {
+    Request payOut = payOutUnheard(UNDER_ITS_OWN_KEY);
+    hideAnOutage();
+    confirmed(scenario.inWest, TreasuryRef.Requests.balance("far").withMoveHere());
+
+    assertThat(scenario.call(scenario.inWest, payOut).getFirst().toString()).contains("part done");
+    assertThat(balance("far")).isEqualTo(90);
+  }
+
+  @Test
+  void norDoesANestedTaskWithAKeyOfItsOwnStartAgain() {
+    confirmed(scenario.inEast, TreasuryRef.Requests.change("far", 90));
+    Request collect = TreasuryRef.Requests.collectUnderKey("crown", "far").withIdempotencyKey("k");
+    Links.Cut noAnswers = (from, to) -> from.region().equals("east") && to.region().equals("west");
+    scenario.cluster.links().add(noAnswers);
+    scenario.call(scenario.inWest, collect);
+    restartWest();
+    scenario.cluster.links().remove(noAnswers);
+    scenario.world.runForMs(15_000);
+    confirmed(
+        scenario.inEast,
+        TreasuryRef.Requests.payOutAll("far", "crown").withIdempotencyKey("collect"));
+    hideAnOutage();
+    confirmed(scenario.inEast, TreasuryRef.Requests.change("far", 5));
+
+    assertThat(scenario.call(scenario.inWest, collect).getFirst())
+        .isInstanceOf(Answer.InDoubt.class);
+    assertThat(balance("far")).isEqualTo(5);
+  }
+
+  /** The task's shard writes nothing meanwhile, so a crash sets its clock back. */
+  @Test
+  void norIsACopyUpdatedAgainUnderAKeyOfItsOwn() {
+    String register = scenario.inEast.caller().mintKey();
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append(register, 0, 0));
+    scenario.partition();
+    Request task = TreasuryRef.Requests.noteUnderKey("crown", register).withIdempotencyKey("once");
+    assertThat(scenario.call(scenario.inWest, task).getFirst()).isInstanceOf(Answer.InDoubt.class);
+    restartWest();
+    scenario.heal();
+    scenario.world.runForMs(90 * 60_000);
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.west.nodes().forEach(node -> node.process().stepWallClock(-90 * 60_000));
+    scenario.world.runForMs(15_000);
+
+    scenario.settled(scenario.inWest, task);
+    assertThat(scenario.latestLog(register)).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void anUpdateOfACopyUnderAKeyOfItsOwnOutlastsACutIfItsTaskIsRetried() {
+    String register = scenario.inEast.caller().mintKey();
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append(register, 0, 0));
+    scenario.partition();
+    Request task = TreasuryRef.Requests.noteUnderKey("crown", register).withIdempotencyKey("once");
+    for (int i = 0; i < 4; i++) {
+      scenario.call(scenario.inWest, task);
+      scenario.world.runForMs(10 * 60_000);
+    }
+    scenario.heal();
+    scenario.world.runForMs(15_000);
+
+    confirmed(scenario.inWest, task);
+    assertThat(scenario.latestLog(register)).containsExactly(0L, 1L);
+    scenario.world.runForMs(80 * 60_000);
+    assertThat(outcomesOf(MultiProbeType.INSTANCE.id(), register)).isZero();
   }
 
   @Test
   void aWallClockThatStepsAheadStrandsNoTask() {
     Request payOut = payOutUnheard(UNDER_ITS_OWN_KEY);
     scenario.west.nodes().forEach(node -> node.process().stepWallClock(3_600_000));
+    // A node takes that for a suspension, and refuses updates for a moment.
+    scenario.world.runForMs(15_000);
 
     assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
   }
@@ -212,6 +283,28 @@ final class UnheardUpdateTest {
     assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "crown")).isZero();
     assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "far")).isZero();
     assertThat(outcomesOf(MultiProbeType.INSTANCE.id(), register)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("G40")
+  void andSoIsOneWhoseTaskWasNeverRetried() {
+    payOutUnheard(PAY_OUT);
+    hideAnOutageOfWeeks();
+
+    assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "far")).isZero();
+  }
+
+  private void restartWest() {
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.west.nodes().forEach(SimNode::start);
+  }
+
+  private void hideAnOutage() {
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.world.runForMs(35 * 60_000);
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.west.nodes().forEach(node -> node.process().stepWallClock(-35 * 60_000));
+    scenario.world.runForMs(15_000);
   }
 
   private void hideAnOutageOfWeeks() {
