@@ -351,6 +351,7 @@ final class Callee {
     private final long id;
     private final Address asker;
     private final Occupants.Stamp stamp;
+    private final long ownNumber;
     private boolean sent;
 
     Reply(Wire wire, Envelope request) {
@@ -359,13 +360,15 @@ final class Callee {
       id = request.id();
       asker = request.sender();
       stamp = request.stamp();
+      ownNumber = wire.occupants().own();
     }
 
     void send(Message response) {
       sent = true;
       Kind kind = response instanceof ErrorResponse ? Kind.ERROR : Kind.RESPONSE;
-      // Its successor may have been told of a log without what this would acknowledge.
-      if (!wire.occupants().isReplaced(asker, stamp)) {
+      // The asker's successor may have been told of a log without what this would acknowledge. And
+      // under a new number this replica would be heeded, though it has yet to pass the guard.
+      if (!wire.occupants().isReplaced(asker, stamp) && wire.occupants().own() == ownNumber) {
         wire.send(to, kind, id, out -> Protobufs.write(response, out));
       }
     }

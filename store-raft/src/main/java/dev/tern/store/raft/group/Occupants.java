@@ -64,6 +64,10 @@ final class Occupants {
     return (count + 1) << RANDOM_BITS | loop.random().nextInt(1 << RANDOM_BITS);
   }
 
+  long own() {
+    return own;
+  }
+
   Stamp stamp(Envelope.Kind kind) {
     if (kind != Envelope.Kind.ANSWER && kind != Envelope.Kind.REPLACED) {
       return new Stamp(own, List.of());

@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -27,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TwoNodesOneAddressTest {
   private static final List<Address> MEMBERS =
       IntStream.range(1, 4).mapToObj(port -> new Address("here", "host", port, 1000)).toList();
+
+  private static final int LARGE_BYTES = 10_000;
 
   @TempDir Path root;
   private final PrivateLoop loop = new PrivateLoop("test");
@@ -65,6 +68,41 @@ class TwoNodesOneAddressTest {
     assertThat(otherSide || itsPartnerRestarts).as("the replacement serves").isTrue();
   }
 
+  @Test
+  void whatTheReplacedNodeWasStillSyncingIsNotAcknowledgedUnderItsNewNumber() {
+    Node a = new Node("a", 0, true);
+    Node b = new Node("b", 1, true);
+    Node c = new Node("c", 2, true);
+    Await.until(() -> nodes.stream().allMatch(it -> it.replica.caughtUp()), () -> "a founding");
+    Await.until(() -> takesTheLead(b), () -> "the partner to lead");
+    assertThat(confirmsWithin(30, 1, b, c)).isTrue();
+    sides = List.of(Set.of("a"), Set.of("new a", "b", "c"));
+    Await.until(new Node("new a", 0, false).replica::caughtUp, () -> "the replacement to catch up");
+
+    a.hearsOfItsReplacementAfterALargeEntry = true;
+    sides = List.of(Set.of("a", "b"), Set.of("new a", "b", "c"));
+    assertThat(confirmsWithin(30, 2, b, c)).isTrue();
+    Await.until(() -> !a.withheld.isEmpty(), () -> "the partner to turn the old node away");
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          sides = List.of(Set.of("a", "b"), Set.of("new a", "c"));
+          b.replica.propose(Ledger.entry(3, LARGE_BYTES), outcome::complete);
+        });
+    Outcome withTheOldNodeAlone = outcome.orTimeout(30, TimeUnit.SECONDS).join();
+
+    nodes.forEach(Node::stop);
+    loop.close();
+    assertThat(withTheOldNodeAlone).isNotInstanceOf(Outcome.Done.class);
+  }
+
+  private boolean takesTheLead(Node node) {
+    nodes.stream()
+        .filter(other -> other != node)
+        .forEach(other -> loop.execute(() -> other.replica.transferLeadership(node.address)));
+    return node.replica.leads();
+  }
+
   private boolean confirmsWithin(int seconds, long number, Node... among) {
     for (int tries = 0; tries < 10 * seconds; tries++, Await.ms(100)) {
       for (Node node : among) {
@@ -84,6 +122,8 @@ class TwoNodesOneAddressTest {
     final Address address;
     final Replica replica;
     volatile Ledger ledger;
+    final List<Runnable> withheld = new CopyOnWriteArrayList<>();
+    volatile boolean hearsOfItsReplacementAfterALargeEntry;
     private Receiver receiver;
 
     Node(String name, int member, boolean founding) {
@@ -114,11 +154,25 @@ class TwoNodesOneAddressTest {
         for (Node to : nodes) {
           if (to.address.equals(other)
               && sides.stream().anyMatch(it -> it.contains(name) && it.contains(to.name))) {
-            loop.execute(() -> to.receiver.receive(to.peer(address), new Input(out.toBytes())));
+            loop.execute(() -> to.take(address, ((Wire.Letter) message).kind(), out.toBytes()));
           }
         }
         return true;
       };
+    }
+
+    private void take(Address sender, Envelope.Kind kind, byte[] message) {
+      Runnable receive = () -> receiver.receive(peer(sender), new Input(message));
+      if (hearsOfItsReplacementAfterALargeEntry
+          && (kind == Envelope.Kind.REPLACED || kind == Envelope.Kind.ANSWER)) {
+        withheld.add(receive);
+        return;
+      }
+      receive.run();
+      if (message.length > LARGE_BYTES) {
+        withheld.forEach(Runnable::run);
+        withheld.clear();
+      }
     }
 
     @Override
