@@ -1,5 +1,6 @@
 package dev.tern.core.effects;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
@@ -14,8 +15,9 @@ import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.FailedSends;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -100,17 +102,27 @@ final class DeadLetters {
     return !letters.isEmpty() && letters.stream().anyMatch(DeadLetters::isHeld);
   }
 
-  boolean anyToRelease() {
-    return !letters.isEmpty() && letters.stream().anyMatch(this::mayBeReleased);
+  /** The first letter that is held for each receiver, in a map that is the caller's own. */
+  Map<ActorId, DeadLetter> heldByReceiver() {
+    Map<ActorId, DeadLetter> firsts = new HashMap<>();
+    for (DeadLetter dead : letters) {
+      if (isHeld(dead)) {
+        firsts.putIfAbsent(dead.letter().to(), dead);
+      }
+    }
+    return firsts;
   }
 
-  /** Sends again what bans have held back. If there was any, the header must be saved. */
-  boolean release(Consumer<Send> resend) {
-    if (!anyToRelease()) {
-      return false;
-    }
-    take(letters.stream().filter(this::mayBeReleased).toList()).forEach(resend);
-    return true;
+  /** Takes off the list, in their order, all the letters that are held for some receivers. */
+  List<Send> takeHeld(Set<ActorId> receivers) {
+    return take(
+        letters.stream().filter(it -> isHeld(it) && receivers.contains(it.letter().to())).toList());
+  }
+
+  boolean mayBeReleased(DeadLetter held) {
+    Send letter = held.letter();
+    return Math.abs(post.shard().site().loop().wallMs() - held.failedMs()) >= TRY_HELD_AFTER_MS
+        && !quarantine().setsAside(callerOf(letter), letter.to(), letter.method());
   }
 
   /** Whether one of the actor's own reminders or timers must wait for the end of a ban. */
@@ -216,13 +228,6 @@ final class DeadLetters {
     return dead.cause() == DeadLetter.Cause.HELD;
   }
 
-  private boolean mayBeReleased(DeadLetter dead) {
-    Send letter = dead.letter();
-    return isHeld(dead)
-        && Math.abs(post.shard().site().loop().wallMs() - dead.failedMs()) >= TRY_HELD_AFTER_MS
-        && !quarantine().setsAside(callerOf(letter), letter.to(), letter.method());
-  }
-
   private String callerOf(Send letter) {
     return quarantine().callerOf(letter.player(), id, letter.to());
   }
@@ -235,8 +240,10 @@ final class DeadLetters {
     return letters.size() + heldReminders.size();
   }
 
+  /** Those of a type that this build lacks are listed by the first owner that has it. */
   private void index(int count) {
-    String type = Objects.requireNonNull(post.catalog().type(id.type())).name();
-    post.deadLetters().set(type + "/" + id.key(), count);
+    if (post.catalog().type(id.type()) instanceof ActorType<?> type) {
+      post.deadLetters().set(type.name() + "/" + id.key(), count);
+    }
   }
 }
