@@ -78,7 +78,9 @@ final class HoardingTest {
   @ValueSource(booleans = {false, true})
   void aQueryThatBearsAPostmarkHasNothingKept(boolean multi) {
     Request append =
-        multi ? MultiProbeRef.Requests.append("k", 1, 0) : SingleProbeRef.Requests.append("k", 1, 0);
+        multi
+            ? MultiProbeRef.Requests.append("k", 1, 0)
+            : SingleProbeRef.Requests.append("k", 1, 0);
     Request look = multi ? MultiProbeRef.Requests.look("k") : SingleProbeRef.Requests.look("k");
     send(append, 0, 0);
     siege.world.runForMs(2000);
