@@ -87,7 +87,7 @@ final class HoardingTest {
     int before = memoriesOf(actorOf(look));
 
     for (int ticket = 1; ticket <= 10; ticket++) {
-      send(look, CallId.named("look"), ticket, 2 * ticket);
+      send(look, CallId.named("look"), ticket, 2L * ticket);
     }
     siege.world.runForMs(2000);
 
