@@ -18,8 +18,8 @@ It is in `core.witness`, above the `Store` port, so it serves every kind of stor
 3. Whenever a shard is opened, it first asks each region within reach for that mark, and waits up to a second. Nothing else passes between it and a region until that one has
    answered. From then on that region drops what earlier epochs still have in flight, since the new one did not have to reach their marks.
 4. A shard that lacks a mark checks its fence, because a successor's mark looks the same. If its epoch is current, the store has gone back, and the whole region stops.
-   So it does if the store calls a commit too early though it had confirmed all before it, which needs no other region.
-5. A region most of whose hosts have restarted confirms nothing until one other region has answered, or an operator has given `tern vouch`. It serves tentative calls meanwhile.
+   So it does if the store calls a commit too early though it had confirmed all before it, or grants a host an epoch in which that has written. Neither needs another region.
+5. A region most of whose hosts have restarted confirms nothing in a shard until one other region has answered for that shard, or an operator has given `tern vouch`. It serves tentative calls meanwhile, and calls no update lost.
 
 A group of the store that resumes beside an empty, damaged or absent disk needs no rule of its own. It elects its best log, and rules 3 to 5 judge that.
 
@@ -40,14 +40,14 @@ another region knows, or that region would go on calling the old hosts. The `rol
 A write can be known to be missing only by a trace of it outside the store. If there is none, the run in which the store went back and the run in which the
 write was never made are the same to every process, and whatever serves in the second serves in the first. Only never serving after any restart would differ. So these remain:
 
-- **A cluster of one region,** unless a host that made the write still runs and commits to that shard again.
+- **A cluster of one region,** unless a host that made the write still runs, and commits to that shard again or is granted its epoch again.
 - **Updates that had not been marked:** those of the last second, or since a partition began. Marking each before its answer would make every update wait for another
   region, and stop at each partition. A handover is never among them.
 
 These could be narrowed, at the price in the table above:
 
 - **A shard that opens without hearing from the region which holds the telling mark** serves until it does, and then the region stops. That takes a store that goes back while most hosts run on,
-  or while one other region answers, together with a partition, or a witness that is over a second late.
+  or while one other region answers, together with a partition, or a witness that is over a second late. An actor can then live twice: [S43](bugs/S43-the-witness-is-not-heard.md).
 - **A copy from before any other region had joined** knows of nobody to ask, until one of them calls.
 - **A witness that is more than 64 writing epochs behind** is not checked against.
 

@@ -15,3 +15,7 @@ has what was left by choice: a store that goes back under running hosts, while t
 
 **Cost** [A round trip at each failover, and a small key in each batch](../witnesses.md#what-it-costs). **A region that restarts while it can reach no other now refuses its single-instance actors, and gives no verdicts,** until it hears from one, or
 is given `tern vouch`. It still serves tentative calls. Two cases of `BuildAdmissionTest`, one of `SealTest`, and the audit's `combined`, now give that word. Wire format 4 and disk format 4 changed; a shard of an older disk has no marks until it next writes.
+
+**Attacked** Tests found three wrong answers, which are mended: [S40](S40-an-epoch-granted-again.md), [S41](S41-one-answer-vouched-for-every-shard.md) and [S42](S42-an-old-store-calls-an-update-lost.md). What was left by choice is now [S43](S43-the-witness-is-not-heard.md).
+By reading, no sound region is stopped: only confirmed batches are marked, a deposed host's fence check fails first, backups hold no marks, a region that joins again has a new id, and clients cannot send marks.
+`tern vouch` takes an admin, and lapses with most of the hosts. Reminders still ring in a store that nobody has vouched for, but their tasks and their letters to single-instance actors are refused.

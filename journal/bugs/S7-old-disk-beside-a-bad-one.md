@@ -12,6 +12,7 @@ If it can ask no other region, it waits for an operator. So the strict rule hold
 **Still open, in a cluster of one region:** such a copy beside a disk that is empty, old or declared gone. Take two runs. In the first, A and B confirm an entry that C lacks; then A is emptied, B is put back to before it, and all restart.
 In the second that entry is never made, A is emptied, and all restart. The three disks are the same, byte for byte, so no rule can wait in the first and go on in the second. The second is one bad disk beside restarts, which must heal with no operator
 (`EmptyDisksIT.aLaterMemberThatReturnsEmptyWhileThereIsNoLeaderIsRefilled`). Only giving that up would mend it, and not for two old disks.
+**So that much is a choice, and a fix is left to try:** in a cluster of one region, let a group that restarts beside an empty or damaged disk wait for `tern accept-loss`, as a region that can ask no other waits for `tern vouch`.
 
 **Test** In `SilentLossesTest`, `aDamagedDiskThatWasAhead…` and `aLaggardStopsTwoDisks…` fail without the fix and pass with it, and `aLaggardStopsADiskThatIsOlderThanItselfBeside…` is new. `anEmptyDiskStopsAnOldDiskAndALaggard` and `declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing` run a store alone, and stay marked. The first case, on real processes, has one region too, and still loses. The marks have the tests of [K7](K7-disks-that-go-back-together.md). `OldDisksTest.noStormMakesASoundDiskLookOld` guards the other side; in 1,500 longer runs of its kind no sound disk was called old.
 

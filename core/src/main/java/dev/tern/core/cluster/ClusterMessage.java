@@ -7,6 +7,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -287,14 +288,25 @@ sealed interface ClusterMessage extends Message {
    * Between the hosts of a region: what the sender's {@link StoreTrust} knows. It is answered by a
    * host that knows more.
    *
+   * @param vouched the shards for which another region or an operator has spoken
    * @param evidence that the store has gone back, or empty
    */
-  record Trust(Address from, int region, boolean vouchedFor, String evidence)
+  record Trust(Address from, int region, BitSet vouched, String evidence)
       implements ClusterMessage {
+    static Trust read(Input in) {
+      Trust trust =
+          new Trust(
+              Address.read(in), in.readVarInt(), BitSet.valueOf(in.readBytes()), in.readString());
+      if (trust.vouched.length() > Limits.SHARDS) {
+        throw new Malformed("there is no shard " + (trust.vouched.length() - 1));
+      }
+      return trust;
+    }
+
     @Override
     public void write(Output out) {
       from.write(out.writeByte(6));
-      out.writeVarLong(region).writeBoolean(vouchedFor).writeString(evidence);
+      out.writeVarLong(region).writeBytes(vouched.toByteArray()).writeString(evidence);
     }
   }
 
@@ -311,7 +323,7 @@ sealed interface ClusterMessage extends Message {
       case 3 -> new Released(in.readVarLong(), in.readList(ClusterMessage::readShard));
       case 4 -> Ping.read(in);
       case 5 -> Relay.read(in);
-      case 6 -> new Trust(Address.read(in), in.readVarInt(), in.readBoolean(), in.readString());
+      case 6 -> Trust.read(in);
       default -> throw new Malformed("unknown kind of cluster message");
     };
   }

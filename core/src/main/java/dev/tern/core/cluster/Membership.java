@@ -49,7 +49,14 @@ public final class Membership extends ChartedRoutes implements Cluster {
     this.abroad = new Abroad(loop, network, self, chart, this::tellListeners);
     this.watchers = new Watchers(loop);
     this.storeTrust =
-        new StoreTrust(loop, network, self.address(), chart, this::isolated, this::releaseAll);
+        new StoreTrust(
+            loop,
+            network,
+            self.address(),
+            chart,
+            this::isolated,
+            this::tellListeners,
+            this::releaseAll);
     this.parts = new Parts(loop, network, store, directory, settings, self, chart, abroad);
   }
 

@@ -7,6 +7,7 @@ import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.witness.Witnesses;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,9 @@ record Inquiries(
       attempt.refuse(
           Answer.Cause.REGION_LEAVING,
           "this region is leaving, and only its heir can decide this receipt; ask there once it has left");
+    } else if (!shard.witnesses().trusted()) {
+      // An old store knows as little of an update that was confirmed.
+      attempt.answer(Witnesses.UNTRUSTED);
     } else if (shard.backlog() instanceof Answer.Refused refusal) {
       attempt.answer(refusal);
     } else if (!numbered.admits(call.client())) {

@@ -85,6 +85,32 @@ final class StoreGoesBackTest {
   }
 
   @Test
+  void aHostThatIsGrantedAnEpochInWhichItHasWrittenStopsItsRegionWithNoOthersHelp() {
+    restartOn(store.copy());
+    scenario.partition();
+    confirm(scenario.inWest, append(2));
+    scenario.world.runForMs(5000);
+    store.putBack(old);
+    scenario.settled(scenario.inWest, SingleProbeRef.Requests.look(PURSE));
+
+    assertStopped();
+  }
+
+  @Test
+  void aReceiptThatAnOldStoreLacksIsNotCalledLost() {
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("lobby", 1, 0));
+    SimStore.Copy before = store.copy();
+    List<Answer> update =
+        scenario.call(scenario.inWest, MultiProbeRef.Requests.append("lobby", 2, 0));
+    scenario.world.runForMs(3000);
+    assertThat(update.getLast()).isInstanceOf(Answer.Confirmed.class);
+    scenario.partition();
+    restartOn(before);
+
+    assertThat(scenario.inquire(scenario.inWest, update)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
   void aRegionThatRestartsWhileCutOffServesTentativelyAndConfirmsNothing() {
     scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("lobby", 1, 0));
     scenario.partition();

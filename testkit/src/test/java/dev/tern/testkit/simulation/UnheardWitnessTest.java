@@ -1,0 +1,126 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimStore;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A purse moves east, the west's store forgets that, and the host that could tell is not heard. */
+final class UnheardWitnessTest {
+  private final World world = new World(1);
+  private final SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
+  private final SimRegion west = cluster.start(new RegionShape("west", 3, 1, 1, 1 << 20));
+  private final SimRegion east = cluster.start(new RegionShape("east", 3, 1, 1, 1 << 20));
+  private final SimClient inWest = west.connect(CallerSettings.defaults());
+  private final SimClient inEast = east.connect(CallerSettings.defaults());
+  private final List<Links.Cut> cuts = new ArrayList<>();
+
+  @Test
+  void afterARestartAnAnswerForOtherShardsDoesNotVouchForThisOne() {
+    SimStore.Copy old = moveThePurseEast(() -> {});
+    SimNode witness = hostOfPurse(east);
+    cluster.links().add((from, to) -> from.equals(witness.process()) && to.region().equals("west"));
+    restartWestOn(old);
+
+    assertThat(ask(inWest, append(3))).isNotInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aFailoverInAPartitionNeedsNoWitnessThoughTheRegionHasRestartedBefore() {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    assertThat(ask(inWest, append(1))).isInstanceOf(Answer.Confirmed.class);
+    restartWestOn(west.store().copy());
+    sever("west", "east");
+    hostOfPurse(west).crash();
+    world.runForMs(10_000);
+
+    assertThat(ask(inWest, append(2))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("S43")
+  void aFailoverOntoAnOldStoreInAPartitionMakesNoSecondPurse() {
+    SimStore.Copy old = moveThePurseEast(() -> {});
+    sever("west", "east");
+    hostOfPurse(west).crash();
+    west.store().putBack(old);
+    world.runForMs(15_000);
+
+    assertThat(ask(inWest, append(3))).isNotInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("S43")
+  void norDoesARestartThatOnlyARegionWhichMissedTheMoveAnswers() {
+    cluster.start(new RegionShape("north", 1, 1, 1, 1 << 20));
+    cluster.links().loseBehindCuts();
+    SimStore.Copy old = moveThePurseEast(() -> sever("west", "north"));
+    west.nodes().forEach(SimNode::losePower);
+    cuts.forEach(cluster.links()::remove);
+    sever("west", "east");
+    restartWestOn(old);
+
+    assertThat(ask(inWest, append(3))).isNotInstanceOf(Answer.Confirmed.class);
+  }
+
+  /** Returns the west's store as it was just before. */
+  private SimStore.Copy moveThePurseEast(Runnable first) {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    world.runForMs(5000);
+    assertThat(ask(inWest, append(1))).isInstanceOf(Answer.Confirmed.class);
+    SimStore.Copy old = west.store().copy();
+    first.run();
+    assertThat(ask(inEast, append(2).withMoveHere())).isInstanceOf(Answer.Confirmed.class);
+    return old;
+  }
+
+  private void restartWestOn(SimStore.Copy copy) {
+    west.nodes().forEach(SimNode::losePower);
+    west.store().putBack(copy);
+    west.nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
+  }
+
+  private void sever(String one, String other) {
+    Set<String> both = Set.of(one, other);
+    Links.Cut cut = (from, to) -> both.equals(Set.copyOf(List.of(from.region(), to.region())));
+    cuts.add(cut);
+    cluster.links().add(cut);
+  }
+
+  private SimNode hostOfPurse(SimRegion region) {
+    int shard = ActorId.of(SingleProbeType.INSTANCE.id(), "purse").shard();
+    String host = Objects.requireNonNull(region.clients().getFirst().routes().owner(shard)).host();
+    return region.nodes().stream().filter(it -> it.name().equals(host)).findAny().orElseThrow();
+  }
+
+  private Answer ask(SimClient client, Request request) {
+    List<Answer> answers = new ArrayList<>();
+    client.caller().call(request, answers::add);
+    world.runForMs(4000);
+    return answers.getLast();
+  }
+
+  private static Request append(long tag) {
+    return SingleProbeRef.Requests.append("purse", tag, 0);
+  }
+}
