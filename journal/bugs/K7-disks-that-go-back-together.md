@@ -19,3 +19,4 @@ is given `tern vouch`. It still serves tentative calls. Two cases of `BuildAdmis
 **Attacked** Tests found three wrong answers, which are mended: [S40](S40-an-epoch-granted-again.md), [S41](S41-one-answer-vouched-for-every-shard.md) and [S42](S42-an-old-store-calls-an-update-lost.md). What was left by choice is now [S43](S43-the-witness-is-not-heard.md).
 By reading, no sound region is stopped: only confirmed batches are marked, a deposed host's fence check fails first, backups hold no marks, a region that joins again has a new id, and clients cannot send marks.
 `tern vouch` takes an admin, and lapses with most of the hosts. Reminders still ring in a store that nobody has vouched for, but their tasks and their letters to single-instance actors are refused.
+The longer wait that the fix had given a case of `MissedAssignmentsTest` let its planted bug pass. The case has its old timing again, with the far region cut off, and catches that bug.

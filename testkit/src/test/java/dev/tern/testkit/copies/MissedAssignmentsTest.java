@@ -27,6 +27,9 @@ final class MissedAssignmentsTest {
   @ValueSource(longs = {1, 2, 3})
   void aShardThatLeftAndCameBackUnseenIsNotServedFromItsOldEpoch(long seed) {
     TickerCluster it = warm(seed, 3);
+    // While a successor asked the far region for its marks, the host would lose its lease.
+    it.cut((from, to) -> !from.region().equals(to.region()));
+    it.world.runForMs(5000);
     SimNode host = followers(it).getFirst();
     SimNode successor = followers(it).getLast();
     List<String> keys = keysOf(it, host);
@@ -39,9 +42,7 @@ final class MissedAssignmentsTest {
     it.world.runForMs(20);
     List<List<Answer>> news =
         keys.stream().map(key -> it.submit(TickerRef.Requests.publish(key, 2))).toList();
-    // The successor first asks the far region for its marks.
-    assertThat(it.world.runUntil(() -> news.stream().noneMatch(List::isEmpty), 600)).isTrue();
-    it.world.runForMs(20);
+    it.world.runForMs(200);
     assertThat(news).allMatch(answers -> answers.getFirst() instanceof Answer.Tentative);
     it.cluster.links().remove(mute);
     successor.crash();
