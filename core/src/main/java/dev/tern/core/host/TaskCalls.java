@@ -5,8 +5,10 @@ import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.codec.OmittedFields;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
@@ -15,6 +17,7 @@ import dev.tern.core.caller.Caller;
 import dev.tern.core.host.TaskCall.Kind;
 import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Postmark;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,6 +42,9 @@ final class TaskCalls implements TaskContext {
 
   /** The task's calls are held against whoever called the task. */
   private final String callerName;
+
+  /** What the task's caller was too old to send. The task's calls do not make up values for it. */
+  private final @Nullable OmittedFields omitted;
 
   private final Consumer<TaskCall> onCall;
   private final Function<Throwable, String> reporter;
@@ -66,6 +72,7 @@ final class TaskCalls implements TaskContext {
     this.log = log;
     this.call = attempt.call();
     this.callerName = attempt.caller();
+    this.omitted = OmittedFields.of(attempt.method().parameters(), new Input(call.arguments()));
     this.onCall = onCall;
   }
 
@@ -108,7 +115,7 @@ final class TaskCalls implements TaskContext {
 
   @Override
   public void call(Request asked, Consumer<Answer> listener) {
-    Request request = asked.withTrace(call.trace()).withCaller(callerName);
+    Request request = lessOmitted(asked).withTrace(call.trace()).withCaller(callerName);
     ActorId callee = ActorId.of(request.method().type().id(), request.key());
     Consumer<Answer> watched =
         answer -> {
@@ -135,15 +142,28 @@ final class TaskCalls implements TaskContext {
         number(
             toCopy ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
             content,
-            then -> caller.call(request, id, call.floor(), then),
+            (it, then) -> caller.call(request, id, it.floorNow(), then),
             watched);
-    update.awaited = id.awaited() ? new TaskCall.Awaited(callee, id) : null;
-    if (!multi && callee.equals(call.actor())) {
+    update.floor = floorFor(id);
+    boolean own = !multi && callee.equals(call.actor());
+    if (id.awaited()) {
+      update.awaited = new TaskCall.Awaited(callee, id);
+    } else if (request.idempotencyKey() != null && call.id().named() && !own) {
+      update.postmark = Postmark.insteadOf(log.childId(-count));
+      update.awaited = new TaskCall.Awaited(callee, update.postmark.id());
+    }
+    if (own) {
       update.ownUpdate = ownUpdate(request, id);
     } else if (update.kind == Kind.REGIONAL_UPDATE) {
       update.regional = message(callee, request, id);
     }
     onCall.accept(update);
+  }
+
+  private Request lessOmitted(Request asked) {
+    return omitted == null
+        ? asked
+        : asked.withArguments(omitted.leftOutOf(asked.method().parameters(), asked.arguments()));
   }
 
   @Override
@@ -172,6 +192,10 @@ final class TaskCalls implements TaskContext {
     return new CallId(id.named() || named, id.client(), id.sequence());
   }
 
+  private long floorFor(CallId id) {
+    return id.named() ? 0 : call.floor();
+  }
+
   /** Null for a call that needs the host's door, to be traced or found too large. */
   private TaskCall.@Nullable OwnUpdate ownUpdate(Request it, CallId id) {
     if (it.method().kind() != ActorMethod.Kind.UPDATE
@@ -188,7 +212,7 @@ final class TaskCalls implements TaskContext {
             callee,
             it.method().id(),
             id,
-            call.floor(),
+            floorFor(id),
             it.view(),
             it.ifVersion(),
             false,
@@ -198,11 +222,11 @@ final class TaskCalls implements TaskContext {
 
   private void add(
       Kind kind, Output content, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
-    onCall.accept(number(kind, content, sender, listener));
+    onCall.accept(number(kind, content, (_, then) -> sender.accept(then), listener));
   }
 
   private TaskCall number(
-      Kind kind, Output content, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
+      Kind kind, Output content, TaskCall.Sender sender, Consumer<Answer> listener) {
     content.writeByte(kind.ordinal()).writeLong(fingerprint);
     fingerprint = CallId.digestOf(content.toBytes()).client() | 1;
     return new TaskCall(count++, kind, sender, listener);
