@@ -4,12 +4,15 @@ import static dev.tern.core.cluster.World.coordinator;
 import static dev.tern.core.cluster.World.hosts;
 import static dev.tern.core.cluster.World.serveAll;
 import static dev.tern.core.cluster.World.without;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.Limits;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -106,7 +109,10 @@ final class DeputyTest {
     store.unreachableFrom = from -> group.stream().anyMatch(it -> it.has(from));
 
     // Each was last heard at its own time, and is replaced at its own time.
-    world.throughout(760, () -> hosts(group).stream().allMatch(it -> inDoubt(it) || isMember(it)));
+    Map<FakeHost, List<Integer>> owned =
+        hosts(group).stream().collect(toMap(it -> it, FakeHost::shards));
+    Predicate<FakeHost> inPlace = it -> isMember(it) && it.shards().equals(owned.get(it));
+    world.throughout(760, () -> hosts(group).stream().allMatch(inPlace.or(this::inDoubt)));
     // No lease outlasts the cut by more than its length.
     world.throughout(2240, () -> hosts(group).stream().allMatch(this::inDoubt));
     assertThat(hosts(group)).noneMatch(this::isMember);
