@@ -9,3 +9,5 @@
 **Test** `HoardingTest#aQueryThatBearsAPostmarkHasNothingKept` failed before, for both kinds of actor.
 
 **Cost** None.
+
+**Attacked** By reading only, which found nothing.

@@ -9,3 +9,5 @@
 **Test** `TwoCopiesInOneRegionTest#aCoordinatorLosesOneNodeAfterTheOther` and `#aCoordinatorsLastFollowerGoesOverToANodeThatItCannotHear`. Both failed before, and pass.
 
 **Cost** One byte in a heartbeat (wire 4). After a coordinator's pause, its copies wait longer by as much as another node heard it later.
+
+**Attacked** By reading only, which found nothing. `DeputyTest` now also demands that a host keeps its shards until it doubts itself.

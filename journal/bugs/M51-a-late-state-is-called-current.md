@@ -9,3 +9,5 @@
 **Test** `StandInTest#aStateThatWasLongOnItsWayIsNotCalledCurrent`. It failed before, and passes. No test shows the answer to an earlier stand-in.
 
 **Cost** About nine bytes in each of the two messages (wire 4). Over a round trip of more than 0.4 s, such views say at times that they are a second old.
+
+**Attacked** By reading only, which found nothing.

@@ -10,3 +10,5 @@
 
 **Cost** While the store is away, a restarted node counts as missing. If half the nodes are missing so, the rest refuse their copies until the store is back. A new coordinator has its lease one round of heartbeats later,
 and so may the nodes of a region that is slow to restart.
+
+**Attacked** By reading only, which found nothing.

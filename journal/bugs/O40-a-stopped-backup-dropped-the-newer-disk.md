@@ -12,3 +12,5 @@ Otherwise the backup holds both histories, and the restore takes each actor's hi
 `StoppedBackupTest.aNewerDiskIsRestoredThoughTheStoreWentOnFromAnOlderOne` fail without their parts of the fix. On the real cluster the restore had all 60 updates.
 
 **Cost** Room for copies of all the replicas of one group at once. An actor that was updated in both histories keeps only one, since they cannot be merged. No format changed.
+
+**Attacked** By reading only, which found nothing.

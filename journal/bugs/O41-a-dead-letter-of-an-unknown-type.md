@@ -10,3 +10,5 @@ and a leave never ended. A leave to an heir that lacked the type never ended eit
 **Test** `UnknownTypeLeaveTest.aDeadLetterGoesAlong` and `BannedLettersTest.aLetterThatIsReleasedUnderABuildWithoutItsSenderWaitsForOneThatHasIt` fail without the fix.
 
 **Cost** None.
+
+**Attacked** By reading only, which found nothing.

@@ -14,4 +14,6 @@ The others elect one of their own, and the returning disk is kept aside. S8's te
 **Test** `NewerDiskPutBackTest.aDiskOfALaterTermDoesNotTakeTheGroupBack`. Before the fix, S8's tests failed in this way once a later term was forced.
 `aDiskOfALaterTermWithALongerLogDoesNotTakeTheGroupBack` is expected to fail.
 
-**Cost** None in one history.
+**Cost** None in one history. With two, a group that restarts as a whole waits for an operator.
+
+**Attacked** By reading, no candidate that could win in one history is refused. A test showed that a group which restarts with such a disk elects nobody: [M60](M60-a-group-restarts-with-two-histories.md).

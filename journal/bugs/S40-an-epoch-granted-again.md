@@ -9,3 +9,5 @@
 **Test** `StoreGoesBackTest.aHostThatIsGrantedAnEpochInWhichItHasWrittenStopsItsRegionWithNoOthersHelp`, which failed without it.
 
 **Cost** 8 kB for each loop.
+
+**Attacked** By reading only, which found nothing.

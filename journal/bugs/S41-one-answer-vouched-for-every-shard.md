@@ -11,3 +11,5 @@ With two regions, a restart on an old store can thus no longer make a second act
 **Test** `UnheardWitnessTest.afterARestartAnAnswerForOtherShardsDoesNotVouchForThisOne`, which failed without it. `aFailoverInAPartitionNeedsNoWitness…` guards the other side.
 
 **Cost** After a restart, a shard confirms nothing until that same shard is open in some other region. One message of wire format 4 carries 128 bytes in place of one.
+
+**Attacked** By reading only, which found nothing.

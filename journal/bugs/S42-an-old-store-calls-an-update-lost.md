@@ -9,3 +9,5 @@
 **Test** `StoreGoesBackTest.aReceiptThatAnOldStoreLacksIsNotCalledLost`, which failed without it.
 
 **Cost** After a restart in a partition, an update that really was lost is called so only once another region is heard, or `tern vouch` is given.
+
+**Attacked** By reading only, which found nothing.

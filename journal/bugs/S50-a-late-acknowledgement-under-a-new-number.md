@@ -11,3 +11,5 @@ and its acknowledgement left with the new number. So the leader heeded it, thoug
 The first failure left no log, so it is inferred that it had this cause.
 
 **Cost** None.
+
+**Attacked** By reading every sender. Only a salvage that was under way can still be answered under the new number, and that counts towards no majority.

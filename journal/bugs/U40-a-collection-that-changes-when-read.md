@@ -14,3 +14,5 @@ By reading, an `@OnLoad` method or a record's constructor can also put such a ma
 **Test** `UnprovedPurityTest#aLookIntoAMapInOrderOfAccessChangesNoOtherAnswer` failed before. `#norThatOfATentativeView` is expected to fail.
 
 **Cost** One more decoding of a large state, for the second query after an update.
+
+**Attacked** By reading only, which found nothing beyond what is left above.

@@ -10,3 +10,5 @@
 `#aSoundLetterThatIsHeldIsListedAndItsFallbackIsNotSent` demanded the overtaking. Its honest letters now take other channels, and the first new case demands that those behind a held one arrive.
 
 **Cost** A sound letter that is overtaken is set aside, as before E32's fix. To hold the channel in its place would let one player close it.
+
+**Attacked** By reading only, which found nothing.

@@ -9,3 +9,5 @@
 **Test** `LongAbsentBuildTest#andFromJarsThatWereBuiltAgain` failed before.
 
 **Cost** Going back across a drop needs the very jars that ran last before it, and no release of code alone can follow it.
+
+**Attacked** By reading only, which found nothing.

@@ -9,3 +9,5 @@
 **Test** `NewComponentTest#norIsACallerThatHasDroppedItTakenForAnOlderOne` fails without the fix, for both kinds of actor.
 
 **Cost** None. The call is still rejected by a host that has yet to hear of the drop, or if the record was renamed with it, or shares its name with another.
+
+**Attacked** By reading only, which found nothing.

@@ -249,7 +249,7 @@ final class Callee {
       refuse(wire, envelope, "this replica has not caught up, or the candidate has not");
       return;
     }
-    if (isOfAnotherHistory(log, asked.getTerm())) {
+    if (disk.rulesOut(log, asked.getTerm())) {
       refuse(wire, envelope, "the candidate lacks entries that this replica has applied");
       return;
     }
@@ -264,14 +264,6 @@ final class Callee {
           wire.background().await(ballot.saved());
           reply.sendResponse(response);
         });
-  }
-
-  /** Its later term would win it the vote, and this replica would then be kept aside. */
-  private boolean isOfAnotherHistory(Position log, long term) {
-    Position applied = disk.everApplied();
-    return log.term() > applied.term()
-        && log.index() <= applied.index()
-        && !Guard.predatesLoss(applied, new Position(term, 0));
   }
 
   void timeoutNow(Envelope envelope) {

@@ -1,0 +1,12 @@
+# M60. A group that restarted with disks of two histories waited, and gave the wrong reason
+
+**Showed** The disk of [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) was put back while the whole group was down. Nobody was elected in a minute and 300 terms.
+The two sound replicas said that they waited for members which were running, and advised declaring those gone.
+
+**Cause** The guard has a restarted replica vote for no less than the furthest log, and O42's fix has it refuse that very log. To wait is right, since either history holds confirmed updates. Before that fix, the sound disks were kept aside.
+
+**Fix** Such a replica says that a member is of another history, and where its log ends. The group goes on once that member has its last disk again and the loss of the other history is accepted, for the rest have heard of it by then.
+
+**Test** `NewerDiskPutBackTest.aGroupThatRestartsWithSuchADiskSaysWhyItWaits` failed without the fix. The way out was run once by hand, and lost nothing of the group's own history.
+
+**Cost** None. The group still needs an operator.
