@@ -4,8 +4,8 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 197 bugs, 117 are fixed and 17 are partly fixed. For 2 a fix was tried and undone, and 61 have not been tried.
-The list is not complete: each area that was read closely gave more.
+Of 211 bugs, 168 are fixed and 32 are partly fixed. The other 11 are open: for 1 a fix was tried and undone, for 1 none is possible, and 9 have not been tried.
+A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
 The figures and causes on the page of an untried bug are from `675720e5`, unless it was found later. Its fix is only a lead.
@@ -23,7 +23,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O2](O2-a-leave-strands-tasks.md) | A leave or a move left tasks half done for good. | fixed | |
 | [U2](U2-restore-from-a-backup-without-the-region.md) | A restore from a backup that lacked the lost region gave all its actors up. | fixed | |
 | [O1](O1-letters-of-a-fresh-name-were-dropped.md) | After a restore into a new cluster, the letters of a name that the backup lacked were dropped. | fixed | |
-| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar confirmed updates that were then dropped. | **partly fixed** | What is left is [D21](D21-old-build-with-the-same-schema.md). |
+| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar confirmed updates that were then dropped. A region that is cut off through both releases still can. | **partly fixed** | none |
 | [U6](U6-a-new-build-merged-a-set.md) | A change that the schema check admitted merged the elements of a set. | fixed | |
 | [U9](U9-half-an-emoji-was-stored-as-a-question-mark.md) | A string that ended in half an emoji was stored with a `?` in its place. | fixed | |
 | [W7](W7-half-an-emoji-in-a-key.md) | Half an emoji in a key named another actor or another call. | fixed | |
@@ -41,7 +41,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W2](W2-one-key-split-between-doors.md) | One idempotency key was two, over HTTP and over a socket. | fixed | |
 | [W3](W3-query-threw-on-an-older-view.md) | A query that threw was answered from a view older than its caller had seen. | fixed | |
 | [W6](W6-key-of-another-method.md) | A key that was used again for another method was sometimes confirmed, and nothing ran. | fixed | |
-| [E6](E6-a-long-cut-pays-twice.md) | A task that was retried all through a long cut paid twice, or could not be finished. | **partly fixed** | What is left is [E30](E30-an-unheard-update-strands-its-task.md) and [E31](E31-an-outage-makes-an-update-look-young.md). |
+| [E6](E6-a-long-cut-pays-twice.md) | A task that was retried all through a long cut paid twice, or could not be finished. | **partly fixed** | What is left is [E30](E30-an-unheard-update-strands-its-task.md). |
 | [E7](E7-a-ban-rejects-a-half-done-task.md) | A ban, or a host that lacked a new type, had a half-done task rejected for good. | fixed | |
 | [E8](E8-a-cancelled-reminder-fires.md) | A cancelled reminder fired. | fixed | |
 | [E9](E9-a-deletion-is-forgotten.md) | A deletion that fell due during a ban was forgotten. | fixed | |
@@ -83,17 +83,17 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | **partly fixed** | `SilentLossesTest` |
-| [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone can put a single-instance actor in two regions. | **partly fixed** | `SilentLossesTest`, `./tern bugs S6` |
+| [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | **partly fixed** | none |
 | [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **partly fixed** | `SilentLossesTest` |
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
-| [K7](K7-disks-that-go-back-together.md) | A store whose disks all go back together serves old state as confirmed. | **open, not tried** | `./tern bugs K7` |
-| [K8](K8-postgres-goes-back.md) | A PostgreSQL database that goes back in time is not noticed. | **open, not tried** | `./tern bugs K8` |
-| [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. Its page names a race that may be left, by reading. | fixed | |
-| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that is put back after an unnoticed loss is overwritten, or serves another history. | **open, not tried** | `NewerDiskPutBackTest` |
-| [S9](S9-the-third-disk-is-useless.md) | With several regions, two lost disks make the sound third one useless. | **open, not tried** | `./tern bugs S9` |
-| [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | **partly fixed** | `BackupGapsTest` |
-| [D21](D21-old-build-with-the-same-schema.md) | An old build serves on if the release that moved its value changed no schema. | **open, not tried** | `LongAbsentBuildTest` |
-| [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does. | **partly fixed** | none |
+| [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. With one region it may still not be. | **partly fixed** | none |
+| [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. Its page names a race that may be left, by reading. | **partly fixed** | none |
+| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. | fixed | |
+| [S9](S9-the-third-disk-is-useless.md) | With several regions, two lost disks made the sound third one useless. | fixed | |
+| [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | fixed | |
+| [D21](D21-old-build-with-the-same-schema.md) | An old build served on if the release that moved its value changed no schema. | fixed | |
+| [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. A restart just after the healing can still cost a lost update its verdict. | **partly fixed** | none |
 | [L20](L20-an-applied-key-was-called-lost.md) | A key that another region had applied was called lost after an outage. | fixed | |
 | [O4](O4-a-move-makes-an-update-look-young.md) | A move made a task's unanswered update look young, so it was applied twice. See also [E31](E31-an-outage-makes-an-update-look-young.md). | fixed | |
 | [E33](E33-a-nested-task-runs-again-at-the-heir.md) | A nested task that ran on during a leave went another way at the heir. | fixed | |
@@ -101,22 +101,23 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O3](O3-a-leavers-actor-started-afresh-in-its-old-era.md) | An actor that a lost heir had created for a leaver started afresh in its old era. | fixed | |
 | [O6](O6-two-heirs-created-one-actor.md) | After two losses in a row, an old hint made both heirs create the same actor. | fixed | |
 | [O7](O7-word-of-a-lost-leaver.md) | The word of a leaver that had since been lost made a second actor. | fixed | |
-| [O5](O5-a-leavers-old-outcome-replaces-a-newer-one.md) | A leaving region's old outcome replaced a newer one at its heir. | **open, tried** | `LateBequestTest` |
-| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region serve the same copy. | **open, not tried** | `TwoCopiesInOneRegionTest` |
+| [O5](O5-a-leavers-old-outcome-replaces-a-newer-one.md) | A leaving region's old outcome replaced a newer one at its heir. | fixed | |
+| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region served the same copy. | fixed | |
 | [M14](M14-old-view-called-current.md) | A copy showed an older prefix than before, or a long outdated one, and called it current. | fixed | |
+| [M40](M40-a-moved-sequencer-ends-staleness.md) | A copy that had been cut off called itself current on hearing that its sequencer had moved. | fixed | |
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
-| [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | **partly fixed** | `UnprovedPurityTest` |
+| [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | **partly fixed** | none |
 | [D6](D6-loading-changed-a-record.md) | A record whose constructor changed its components was changed again by every load. | fixed | |
-| [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch goes on showing the lost value. | **open, not tried** | `./tern bugs W10` |
+| [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
 | [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | **partly fixed** | `NewComponentTest` |
-| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes is applied again. | **open, not tried** | `RepeatedKeyTest` |
+| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes is applied again. | **partly fixed** | `RepeatedKeyTest` |
 | [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
-| [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeats an update that its receiver has forgotten. | **partly fixed** | `TaskReplayTest` |
-| [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard cannot be finished after 16 minutes. | **open, not tried** | `TaskReplayTest` |
-| [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but is only cut off, goes on confirming. | **open, not tried** | `SafeguardsTest` |
+| [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeated an update that its receiver had forgotten. | fixed | |
+| [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. That is still so if the update has a key of its own. | **partly fixed** | none |
+| [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but is only cut off, goes on confirming. | **open, tried** | `SafeguardsTest` |
 | [G9](G9-an-unmodifiable-map-lost-its-order.md) | An unmodifiable view of an ordered map arrived in another order. | fixed | |
 | [W9](W9-values-changed-on-the-way.md) | Some values changed between the TypeScript client and an actor. | fixed | |
 | [W4](W4-socket-ignored-min-version.md) | A WebSocket took `minVersion`, and ignored it. | fixed | |
@@ -131,44 +132,55 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [X5](X5-a-player-foretells-a-tasks-dice.md) | A player could foretell a task's random numbers, and others' minted keys. | fixed | |
-| [K41](K41-a-player-searches-for-good-draws.md) | A player can search for call ids that make `Context.random()` draw well. | **open, not tried** | `ForetoldDrawsTest` |
+| [K41](K41-a-player-searches-for-good-draws.md) | A player could search for call ids that made `Context.random()` draw well. | fixed | |
 | [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | fixed | |
 | [X2](X2-a-made-up-field-held-up-a-region.md) | One argument with a made-up field held up a region's updates of an actor for ten minutes. | fixed | |
 | [X11](X11-receipt-blocks-a-leave.md) | One made-up receipt kept a region from finishing its leave. | fixed | |
-| [X4](X4-large-updates-end-nodes.md) | Large updates stalled a region and ended its nodes. | **partly fixed** | `./tern bugs X4` |
+| [X4](X4-large-updates-end-nodes.md) | Large updates stalled a region and ended its nodes. | fixed | |
+| [L41](L41-default-loops-do-not-fit-the-heap.md) | A node refused the number of loops that Tern had chosen for it. | fixed | |
 | [X6](X6-large-watches-fill-the-heap.md) | A burst of watches with large results ended a node. | fixed | |
+| [L30](L30-large-watched-values-keep-small-ones-out.md) | One client's large watched values ended everybody else's watches. | fixed | |
 | [M5](M5-players-use-up-accounts.md) | Two players could lock every new Java client out of a shared actor. | fixed | |
 | [X14](X14-tracks-save-whole-headers.md) | Each Track saved a copy's whole header at once. | fixed | |
 | [G6](G6-unraised-floor.md) | A client that never raised its floor grew its actor's header without end. | fixed | |
+| [L31](L31-a-tentative-update-stops-its-clients-tasks.md) | In a partition, a tentative update stopped its client's tasks. | fixed | |
 | [X22](X22-tasks-carry-an-unraised-floor.md) | A player could still grow a header, through the tasks of a shared actor. | fixed | |
 | [X21](X21-the-sweep-wakes-dormant-copies.md) | The sweep of archives woke dormant copies, whatever memory they needed. | fixed | |
-| [E3](E3-slow-calls-stall-the-region.md) | One client stalls a region with calls that keep the run limit. | **partly fixed** | `./tern bugs E3` |
-| [L10](L10-slow-updates-are-never-shed.md) | Updates of 250 ms are never shed, and nobody is served. | **open, not tried** | `./tern bugs L10` |
-| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | **partly fixed** | What is left is [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) and [E36](E36-a-banned-player-keeps-causing-stops.md). |
-| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap sets its player's sound letters aside. | **open, tried** | `QuarantineTest` |
-| [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player can go on causing stops through new letters. | **open, not tried** | `QuarantineTest` |
+| [E3](E3-slow-calls-stall-the-region.md) | One client stalled a region with calls that keep the run limit. | fixed | |
+| [L10](L10-slow-updates-are-never-shed.md) | Updates of 250 ms were never shed, and nobody was served. | fixed | |
+| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | fixed | |
+| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap set its player's sound letters aside. | fixed | |
+| [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player could go on causing stops through new letters. Through a multi-instance actor he still can. | **partly fixed** | `AftermathTest` |
 | [E35](E35-many-poisoned-backlogs-fill-a-loop.md) | The poisoned backlogs of many actors filled their sequencers' loop. | fixed | |
 | [E34](E34-a-leak-costs-a-second-node.md) | One player's leaking reminders cost two nodes. | fixed | |
 | [E37](E37-a-stop-strands-a-task.md) | One stop left a task part done for good. | fixed | |
-| [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player get a method banned for all. | **open, not tried** | `./tern bugs E11` |
-| [E13](E13-one-player-bans-a-method-for-all.md) | One player has a method banned for good through others' calls. | **open, not tried** | `AftermathTest` |
-| [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere close a hub to everybody. | **open, not tried** | `CloggedSenderTest` |
-| [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earn no ban. | **open, not tried** | `AftermathTest`, `./tern bugs E22` |
+| [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player got a method banned for all. A sequencer can still reject a slow update in a burst of stops. | **partly fixed** | `QuarantineTest` |
+| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. Stops for memory can still close it for ten minutes. | **partly fixed** | none |
+| [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere closed a hub to everybody. | fixed | |
+| [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earned no ban. | fixed | |
 | [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. | **partly fixed** | `BlockingRunTest` |
-| [E10](E10-a-logged-memory-error-ends-nodes.md) | An `OutOfMemoryError` that the game logs ends node after node. | **open, not tried** | `./tern bugs E10` |
-| [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waits for a monitor ends every node, and again after a restart. | **open, not tried** | `./tern bugs T1` |
-| [E23](E23-synchronized-ends-a-node.md) | A wait to enter `synchronized` ends a node. | **open, not tried** | `./tern bugs E23` |
-| [E17](E17-a-slow-load-stalls-a-region.md) | A slow load holds a loop until it loses its shards. | **open, not tried** | `./tern bugs E17` |
-| [E16](E16-a-task-on-another-thread.md) | A task that goes on from another thread crashes shards. | **open, not tried** | `./tern bugs E16` |
-| [E15](E15-a-stop-skips-finally.md) | A stop skips a `finally` block that calls the game's own code. | **open, not tried** | `./tern bugs E15` |
-| [E21](E21-runs-that-the-watchdog-misses.md) | The watchdog does not see two kinds of run. | **open, not tried** | `UnwatchedRunTest` |
-| [L6](L6-a-stopped-store-fills-the-heaps.md) | A stopped store fills the heaps of every region. | **open, not tried** | `./tern bugs L6` |
-| [L7](L7-idle-large-actors-fill-the-heap.md) | Idle actors of just over 4 MiB take twice the memory that is counted. | **open, not tried** | `./tern bugs L7` |
-| [L8](L8-waking-large-actors-fills-the-heap.md) | Waking many large actors at once ends a node. | **open, not tried** | `./tern bugs L8` |
-| [G7](G7-timed-out-calls-stay-in-memory.md) | Forwarded calls that have timed out stay in memory while the store is away. | **open, not tried** | `EndlessGrowthTest` |
-| [L23](L23-keys-pile-up-while-a-region-is-away.md) | Sequencers' keys pile up without bound while a region is away, or keeps restarting. | **open, not tried** | `KeyHorizonTest` |
-| [L24](L24-an-update-of-seconds-is-never-decided.md) | An update that takes its sequencer seconds is never decided. | **open, not tried** | `CostlyOrderingTest` |
-| [G4](G4-a-node-without-its-store-keeps-shards.md) | A node that starts without its store keeps its shards. | **open, not tried** | `StuckShardsTest` |
+| [E52](E52-work-that-gives-way-starves-new-work.md) | On busy cores, blocking work that gave way still starved new work. | fixed | |
+| [E10](E10-a-logged-memory-error-ends-nodes.md) | An `OutOfMemoryError` that the game logged ended node after node. | fixed | |
+| [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waited for a monitor ended every node, and again after a restart. On a machine that stalls it may still reach a second. | **partly fixed** | none |
+| [E53](E53-pardons-and-bans-cross.md) | A paused host made a pardoned ban last for ever. | fixed | |
+| [E54](E54-a-lost-pardon-leaves-a-ban.md) | A pardon that is lost leaves sound code banned. | **open, not tried** | `PardonTest` |
+| [E23](E23-synchronized-ends-a-node.md) | A wait to enter `synchronized` ended a node. In code that is not woven it still does. | **partly fixed** | none |
+| [E50](E50-a-check-in-a-handler-overflows-for-ever.md) | Endless recursion in a synchronized method never ended. | fixed | |
+| [E17](E17-a-slow-load-stalls-a-region.md) | A slow load held a loop until it lost its shards. That of a large state still can. | **partly fixed** | `GuardedTypeTest` |
+| [E16](E16-a-task-on-another-thread.md) | A task that went on from another thread crashed shards. | fixed | |
+| [E15](E15-a-stop-skips-finally.md) | A stop skipped a `finally` block that calls the game's own code. | fixed | |
+| [E21](E21-runs-that-the-watchdog-misses.md) | The watchdog did not see two kinds of run. | fixed | |
+| [E51](E51-a-wait-for-an-initializer-was-stopped.md) | A sound run was stopped while another thread initialized a class. | fixed | |
+| [L6](L6-a-stopped-store-fills-the-heaps.md) | A stopped store filled the heaps of every region. | fixed | |
+| [L40](L40-waiting-queues-stop-all-shared-actors.md) | Queues that waited for an upgrade stopped every shared actor of their host. | fixed | |
+| [L7](L7-idle-large-actors-fill-the-heap.md) | Idle actors of just over 4 MiB took twice the memory that was counted. | fixed | |
+| [L8](L8-waking-large-actors-fills-the-heap.md) | Waking many large actors at once ended a node. | fixed | |
+| [G7](G7-timed-out-calls-stay-in-memory.md) | Forwarded calls that had timed out stayed in memory while the store was away. | fixed | |
+| [L23](L23-keys-pile-up-while-a-region-is-away.md) | Sequencers' keys pile up without bound while a region is away. They also did while one kept restarting. | **partly fixed** | `KeyHorizonTest` |
+| [G40](G40-an-awaited-outcome-stays-for-good.md) | An outcome that its task never releases stays for good. | **open, not tried** | `UnheardUpdateTest` |
+| [L24](L24-an-update-of-seconds-is-never-decided.md) | An update that took seconds was never decided. | fixed | |
+| [G4](G4-a-node-without-its-store-keeps-shards.md) | A node that started without its store kept its shards. | fixed | |
+| [L42](L42-a-node-without-its-store-is-given-shards-again.md) | A node that had started without its store was given shards again and again. | fixed | |
 | [S11](S11-reads-of-a-hung-replica.md) | Reads kept going to a replica whose disk hung, while two sound ones were idle. | fixed | |
 | [S21](S21-seed-under-another-name.md) | A group that restarted waited for ever for its own members, if `store.seeds` spelled them otherwise. | fixed | |
 | [S22](S22-wait-for-a-spare-that-runs.md) | One empty disk beside restarts could leave a group waiting for ever for a spare node that was running. | fixed | |
@@ -178,51 +190,53 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W13](W13-one-listeners-error.md) | A Java listener that threw an `Error` silenced the client's other watches. | fixed | |
 | [W24](W24-many-escapes-overflowed-the-stack.md) | A result with millions of escapes overflowed the TypeScript client's stack. | fixed | |
 | [O8](O8-unsaved-verdicts-crashed-a-shard.md) | A restore left a sequencer's unsaved verdicts in the outbox, and a later leave crashed the shard for ever. | fixed | |
-| [D9](D9-large-loads-stop-postgres-reads.md) | On PostgreSQL, a burst of large loads stops a loop's loads for minutes. | **open, not tried** | `./tern bugs D9` |
+| [D9](D9-large-loads-stop-postgres-reads.md) | On PostgreSQL, a burst of large loads stopped a loop's loads for minutes. | fixed | |
 | [U15](U15-region-founded-again-on-its-old-schema.md) | A region that joined again took over its old PostgreSQL schema. | fixed | |
-| [X15](X15-connections-fail-replicas.md) | With few file descriptors, a stranger's connections make replicas fail. | **open, not tried** | `./tern bugs X15` |
+| [X15](X15-connections-fail-replicas.md) | With few file descriptors, a stranger's connections made replicas fail. | fixed | |
 | [X12](X12-observer-reads-an-admins-path.md) | An observer could list the senders of dead letters. | fixed | |
-| [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ends a node, and no log names it. | **open, not tried** | `./tern bugs E24` |
-| [K47](K47-an-unknown-type-blocks-a-leave.md) | A region cannot finish leaving while it stores a type that a build lacks. | **open, not tried** | `UpgradeTest` |
+| [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | none |
+| [K47](K47-an-unknown-type-blocks-a-leave.md) | A region could not finish leaving while it stored a type that a build lacked. | fixed | |
 
 ## 5. Other broken promises
 
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
-| [M11](M11-no-store-no-cold-copies.md) | A region whose own store is away refuses every copy that is not in memory. | **open, not tried** | `StoreAwayTest` |
-| [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region fails a few calls that it should serve. | **open, not tried** | `./tern audit --quick` prints a miss |
-| [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refuses every multi-instance update. | **open, not tried** | `ExceptionsAtCopiesTest` |
-| [M13](M13-a-rejoined-region-refuses-updates.md) | A region that has joined again refuses updates while its heir is out of reach. | **open, not tried** | `ExceptionsAtCopiesTest` |
+| [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. It still refuses an actor that nobody has used. | **partly fixed** | `StandInTest` |
+| [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region failed a few calls that it should have served. | fixed | |
+| [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. It still does in its last seconds. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | fixed | |
 | [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. | **open, not tried** | `UnfitViewTest` |
+| [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies had a small one's updates refused. | fixed | |
 | [M35](M35-held-calls-wait-for-the-chores.md) | In a cut-off region with thousands of cold copies, calls ran out of time. | fixed | |
 | [M33](M33-mended-view-still-refuses.md) | A view that could be saved again went on refusing updates. | fixed | |
 | [L21](L21-the-throttle-refused-regions-that-kept-up.md) | The throttle refused regions that had kept up. | fixed | |
-| [L9](L9-late-answers-at-a-restart-and-in-a-flood.md) | Answers take over 2 s at a restarted node, and in a flood. | **open, not tried** | `./tern bugs L9` |
-| [U10](U10-a-slow-name-lookup-stops-a-loop.md) | A slow name lookup stops a loop for 5 s. | **open, not tried** | `./tern bugs U10` |
+| [L9](L9-late-answers-at-a-restart-and-in-a-flood.md) | Answers take over 2 s at a restarted node, and in a flood. | **partly fixed** | `LateCallsTest`, `./tern bugs L9` |
+| [U10](U10-a-slow-name-lookup-stops-a-loop.md) | A slow name lookup stopped a loop for 5 s. | fixed | |
 | [D22](D22-rejections-of-a-large-actor-are-late.md) | A flood of rejections at a large shared actor is answered late. | **open, not tried** | `./tern bugs D22` |
 | [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asks for a move runs out of time if its actor is running other tasks. It still can while a node restarts. | **partly fixed** | `./tern promises upgrade`, in some runs |
 | [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | fixed | |
 | [L22](L22-a-slow-stint-starved-the-others.md) | One slow actor starved the other stints of its loop. | fixed | |
 | [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
-| [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death loses answered updates, though its store is well. | **open, not tried** | `ExceptionsAtCopiesTest` |
-| [M16](M16-a-view-shows-a-rejected-update.md) | A view shows an update whose caller was told that it is rejected. | **open, not tried** | `BacklogAtCopiesTest` |
-| [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once is accepted, and left out of the view. | **open, not tried** | `ExceptionsAtCopiesTest` |
-| [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. | **open, not tried** | `RepeatedKeyTest` |
+| [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. On a crowded host it still can. | **partly fixed** | none |
+| [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
+| [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
+| [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. | **open, no fix is possible** | `RepeatedKeyTest` |
 | [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. One batch whose own letters pass 1 MiB still has its last updates rejected. | **partly fixed** | What is left is [M37](M37-a-backlog-outruns-the-next-delivery.md). |
 | [M36](M36-one-failing-letter-had-a-backlog-rejected.md) | One failing letter had a partition's backlog rejected. | fixed | |
 | [M37](M37-a-backlog-outruns-the-next-delivery.md) | After a partition, a backlog is still rejected if its letters are for a receiver that was failing. | **open, not tried** | `SharedOutboxTest` |
-| [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt says `tentative` after `confirmed`. | **open, not tried** | `ExceptionsAtCopiesTest` |
-| [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host says `tentative` of a receipt whose verdict its region has given. | **open, not tried** | `TwoCopiesInOneRegionTest` |
-| [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never hears its verdict. | **open, not tried** | `ExceptionsAtCopiesTest` |
-| [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that has left falls silent. | **open, not tried** | `ExceptionsAtCopiesTest` |
+| [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt said `tentative` after `confirmed`. | fixed | |
+| [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host said `tentative` of a receipt whose verdict its region had given. | fixed | |
+| [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never heard its verdict. That is still so for an update with a key. | **partly fixed** | `AbsentClientTest` |
+| [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that had left fell silent. | fixed | |
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. | **open, not tried** | `CloggedSenderTest` |
 | [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |
-| [E25](E25-a-fast-clock-fires-reminders.md) | A clock that is ahead for a minute fires reminders days early, and those set meanwhile late. | **open, not tried** | `LongWaitTest` |
-| [K49](K49-ready-with-hung-disks.md) | `/readyz` passes a node whose store's disks all hang. | **open, not tried** | `./tern bugs K49` |
-| [M21](M21-staged-pieces-stay-on-disk.md) | The pieces of a staged state stay on disk after a crash. | **open, not tried** | `ExceptionsAtCopiesTest` |
+| [E25](E25-a-fast-clock-fires-reminders.md) | A clock that was ahead for a minute fired reminders days early, and those set meanwhile late. | **partly fixed** | What is left is [E60](E60-a-clock-that-stays-wrong.md). |
+| [E60](E60-a-clock-that-stays-wrong.md) | A clock that stays wrong moves reminders. | **open, not tried** | `SteppedClockTest` |
+| [K49](K49-ready-with-hung-disks.md) | `/readyz` passed a node whose store's disks all hung. | fixed | |
+| [M21](M21-staged-pieces-stay-on-disk.md) | The pieces of a staged state stayed on disk after a crash. | fixed | |
 | [U16](U16-the-test-kit-misses-randomness.md) | The test kit misses randomness in hooks and letters. | **open, not tried** | `UnseenChanceTest` |
 | [U17](U17-libraries-load-differently.md) | Libraries load in one way locally, and in another in production. | **open, not tried** | `./tern bugs U17` |
-| [S15](S15-marks-and-a-signal.md) | A failed write of the sync mark went unreported, and a flight recording floods the log. | **partly fixed** | `./tern bugs S15` |
+| [S15](S15-marks-and-a-signal.md) | A failed write of the sync mark went unreported, and a flight recording flooded the log. | fixed | |
 | [U18](U18-untrue-statements.md) | Statements in the documents were not true. | fixed | |
 
 ## 6. Faults of the checks
@@ -230,16 +244,16 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [T2](T2-tests-of-runaway-code-failed-on-busy-cores.md) | `HeapIT` and `RunawayCodeIT` failed when the cores were busy. | fixed | |
-| [T3](T3-seeds-missed-a-branch-by-chance.md) | Fixed seeds could miss a rare branch after any change to a protocol. | fixed | |
-| [T3](T3-the-largest-entry-failed-on-busy-cores.md) | The store's tests of the largest entry failed on busy cores. | fixed | |
+| [T3](T3-seeds-missed-a-branch-by-chance.md) | Fixed seeds could miss a rare branch after any change to a protocol, and [the tests of the largest entry](T3-the-largest-entry-failed-on-busy-cores.md) failed on busy cores. | fixed | |
+| [T7](T7-a-full-disk-was-only-slow-at-first.md) | The test of full disks sometimes gave them slow ones first. | fixed | |
 | [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has since passed once. | fixed | |
-| [T5](T5-the-audit-passes-broken-promises.md) | The audit passes runs that break promises 2 and 3, and forgets crashes at a restart. | **open, not tried** | `audit/check/rare.test.mjs` |
-| [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judge promise 5 while a region's own store is away. | **open, not tried** | `InvariantTest` |
-| [T4](T4-planted-bugs-that-nothing-catches.md) | Three planted bugs are caught by nothing, and `./tern mutate` cannot pass. | **open, not tried** | `./tern mutate` |
+| [T5](T5-the-audit-passes-broken-promises.md) | The audit passed runs that break promises 2 and 3, and forgot crashes at a restart. The quick audit still enforces no bound of time. | **partly fixed** | `audit/check/rare.test.mjs` |
+| [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judged promise 5 while a region's own store was away. | fixed | |
+| [T4](T4-planted-bugs-that-nothing-catches.md) | Planted bugs were caught by nothing. One still is, so `./tern mutate` cannot pass. | **partly fixed** | `./tern mutate copy-takes-successors-verdicts` |
 
 ## Other names of the same bugs
 
-P-1 to P-11 are the findings of [the check of the promises](../../audit/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
+P-1 to P-12 are the findings of [the check of the promises](../../audit/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
 
 | id | is |
 | --- | --- |
@@ -282,3 +296,5 @@ P-1 to P-11 are the findings of [the check of the promises](../../audit/promises
 - A region whose coordinator's loop had died got no new coordinator. Such a node now halts ([G2](G2-moves-overflow-the-stack.md)).
 - `tern up --postgres` was not ready in 3 of 10 starts on a busy machine.
 - In one run of `HeapIT`, a node's port stayed closed for 90 s ([T2](T2-tests-of-runaway-code-failed-on-busy-cores.md)).
+- On busy cores, `TwoNodesOneAddressTest` once had both sides confirm ([S4](S4-two-nodes-at-one-address.md)).
+- A drain of large results ran at 0.35 MB/s, where it had run at 1.2 MB/s before some of these fixes.
