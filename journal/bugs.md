@@ -233,12 +233,12 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 
 ## Known, and not fixed
 
-The open bugs are in [their list](bugs/README.md), and [the README](../README.md#known-issues) says what to do about each. These have no id there.
+The open bugs are in [their list](bugs/README.md), and [the README](../README.md#known-issues) says what to do about each. These have no id of their own there.
 They cost time, or need an operator's word to lose anything.
 
 - Actor code that stays in native code other than a socket's [cannot be stopped](runaway-code.md). It costs a node, and may cost two.
 - A letter whose receiver stays out of reach is retried for ever, and keeps its sender awake. It cannot be rejected, for an earlier attempt may have got through.
-- **The advice to accept a loss can still come too early:** when one step of a salvage takes more than four election timeouts,
+- **The advice to accept a loss can still come too early:** when [one step of a salvage](bugs/S10-accepted-loss-before-salvage.md) takes more than four election timeouts,
   and when an emptied founder's neighbours both have logs that break off within the entries of its days alone. Nothing is lost or deleted
   unless an operator follows it. A node's hint that two members came back empty also names the command when no copy is left.
 - **A second fault soon after a node's return may cost more than it did.** A busy shard now stays with its heir, so losing that heir can leave 400 shards to a node that is

@@ -13,7 +13,7 @@ But `Search` asks again only every 600 ms, so the handover starts after 1.2 s at
 
 **Cost** A task that takes 0.6 to 1.2 s is now cut short by a move, and must be retried.
 
-**Attacked** By reading. A task that the move cuts short can be retried, unless it meets [E33](E33-a-nested-task-runs-again-at-the-heir.md).
+**Attacked** By reading. A task that the move cuts short can be retried.
 
 **Seen again** [The check of the promises](../../audit/promises/RESULTS.md) on `20f2f3b0`, which has the fix, broke R60 in one call of 11,172: such a task was in doubt after 1.52 s while another region's node restarted. Its retry was confirmed.
 The cause was not traced, and only `./tern promises upgrade` shows it, in some runs.
