@@ -249,6 +249,10 @@ final class Callee {
       refuse(wire, envelope, "this replica has not caught up, or the candidate has not");
       return;
     }
+    if (isOfAnotherHistory(log, asked.getTerm())) {
+      refuse(wire, envelope, "the candidate lacks entries that this replica has applied");
+      return;
+    }
     // JRaft would not let a replica that has been removed vote for a shorter log than its own.
     RequestVoteRequest request =
         asked.toBuilder().setLastLogTerm(enough.term()).setLastLogIndex(enough.index()).build();
@@ -260,6 +264,14 @@ final class Callee {
           wire.background().await(ballot.saved());
           reply.sendResponse(response);
         });
+  }
+
+  /** Its later term would win it the vote, and this replica would then be kept aside. */
+  private boolean isOfAnotherHistory(Position log, long term) {
+    Position applied = disk.everApplied();
+    return log.term() > applied.term()
+        && log.index() <= applied.index()
+        && !Guard.predatesLoss(applied, new Position(term, 0));
   }
 
   void timeoutNow(Envelope envelope) {
@@ -351,6 +363,7 @@ final class Callee {
     private final long id;
     private final Address asker;
     private final Occupants.Stamp stamp;
+    private final long ownNumber;
     private boolean sent;
 
     Reply(Wire wire, Envelope request) {
@@ -359,13 +372,15 @@ final class Callee {
       id = request.id();
       asker = request.sender();
       stamp = request.stamp();
+      ownNumber = wire.occupants().own();
     }
 
     void send(Message response) {
       sent = true;
       Kind kind = response instanceof ErrorResponse ? Kind.ERROR : Kind.RESPONSE;
-      // Its successor may have been told of a log without what this would acknowledge.
-      if (!wire.occupants().isReplaced(asker, stamp)) {
+      // The asker's successor may have been told of a log without what this would acknowledge. And
+      // under a new number this replica would be heeded, though it has yet to pass the guard.
+      if (!wire.occupants().isReplaced(asker, stamp) && wire.occupants().own() == ownNumber) {
         wire.send(to, kind, id, out -> Protobufs.write(response, out));
       }
     }
