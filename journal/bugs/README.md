@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 215 bugs, 167 are fixed and 37 are partly fixed. The other 11 are open: for 1 a fix was tried and undone, for 1 none is possible, and 9 have not been tried.
+Of 228 bugs, 174 are fixed and 41 are partly fixed. The other 13 are open: for 2 a fix was tried and undone, for 1 none is possible, and 10 have not been tried.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -83,14 +83,21 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | **partly fixed** | `SilentLossesTest` |
-| [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | **partly fixed** | none |
+| [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | **partly fixed** | What is left is [S43](S43-the-witness-is-not-heard.md). |
 | [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **partly fixed** | `SilentLossesTest` |
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
-| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does. | **partly fixed** | none |
-| [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. With one region it may still not be. | **partly fixed** | none |
+| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does. | **partly fixed** | What can be mended is [S43](S43-the-witness-is-not-heard.md). |
+| [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. With one region it may still not be. | **partly fixed** | What can be mended is [S43](S43-the-witness-is-not-heard.md). |
+| [S40](S40-an-epoch-granted-again.md) | A running host took an epoch again from a store that had gone back, and served its old state. | fixed | |
+| [S41](S41-one-answer-vouched-for-every-shard.md) | After a restart, one shard's answer vouched for all, and an actor lived twice. | fixed | |
+| [S42](S42-an-old-store-calls-an-update-lost.md) | A region that had restarted on an old store called a confirmed update lost. | fixed | |
+| [S43](S43-the-witness-is-not-heard.md) | A store that goes back while its witness is not heard serves, and an actor can live twice. | **open, tried** | `UnheardWitnessTest` |
 | [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. Its page names a race that may be left, by reading. | **partly fixed** | none |
-| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. | fixed | |
+| [S50](S50-a-late-acknowledgement-under-a-new-number.md) | A replaced node's late acknowledgement was counted under its new number. | fixed | |
+| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that is put back after an unnoticed loss is overwritten, or serves another history. | **partly fixed** | What is left is [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md). |
+| [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) | A disk of another history wins the election, and two sound replicas are kept aside. | **partly fixed** | `NewerDiskPutBackTest` |
 | [S9](S9-the-third-disk-is-useless.md) | With several regions, two lost disks made the sound third one useless. | fixed | |
+| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term. It still ends early if every log is damaged at one entry. | **partly fixed** | none |
 | [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | fixed | |
 | [D21](D21-old-build-with-the-same-schema.md) | An old build served on if the release that moved its value changed no schema. | fixed | |
 | [U42](U42-old-code-built-again-passed-for-new.md) | Old code that was built again served in place of the release that had moved its value. | fixed | |
@@ -104,9 +111,13 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O6](O6-two-heirs-created-one-actor.md) | After two losses in a row, an old hint made both heirs create the same actor. | fixed | |
 | [O7](O7-word-of-a-lost-leaver.md) | The word of a leaver that had since been lost made a second actor. | fixed | |
 | [O5](O5-a-leavers-old-outcome-replaces-a-newer-one.md) | A leaving region's old outcome replaced a newer one at its heir. | fixed | |
-| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region served the same copy. | fixed | |
+| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region served the same copy. | **partly fixed** | What is left is [M52](M52-a-node-returns-to-a-replaced-coordinator.md). |
+| [M50](M50-a-successor-misjudges-the-last-lease.md) | A new coordinator gave away shards whose last owner still had its lease. | fixed | |
+| [M52](M52-a-node-returns-to-a-replaced-coordinator.md) | A replaced coordinator gets its lease back from a node that missed the new assignment. | **open, not tried** | `TwoCopiesInOneRegionTest` |
+| [M53](M53-a-restarted-node-backs-a-replaced-coordinator.md) | A restarted node gave a replaced coordinator its lease back. | fixed | |
 | [M14](M14-old-view-called-current.md) | A copy showed an older prefix than before, or a long outdated one, and called it current. | fixed | |
 | [M40](M40-a-moved-sequencer-ends-staleness.md) | A copy that had been cut off called itself current on hearing that its sequencer had moved. | fixed | |
+| [M51](M51-a-late-state-is-called-current.md) | A stand-in called a state current that had been seconds on its way. | fixed | |
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. By reading, a load that fails only at times can still cost it one. | **partly fixed** | none |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
@@ -148,6 +159,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [G6](G6-unraised-floor.md) | A client that never raised its floor grew its actor's header without end. | fixed | |
 | [L31](L31-a-tentative-update-stops-its-clients-tasks.md) | In a partition, a tentative update stopped its client's tasks. | fixed | |
 | [X22](X22-tasks-carry-an-unraised-floor.md) | A player could still grow a header, through the tasks of a shared actor. | fixed | |
+| [E70](E70-a-query-has-postmarks-kept.md) | A query could have records kept. | fixed | |
 | [X21](X21-the-sweep-wakes-dormant-copies.md) | The sweep of archives woke dormant copies, whatever memory they needed. | fixed | |
 | [E3](E3-slow-calls-stall-the-region.md) | One client stalled a region with calls that keep the run limit. | fixed | |
 | [L10](L10-slow-updates-are-never-shed.md) | Updates of 250 ms were never shed, and nobody was served. | fixed | |
@@ -199,6 +211,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X12](X12-observer-reads-an-admins-path.md) | An observer could list the senders of dead letters. | fixed | |
 | [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | none |
 | [K47](K47-an-unknown-type-blocks-a-leave.md) | A region could not finish leaving while it stored a type that a build lacked. | fixed | |
+| [O41](O41-a-dead-letter-of-an-unknown-type.md) | A dead letter of a type that the build lacked crashed its shard. | fixed | |
 
 ## 5. Other broken promises
 
@@ -221,7 +234,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | fixed | |
 | [L22](L22-a-slow-stint-starved-the-others.md) | One slow actor starved the other stints of its loop. | fixed | |
 | [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
-| [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. On a crowded host it still can. | **partly fixed** | none |
+| [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. On a crowded host it still can. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. | **open, no fix is possible** | `RepeatedKeyTest` |
@@ -300,5 +313,4 @@ P-1 to P-12 are the findings of [the check of the promises](../../audit/promises
 - A region whose coordinator's loop had died got no new coordinator. Such a node now halts ([G2](G2-moves-overflow-the-stack.md)).
 - `tern up --postgres` was not ready in 3 of 10 starts on a busy machine.
 - In one run of `HeapIT`, a node's port stayed closed for 90 s ([T2](T2-tests-of-runaway-code-failed-on-busy-cores.md)).
-- On busy cores, `TwoNodesOneAddressTest` once had both sides confirm ([S4](S4-two-nodes-at-one-address.md)).
 - A drain of large results ran at 0.35 MB/s, where it had run at 1.2 MB/s before some of these fixes.
