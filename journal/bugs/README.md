@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 228 bugs, 174 are fixed and 41 are partly fixed. The other 13 are open: for 2 a fix was tried and undone, for 1 none is possible, and 10 have not been tried.
+Of 229 bugs, 175 are fixed and 41 are partly fixed. The other 13 are open: for 2 a fix was tried and undone, for 1 none is possible, and 10 have not been tried.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -199,6 +199,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S11](S11-reads-of-a-hung-replica.md) | Reads kept going to a replica whose disk hung, while two sound ones were idle. | fixed | |
 | [S21](S21-seed-under-another-name.md) | A group that restarted waited for ever for its own members, if `store.seeds` spelled them otherwise. | fixed | |
 | [S22](S22-wait-for-a-spare-that-runs.md) | One empty disk beside restarts could leave a group waiting for ever for a spare node that was running. | fixed | |
+| [M60](M60-a-group-restarts-with-two-histories.md) | A group that restarted with disks of two histories waited, and gave the wrong reason. | fixed | |
 | [O20](O20-a-slow-backup-never-ended.md) | A backup to a slow disk never ended. | fixed | |
 | [U11](U11-java-client-never-answered.md) | The Java client never answered after a null key, or an observer that threw. | fixed | |
 | [W12](W12-large-value-kept-client-offline.md) | One large watched value kept the TypeScript client offline for good. | fixed | |
