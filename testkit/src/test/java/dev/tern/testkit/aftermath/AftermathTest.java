@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.RunStopped;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.world.Links;
 import java.util.ArrayList;
@@ -101,6 +102,23 @@ final class AftermathTest {
 
     assertThat(town.call(town.player(0, "ana"), PouchRef.Requests.earn("ana", 1, false)))
         .as("an hour later, under %s", town.bans())
+        .isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("E13")
+  void norCloseTheMethodToAllForAWhileIfTheGiftsFillTheHeap() {
+    Town town = new Town(1);
+    Stall.KIND.set(RunStopped.Kind.MEMORY);
+    SimClient rogue = town.player(0, "rogue");
+    for (int i = 0; i < 16; i++) {
+      town.call(rogue, PouchRef.Requests.curse("beggar" + i));
+      town.call(town.player(0, "giver" + i), PouchRef.Requests.give("giver" + i, "beggar" + i, 1));
+    }
+    Stall.KIND.remove();
+
+    assertThat(town.call(town.player(0, "ana"), PouchRef.Requests.earn("ana", 1, false)))
+        .as("under %s", town.bans())
         .isInstanceOf(Answer.Confirmed.class);
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a ban does to letters and reminders. */
 final class BannedLettersTest extends Casino {
@@ -144,6 +145,19 @@ final class BannedLettersTest extends Casino {
     world.runForMs(10_000);
 
     assertThat(moves("t")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("E32")
+  void soDoesOneThatHasALaterLetterBehindIt() {
+    Fouls.KIND.set(RunStopped.Kind.MEMORY);
+    IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
+    call(rogue, TableRef.Requests.relay("hub", "t", false));
+    call(honest, TableRef.Requests.relay("hub", "t", false));
+
+    release();
+
+    assertThat(moves("t")).as("with %d dead letters", listed()).isEqualTo(2);
   }
 
   @Test

@@ -206,6 +206,22 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   }
 
   @Test
+  @ExpectedToFail("M9")
+  void soDoesOneWhoseNodeRestartsJustAfterTheHealing() {
+    scenario.partition();
+    List<Answer> answers = loseWithItsHost(true);
+    for (int minute = 1; minute <= 25; minute++) {
+      scenario.settled(scenario.inEast, append(2 + minute));
+      world.runForMs(MINUTE_MS);
+    }
+    scenario.heal();
+    world.runForMs(10_000);
+    restart(scenario.east);
+
+    assertThat(scenario.inquire(scenario.inEast, answers)).isInstanceOf(Answer.Rejected.class);
+  }
+
+  @Test
   void thePiecesOfAStateThatWasBeingStagedAreDeletedAfterACrash() {
     scenario.cluster.useThresholds(new Thresholds(4 << 20, 32 << 10, 60 << 10, 512, 1));
     restart(scenario.west);

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine that was down for two releases comes back as it was, with its old disk and jar. */
 final class LongAbsentBuildTest {
@@ -87,6 +88,30 @@ final class LongAbsentBuildTest {
     assertThat(earnInAll()).containsOnly(300L);
     assertThat(absent.ready()).isFalse();
     assertThat(absent.status().problem()).contains("Purse.gold", "latest build");
+  }
+
+  /** To refuse the update would do, or to keep it. */
+  @Test
+  @ExpectedToFail("U4")
+  void norOneWhoseWholeRegionIsCutOff() {
+    SimRegion north = cluster.start(new RegionShape("north", 1, 1, 1, 1 << 20));
+    SimRegion east = cluster.start(new RegionShape("east", 1, 1, 1, 1 << 20));
+    SimClient inEast = east.connect(CallerSettings.defaults());
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    world.runForMs(3000);
+    Links.Cut apart = (from, to) -> from.region().equals("east") != to.region().equals("east");
+    cluster.links().add(apart);
+    for (ActorType<?> release : List.of(MOVING, MOVED)) {
+      restart(release, west.nodes());
+      restart(release, north.nodes());
+    }
+    String key = inEast.caller().mintKey();
+    Answer meanwhile = tryToEarn(inEast, key);
+
+    cluster.links().remove(apart);
+    restart(MOVED, east.nodes());
+
+    assertThat(earn(key)).isEqualTo(meanwhile instanceof Answer.Confirmed ? 200 : 100);
   }
 
   @Test
@@ -184,10 +209,15 @@ final class LongAbsentBuildTest {
   }
 
   private long earn(String key) {
+    Answer answer = tryToEarn(client, key);
+    return new Input(requireNonNull(((Answer.Confirmed) answer).result())).readLong();
+  }
+
+  private Answer tryToEarn(SimClient player, String key) {
     List<Answer> answers = new ArrayList<>();
-    client.caller().call(CompiledActors.request(FIRST, key, "earn", new Output()), answers::add);
+    player.caller().call(CompiledActors.request(FIRST, key, "earn", new Output()), answers::add);
     world.runUntil(() -> !answers.isEmpty(), 3000);
-    return new Input(requireNonNull(((Answer.Confirmed) answers.getFirst()).result())).readLong();
+    return answers.getFirst();
   }
 
   private static Catalog build(ActorType<?> type) {

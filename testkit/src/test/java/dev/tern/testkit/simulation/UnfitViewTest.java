@@ -38,6 +38,7 @@ final class UnfitViewTest {
       @Update void nod() { Runs.add(); }
       @Update void reply() { if (topic.isEmpty()) throw new Rejected("there is no topic"); lines++; }
       @Update void complain() { throw new Rejected("no"); }
+      @Update void sayAndJinx() { say(); JINXED.set(true); throw new Rejected("no"); }
       @Query long runs() { return Runs.count; }
       @Query long lines() { return lines; }
       @Query long jinx() { JINXED.set(true); return 0; }
@@ -82,6 +83,16 @@ final class UnfitViewTest {
     scenario.world.runForMs(1000);
     ask(request("jinx"));
     restartEast();
+
+    assertThat(numberIn(ask(request("lines")))).isEqualTo(4);
+  }
+
+  /** The last update is rejected, so the view is loaded again to undo it. */
+  @Test
+  @ExpectedToFail("M32")
+  void norIsOneThatFailsToLoadWithinAnUndo() {
+    List.of("say", "say", "say", "sayAndJinx").forEach(it -> ask(request(it)));
+    scenario.world.runForMs(5000);
 
     assertThat(numberIn(ask(request("lines")))).isEqualTo(4);
   }

@@ -63,6 +63,16 @@ final class UnheardUpdateTest {
   }
 
   @Test
+  @ExpectedToFail("E30")
+  void soCanOneWhoseUpdateHasAKeyOfItsOwn() {
+    Request payOut = payOutUnheard(UNDER_ITS_OWN_KEY);
+    scenario.world.runForMs(30 * 60_000);
+
+    assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
+    assertThat(balance("far")).isEqualTo(90);
+  }
+
+  @Test
   void anUpdateIsNotAppliedAgainAfterItsTasksRegionWasLongDown() {
     retryAfterAnOutage(PAY_OUT, 0);
   }
