@@ -7,6 +7,7 @@
 **Fix** A ban on many callers across a type only paces them: no such call starts within 100 ms of a stop on its loop. And bans lapse ten minutes after their last stop, but for those that guard a node against its end.
 
 **Test** `AftermathTest#aPlayerWhoIsGivenGoldCannotHaveItsGiversBanned` failed before. `QuarantineTest` covers the lapse. Its case of a bug that many players meet demanded the closing, and now demands the pace.
+`AftermathTest#norCloseTheMethodToAllForAWhileIfTheGiftsFillTheHeap` shows what is left, and is expected to fail: a bystander is told that her call is quarantined.
 
 **Cost** A bug that all players meet goes on costing up to ten stops a second on each loop, and an offender has three more every ten minutes.
 Stops for memory on 16 actors still close the method to all, for ten minutes, since to run it may cost a node.

@@ -12,6 +12,7 @@ and so has the 16 minutes; see [E31](E31-an-outage-makes-an-update-look-young.md
 
 **Test** `UnheardUpdateTest#aTaskWhoseUpdateWasAppliedUnheardCanBeFinishedAfterALongWait`, the first case, failed before and passes. Its kin add a receiver that moves, and a copy as the receiver.
 `#everyOutcomeThatATaskHasHeardIsForgottenInTheEnd` guards the other side. The tests of the 16 minutes now give the update a key of its own.
+`UnheardUpdateTest#soCanOneWhoseUpdateHasAKeyOfItsOwn` shows what is left, and is expected to fail: after half an hour the task is in doubt.
 
 **Cost** One more message and write for each update of a task that has a key, off the caller's path. A release is not acknowledged. An outcome whose release is lost, or whose task is never retried,
 keeps its result for a week, and then stays as a stub of about 130 bytes for good. So does one that a move or a leave left behind before it was released. That takes a fault or a move at the very moment, and no budget counts it; see [G40](G40-an-awaited-outcome-stays-for-good.md).

@@ -8,6 +8,7 @@
 Now such a letter steps out of its channel, is listed as `held`, and is sent again by its sender when the ban ends. If a later letter has its turn at that receiver first, the held one fails, as it used to. A reminder waits under its name, where it can still be cancelled, and is listed too.
 
 **Test** `BannedLettersTest#aSoundLetterOfAPlayerWhoHasFilledTheHeapArrivesAfterTheRelease` failed before. Its neighbours cover the list, a restart, the fallback and a reminder that is replaced.
+`BannedLettersTest#soDoesOneThatHasALaterLetterBehindIt` shows what is left, and is expected to fail: the overtaken letter is still a dead letter after the release.
 
 **Cost** On a busy channel a sound letter still goes to its fallback, or to an operator. It cannot run, so either that, or the letters behind it wait, or their order is broken. The sender of a held letter stays in memory, and if the ban is another region's, tries it every five seconds.
 Disk format 4 has one more cause of a dead letter.

@@ -9,7 +9,8 @@
 It is tried again when the prefix grows, and after a rest of at least a second.
 
 **Test** `UnfitViewTest#aSuccessorWhose*` and `#aPrefixThatFails*`. Both failed before. An argument with a newer field takes the same path, and has no case of its own.
-By reading, an `@OnLoad` that throws only now and then can still cost a view an update, if it throws within an undo.
+An `@OnLoad` that throws only now and then can still cost a view an update, if it throws within an undo.
+`UnfitViewTest#norIsOneThatFailsToLoadWithinAnUndo` shows what is left, and is expected to fail: the view has three lines of four.
 
 **Cost** While an older node holds such a journal, that actor's tentative view and updates are refused in that region, until the update has its verdict or the node is upgraded. The `confirmed` view is served.
 

@@ -14,6 +14,7 @@ and the copies keep the outcomes that go with it. So a later receipt that left n
 **Test** `KeyAppliedTwiceTest#anHeirAndANamesake*` and `#aReceiptIssuedAfterALull*`, `ExceptionsAtCopiesTest#anUpdateThatAnHeirLoses*`, and `RetentionTest#aSequencerKeepsAKey*`, which adds a crash and
 sees the key forgotten in the end. All failed before, and pass. `ExceptionsAtCopiesTest#aReceiptOfAnUpdateThatWasLost*`, the first case of (c), failed and now passes unchanged.
 `RepeatedKeyTest#aReceiptThatOutlastsAPartition*` guards the other side.
+`ExceptionsAtCopiesTest#soDoesOneWhoseNodeRestartsJustAfterTheHealing` shows what is left, and is expected to fail: the receipt is said to have expired.
 
 **Cost** A sequencer's keys stay 30 to 40 minutes, and not 20 to 30. While any region is away, or any copy of the shard cannot drain, they all stay, and the disk grows with no bound but the operator's declaring the region lost.
 So do the keys of a copy whose shard changed hands in or just before the outage. Two new messages between shards raise the wire format to 4, and the saved time is part of disk format 4.

@@ -23,7 +23,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O2](O2-a-leave-strands-tasks.md) | A leave or a move left tasks half done for good. | fixed | |
 | [U2](U2-restore-from-a-backup-without-the-region.md) | A restore from a backup that lacked the lost region gave all its actors up. | fixed | |
 | [O1](O1-letters-of-a-fresh-name-were-dropped.md) | After a restore into a new cluster, the letters of a name that the backup lacked were dropped. | fixed | |
-| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar confirmed updates that were then dropped. A region that is cut off through both releases still can. | **partly fixed** | none |
+| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar confirmed updates that were then dropped. A region that is cut off through both releases still can. | **partly fixed** | `LongAbsentBuildTest` |
 | [U6](U6-a-new-build-merged-a-set.md) | A change that the schema check admitted merged the elements of a set. | fixed | |
 | [U9](U9-half-an-emoji-was-stored-as-a-question-mark.md) | A string that ended in half an emoji was stored with a `?` in its place. | fixed | |
 | [W7](W7-half-an-emoji-in-a-key.md) | Half an emoji in a key named another actor or another call. | fixed | |
@@ -101,7 +101,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | fixed | |
 | [D21](D21-old-build-with-the-same-schema.md) | An old build served on if the release that moved its value changed no schema. | fixed | |
 | [U42](U42-old-code-built-again-passed-for-new.md) | Old code that was built again served in place of the release that had moved its value. | fixed | |
-| [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. A restart just after the healing can still cost a lost update its verdict. | **partly fixed** | none |
+| [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. A restart just after the healing can still cost a lost update its verdict. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [L20](L20-an-applied-key-was-called-lost.md) | A key that another region had applied was called lost after an outage. | fixed | |
 | [O4](O4-a-move-makes-an-update-look-young.md) | A move made a task's unanswered update look young, so it was applied twice. See also [E31](E31-an-outage-makes-an-update-look-young.md). | fixed | |
 | [E33](E33-a-nested-task-runs-again-at-the-heir.md) | A nested task that ran on during a leave went another way at the heir. | fixed | |
@@ -119,7 +119,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M40](M40-a-moved-sequencer-ends-staleness.md) | A copy that had been cut off called itself current on hearing that its sequencer had moved. | fixed | |
 | [M51](M51-a-late-state-is-called-current.md) | A stand-in called a state current that had been seconds on its way. | fixed | |
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
-| [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. By reading, a load that fails only at times can still cost it one. | **partly fixed** | none |
+| [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. A load that fails only at times can still cost it one. | **partly fixed** | `UnfitViewTest` |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | **partly fixed** | What is left is [U40](U40-a-collection-that-changes-when-read.md). |
 | [U40](U40-a-collection-that-changes-when-read.md) | A proved query changes a collection that changes when it is read. | **partly fixed** | `UnprovedPurityTest` |
@@ -130,7 +130,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes is applied again. | **partly fixed** | `RepeatedKeyTest` |
 | [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
 | [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeated an update that its receiver had forgotten. | fixed | |
-| [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. That is still so if the update has a key of its own. | **partly fixed** | none |
+| [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. That is still so if the update has a key of its own. | **partly fixed** | `UnheardUpdateTest` |
 | [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but is only cut off, goes on confirming. | **open, tried** | `SafeguardsTest` |
 | [G9](G9-an-unmodifiable-map-lost-its-order.md) | An unmodifiable view of an ordered map arrived in another order. | fixed | |
 | [W9](W9-values-changed-on-the-way.md) | Some values changed between the TypeScript client and an actor. | fixed | |
@@ -164,13 +164,13 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E3](E3-slow-calls-stall-the-region.md) | One client stalled a region with calls that keep the run limit. | fixed | |
 | [L10](L10-slow-updates-are-never-shed.md) | Updates of 250 ms were never shed, and nobody was served. | fixed | |
 | [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | **partly fixed** | What is left is [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md). |
-| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap set its player's sound letters aside. One that a later letter overtakes still is. | **partly fixed** | none |
+| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap set its player's sound letters aside. One that a later letter overtakes still is. | **partly fixed** | `BannedLettersTest` |
 | [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player could go on causing stops through new letters. Through a multi-instance actor he still can. | **partly fixed** | `AftermathTest` |
 | [E35](E35-many-poisoned-backlogs-fill-a-loop.md) | The poisoned backlogs of many actors filled their sequencers' loop. | fixed | |
 | [E34](E34-a-leak-costs-a-second-node.md) | One player's leaking reminders cost two nodes. | fixed | |
 | [E37](E37-a-stop-strands-a-task.md) | One stop left a task part done for good. | fixed | |
 | [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player got a method banned for all. A sequencer can still reject a slow update in a burst of stops. | **partly fixed** | `QuarantineTest` |
-| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. Stops for memory can still close it for ten minutes. | **partly fixed** | none |
+| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. Stops for memory can still close it for ten minutes. | **partly fixed** | `AftermathTest` |
 | [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere closed a hub to everybody. | fixed | |
 | [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earned no ban. | fixed | |
 | [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. | **partly fixed** | `BlockingRunTest` |

@@ -9,6 +9,7 @@ just before the latest, it gives up its shards for good and says why. The note s
 every old node down, and a host already refuses each actor for which the other conflicts matter.
 
 **Test** `LongAbsentBuildTest`: a node that restarts, one that was only cut off, and a rollout that must go on. The first two failed without the fix. The first case, on real nodes, now passes.
+`LongAbsentBuildTest#norOneWhoseWholeRegionIsCutOff` shows what is left, and is expected to fail: an earning that the region confirmed is gone once it has the latest build.
 
 **Cost** Tern cannot see whether a value really moved. Nodes that are two schemas behind stop hosting even if the dropped field and the new one are unrelated.
 A region that is cut off during both releases serves on until it hears of them.
