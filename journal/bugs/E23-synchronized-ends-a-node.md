@@ -9,6 +9,7 @@ that actor's method stayed banned.
 A second lock around each monitor was rejected, since code that is not woven could deadlock with it.
 
 **Test** `MonitorWaitTest#inWovenCodeItIsStoppedAndALaterRunGetsIn` fails without the fix. On real processes the update was rejected in 533 ms, no node exited, and all 984 other calls were confirmed.
+`MonitorWaitTest.elsewhereItIsStoppedTooAndCostsNoNode` is expected to fail. It shows the monitor in code that is not woven.
 
 **Cost** Each entry to a monitor of the game allocates, and takes one more lock twice; that was not measured. Reflection no longer calls such methods synchronized.
 A monitor inside the JDK or a library that is not woven still [costs one node](T1-a-blocked-letter-ends-every-node.md). So does one that a later thread takes just before the run, and keeps.

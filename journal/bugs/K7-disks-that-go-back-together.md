@@ -12,6 +12,7 @@ updates, of an actor that had since moved to another region. So it was too with 
 has what was left by choice: a store that goes back under running hosts, while the region that could tell is out of reach, is stopped only when that is heard again.
 
 **Test** `StoreGoesBackTest`, `OldStoreIT`, and the seeds of `./tern sim --kind rollbacks`. With the checks switched off, 7 of the first's 8 cases fail, and 61 of 100 seeds. In the first case, on real processes, the read is now refused, with the reason.
+`StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState` is expected to fail. It shows the cluster of one region, whose read lacks a confirmed update.
 
 **Cost** [A round trip at each failover, and a small key in each batch](../witnesses.md#what-it-costs). **A region that restarts while it can reach no other now refuses its single-instance actors, and gives no verdicts,** until it hears from one, or
 is given `tern vouch`. It still serves tentative calls. Two cases of `BuildAdmissionTest`, one of `SealTest`, and the audit's `combined`, now give that word. Wire format 4 and disk format 4 changed; a shard of an older disk has no marks until it next writes.

@@ -10,6 +10,7 @@ Otherwise the backup holds both histories, and the restore takes each actor's hi
 
 **Test** `NewerDiskPutBackTest.aBackupOfTheStoppedDisksHasBothHistories`, `StoppedReplicaTest.twoLogsThatAreDamagedInDifferentPlacesMendEachOther` and
 `StoppedBackupTest.aNewerDiskIsRestoredThoughTheStoreWentOnFromAnOlderOne` fail without their parts of the fix. On the real cluster the restore had all 60 updates.
+`StoppedReplicaTest.logsThatAreAllDamagedAtOneEntryStillGiveAllThatWasConfirmed` is expected to fail. It shows what is left: if every log is damaged at one entry, the backup ends before it.
 
 **Cost** Room for copies of all the replicas of one group at once. An actor that was updated in both histories keeps only one, since they cannot be merged. No format changed.
 

@@ -7,6 +7,7 @@
 **Fix** A damaged log is salvaged beside empty disks too. A verdict that gives up what a damaged disk once held is held back while the salvage has just begun or makes progress (`Admission.givesUpDamagedEntries`). Progress is still judged by time: one step that takes over four election timeouts looks like the end, and the files are then kept.
 
 **Test** `EmptiedMajorityGapsTest.anAcceptedLossGivesUpNothingThatTheSurvivorCanSalvage`, with the word given when asked for and at once. Both fail without the fix. `GuardTest.noWordOfAnOperatorsPutsAnEmptyGroupInPlaceOfDamagedData` now expects a salvage where it expected a plain wait.
+`EmptiedMajorityGapsTest.anAcceptedLossWaitsForAVerySlowSalvage` is expected to fail. It shows the slow step, by dropping what the salvage finds at first.
 
 **Cost** Beside a damaged disk, an accepted loss takes effect up to four election timeouts after the salvage last advanced.
 

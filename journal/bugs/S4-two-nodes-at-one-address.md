@@ -6,9 +6,10 @@
 
 **Fix** Each replica numbers itself, and stamps its messages (`Occupants`). A member heeds only the highest number that it has heard at an address, and acknowledges nothing more to a lower one. The guard already has a new replica heard by both others, so that shuts the old one out. One that hears of a higher number at its own address takes a higher one still, and passes the guard anew, so no clock is trusted: the simulator now steps it at each start. Two live nodes at one address can thus depose each other again and again, but never both count. The log says to stop one. A number is not the disk's id, since a cloned machine has the same disk.
 
-The numbers are only in memory, and a member that restarts learns them again from the others' answers. By reading, they are forgotten if both others restart at once; it then takes each reaching a different A, and their parting before one has told the other. They also do not bind a member that was declared gone.
+The numbers are only in memory, and a member that restarts learns them again from the others' answers. They are forgotten if both others restart at once; it then takes each reaching a different A, and their parting before one has told the other. They also do not bind a member that was declared gone.
 
 **Test** `TwoNodesOneAddressTest`, the case that showed it, fails without the fix and passes with it. It now also restarts B beside the old A. Its network is a stub. The seeds never run two nodes at one address.
+`TwoNodesOneAddressTest.theTwoDoNotBothCountAfterTheOtherMembersRestartTogether` is expected to fail. It shows that both sides still confirm if both others restart while the new A is cut off.
 
 **Cost** 17 bytes and one lookup a message between replicas, not measured. The stamp follows the message, so an older node overlooks it, and is not protected.
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run wants a monitor that another thread holds. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -100,6 +101,19 @@ class MonitorWaitTest {
     WatchdogTest.run(PATIENT, () -> enter(monitor));
 
     waiter.join();
+  }
+
+  @Test
+  @ExpectedToFail("E23")
+  void elsewhereItIsStoppedTooAndCostsNoNode() throws Exception {
+    hold(Locking.BLOCK);
+    TickedRun run = TickedRun.start(400, () -> enter(Locking.BLOCK));
+    run.tickUntil(() -> run.isOver() || !told.isEmpty());
+    released.complete(true);
+    run.join();
+
+    assertThat(told).isEmpty();
+    assertThat(run.thrown()).isInstanceOf(RunStopped.class);
   }
 
   @ParameterizedTest

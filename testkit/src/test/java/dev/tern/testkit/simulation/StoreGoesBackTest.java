@@ -4,16 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.world.SimStore;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The west's store is put back to a copy that holds only the first update of a purse. */
 final class StoreGoesBackTest {
@@ -153,6 +161,35 @@ final class StoreGoesBackTest {
     scenario.world.runForMs(5000);
 
     assertStopped();
+  }
+
+  @Test
+  @ExpectedToFail("K7")
+  void theOnlyRegionOfAClusterConfirmsNoOldState() {
+    World world = new World(1);
+    SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
+    SimRegion only = cluster.start(new RegionShape("only", 1, 1, 1, 1 << 20));
+    SimClient client = only.connect(CallerSettings.defaults());
+    assertThat(cluster.awaitReady(10_000)).isTrue();
+    Function<Request, Answer> settled =
+        request -> {
+          List<Answer> answers = new ArrayList<>();
+          client.caller().call(request, answers::add);
+          world.runForMs(15_000);
+          return answers.getLast();
+        };
+    assertThat(settled.apply(append(1))).isInstanceOf(Answer.Confirmed.class);
+    SimStore.Copy before = only.store().copy();
+    assertThat(settled.apply(append(2))).isInstanceOf(Answer.Confirmed.class);
+
+    only.nodes().forEach(SimNode::losePower);
+    only.store().putBack(before);
+    only.nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
+
+    if (settled.apply(SingleProbeRef.Requests.look(PURSE)) instanceof Answer.Confirmed read) {
+      assertThat(Objects.requireNonNull(Recorder.sight(read)).log()).containsExactly(1L, 2L);
+    }
   }
 
   private void restartOn(SimStore.Copy copy) {

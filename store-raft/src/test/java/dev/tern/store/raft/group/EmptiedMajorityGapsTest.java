@@ -7,10 +7,12 @@ import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two disks of three are empty. */
 class EmptiedMajorityGapsTest {
@@ -22,20 +24,7 @@ class EmptiedMajorityGapsTest {
   void anAcceptedLossGivesUpNothingThatTheSurvivorCanSalvage(boolean saidWhenAsked)
       throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
-      group.tuning = settings -> settings.withSnapshotLogBytes(128 << 10);
-      Node survivor = group.start();
-      Path snapshots = survivor.folder.path().resolve("snapshots");
-      while (Snapshot.newestIndex(snapshots) == 0) {
-        group.write(1);
-      }
-      group.write(100);
-      group.assertNothingLost(group.nodes);
-      group.cutPower();
-      // Entry 1 names the members, and the numbers count from 0.
-      survivor.folder.flipBitIn(Ledger.entry(Snapshot.newestIndex(snapshots) - 2, 100));
-      for (Node other : group.others(survivor)) {
-        other.folder.wipe();
-      }
+      Node survivor = damageOneAndEmptyTwo(group);
 
       group.nodes.forEach(Node::start);
       if (saidWhenAsked) {
@@ -44,6 +33,24 @@ class EmptiedMajorityGapsTest {
       survivor.tell(replica -> replica.acceptLoss(30_000));
 
       group.assertNothingLost(group.nodes);
+    }
+  }
+
+  /** The first step bears fruit only after dozens of election timeouts. */
+  @Test
+  @ExpectedToFail("S10")
+  void anAcceptedLossWaitsForAVerySlowSalvage() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node survivor = damageOneAndEmptyTwo(group);
+      AtomicInteger finds = new AtomicInteger();
+      group.arrives =
+          (_, message) -> message.kind() != Envelope.Kind.SALVAGED || finds.incrementAndGet() > 200;
+
+      group.nodes.forEach(Node::start);
+      survivor.tell(replica -> replica.acceptLoss(60_000));
+
+      group.assertNothingLost(group.nodes);
+      assertThat(finds).as("the salvage was waited for").hasValueGreaterThan(200);
     }
   }
 
@@ -70,5 +77,23 @@ class EmptiedMajorityGapsTest {
 
       group.assertWaits("came back empty");
     }
+  }
+
+  private static Node damageOneAndEmptyTwo(LocalGroup group) throws IOException {
+    group.tuning = settings -> settings.withSnapshotLogBytes(128 << 10);
+    Node survivor = group.start();
+    Path snapshots = survivor.folder.path().resolve("snapshots");
+    while (Snapshot.newestIndex(snapshots) == 0) {
+      group.write(1);
+    }
+    group.write(100);
+    group.assertNothingLost(group.nodes);
+    group.cutPower();
+    // Entry 1 names the members, and the numbers count from 0.
+    survivor.folder.flipBitIn(Ledger.entry(Snapshot.newestIndex(snapshots) - 2, 100));
+    for (Node other : group.others(survivor)) {
+      other.folder.wipe();
+    }
+    return survivor;
   }
 }

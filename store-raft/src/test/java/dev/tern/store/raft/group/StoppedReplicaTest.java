@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is left of a group is read while none of it runs. */
 class StoppedReplicaTest {
@@ -54,6 +55,26 @@ class StoppedReplicaTest {
       assertThat(historiesIn(root, first, List.of(first.folder.path(), second.folder.path())))
           .singleElement()
           .satisfies(it -> assertThat(it).containsAll(group.confirmed));
+    }
+  }
+
+  /** Each replica's tables still have that entry, and its log has those that follow. */
+  @Test
+  @ExpectedToFail("O40")
+  void logsThatAreAllDamagedAtOneEntryStillGiveAllThatWasConfirmed() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node reader = group.start();
+      for (int batch = 0; batch < 2; batch++) {
+        group.write(10);
+        group.assertNothingLost(group.nodes);
+      }
+      group.cutPower();
+      for (Node node : group.nodes) {
+        node.folder.flipBitIn(Ledger.entry(group.confirmed.get(5), 100));
+      }
+
+      List<Path> all = group.nodes.stream().map(it -> it.folder.path()).toList();
+      assertThat(historiesIn(root, reader, all).getFirst()).containsAll(group.confirmed);
     }
   }
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine is cut off, is taken for dead, and is replaced at its address. It is still running. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -94,6 +95,35 @@ class TwoNodesOneAddressTest {
     nodes.forEach(Node::stop);
     loop.close();
     assertThat(withTheOldNodeAlone).isNotInstanceOf(Outcome.Done.class);
+  }
+
+  @Test
+  @ExpectedToFail("S4")
+  void theTwoDoNotBothCountAfterTheOtherMembersRestartTogether() {
+    try {
+      Node a = new Node("a", 0, true);
+      List<Node> others = List.of(new Node("b", 1, true), new Node("c", 2, true));
+      Await.until(() -> nodes.stream().allMatch(it -> it.replica.caughtUp()), () -> "a founding");
+      sides = List.of(Set.of("a"), Set.of("new a", "b", "c"));
+      Node newA = new Node("new a", 0, false);
+      Await.until(newA.replica::caughtUp, () -> "the replacement to catch up");
+
+      others.forEach(Node::stop);
+      sides = List.of(Set.of("a", "b", "c"), Set.of("new a"));
+      Node b = new Node("b", 1, false);
+      Node c = new Node("c", 2, false);
+      Await.until(() -> b.replica.caughtUp() && c.replica.caughtUp(), () -> "both to catch up");
+      assertThat(confirmsWithin(30, 1, a, b, c)).isTrue();
+      sides = List.of(Set.of("a", "b"), Set.of("new a", "c"));
+
+      assertThat(confirmsWithin(30, 2, newA, c)).as("the replacement serves").isTrue();
+      assertThat(confirmsWithin(60, 3, a, b))
+          .as("both sides confirm: b has %s, and c has %s", b.ledger.numbers(), c.ledger.numbers())
+          .isFalse();
+    } finally {
+      nodes.forEach(Node::stop);
+      loop.close();
+    }
   }
 
   private boolean takesTheLead(Node node) {
