@@ -14,3 +14,5 @@ A caller that was answered has the receipt, though, and need not send anything a
 **Test** `RepeatedKeyTest#anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer` is expected to fail. `#anUpdateThatIsLostKeepsOutOfALaterPlaceIfItsReceiptIsAskedFirst` shows the way that works.
 
 **Attacked** By reading. The argument had left out that a host might tell its sequencer or a neighbour, and now excludes both. To refuse all unknown keys for 15 minutes after a crash would keep the order, but breaks promise 5.
+
+**Seen** with real nodes, once, in [run 6 of the check of the promises](../../audit/promises/RESULTS.md#run-6-588ff4e5). It broke R3.c, R6.a and R9.

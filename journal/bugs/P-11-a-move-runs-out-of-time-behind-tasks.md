@@ -17,3 +17,4 @@ But `Search` asks again only every 600 ms, so the handover starts after 1.2 s at
 
 **Seen again** [The check of the promises](../../audit/promises/RESULTS.md) on `20f2f3b0`, which has the fix, broke R60 in one call of 11,172: such a task was in doubt after 1.52 s while another region's node restarted. Its retry was confirmed.
 The cause was not traced, and only `./tern promises upgrade` shows it, in some runs.
+In [run 6 of the check of the promises](../../audit/promises/RESULTS.md#run-6-588ff4e5), one such task was refused and one was in doubt, of 14,178 calls.

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 229 bugs, 175 are fixed and 41 are partly fixed. The other 13 are open: for 2 a fix was tried and undone, for 1 none is possible, and 10 have not been tried.
+Of 231 bugs, 174 are fixed and 42 are partly fixed. The other 15 are open: for 2 a fix was tried and undone, for 1 none is possible, and 12 have not been tried.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -223,7 +223,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. It still does in its last seconds. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | fixed | |
 | [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. | **open, not tried** | `UnfitViewTest` |
-| [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies had a small one's updates refused. | fixed | |
+| [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies have a small one's updates refused. The scenario that showed it still does. | **partly fixed** | `./tern promises large` |
+| [P-14](P-14-a-read-is-refused-as-a-store-stalls.md) | As a region's store stalls, a tentative read of a seldom used actor can be refused. | **open, not tried** | `./tern promises store`, seen once |
 | [M35](M35-held-calls-wait-for-the-chores.md) | In a cut-off region with thousands of cold copies, calls ran out of time. | fixed | |
 | [M33](M33-mended-view-still-refuses.md) | A view that could be saved again went on refusing updates. | fixed | |
 | [L21](L21-the-throttle-refused-regions-that-kept-up.md) | The throttle refused regions that had kept up. | fixed | |
@@ -232,6 +233,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D22](D22-rejections-of-a-large-actor-are-late.md) | A flood of rejections at a large shared actor is answered late. | **open, not tried** | `./tern bugs D22` |
 | [U43](U43-a-newer-caller-was-taken-for-an-older.md) | A caller that had dropped a component was rejected as too old. | fixed | |
 | [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asks for a move runs out of time if its actor is running other tasks. It still can while a node restarts. | **partly fixed** | `./tern promises upgrade`, in some runs |
+| [P-13](P-13-a-task-is-in-doubt-as-a-node-stops.md) | In a rolling upgrade, a task that asks for no move can be in doubt as a node stops. | **open, not tried** | `./tern promises upgrade`, seen once |
 | [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | fixed | |
 | [L22](L22-a-slow-stint-starved-the-others.md) | One slow actor starved the other stints of its loop. | fixed | |
 | [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
@@ -271,7 +273,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 ## Other names of the same bugs
 
-P-1 to P-12 are the findings of [the check of the promises](../../audit/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
+P-1 to P-14 are the findings of [the check of the promises](../../audit/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
 
 | id | is |
 | --- | --- |
