@@ -53,7 +53,7 @@ public final class StandIn {
   private static final Answer NO_STATE =
       storeAway("and no other region within reach has this actor's state");
   private static final Answer MAY_BE_REPEAT =
-      storeAway("and must say whether this call is a repeat");
+      storeAway("and must say whether this call is a repeat, or overtaken");
   private static final Answer FULL =
       storeAway("and this actor's updates cannot wait for it in memory");
 
@@ -299,7 +299,8 @@ public final class StandIn {
   /** A task numbers its calls anew in each run, and gives them no place in a stream. */
   private boolean surelyNew(CallMessage.Call call) {
     StreamPosition position = call.position();
-    if (position != null && marks.overtaken(position)) {
+    if (position != null
+        && (marks.overtaken(position) || !StreamMarks.noneStored(shard, copy.id(), position))) {
       return false;
     }
     return call.id().named()

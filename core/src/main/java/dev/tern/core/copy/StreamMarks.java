@@ -1,9 +1,15 @@
 package dev.tern.core.copy;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.Check;
 import dev.tern.core.call.StreamPosition;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Image;
 import dev.tern.core.state.Outcomes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -18,15 +24,27 @@ import java.util.List;
  * <p>A mark is stored in the journal's batch whose update raised it, and from the next save on in
  * the copy's header. So it outlives an epoch exactly if that update does. It is kept as long as an
  * outcome is, which no attempt outlives.
+ *
+ * <p>A mark also has a note among the shard's memories, which says only that it exists. So their
+ * filter can tell, without the store, that a copy which is not loaded has no mark of a stream.
  */
 final class StreamMarks {
   /** They are in the header, which must fit a batch. */
   private static final int MOST_STREAMS = 100_000;
 
+  /** A note is dated so far ahead, and outlasts every mark that is raised until then. */
+  private static final long NOTE_AHEAD_S = 300;
+
+  /** The ids of a span below this one name {@link UntakenVerdicts}, and pages of an estate. */
+  private static final int ID_OF_NOTE = 6;
+
+  private static final Answer NOTE = new Answer.Confirmed(0, null);
+
   private static final class Mark {
     final long stream;
     long serial;
     long raisedAtS;
+    long notedThroughS = -1;
     boolean inOpenBatch;
 
     Mark(long stream) {
@@ -64,6 +82,25 @@ final class StreamMarks {
         inOpenBatch.add(mark);
       }
     }
+  }
+
+  /** Adds a note to the open batch for a mark that was just raised, unless it has a recent one. */
+  void note(Shard shard, ActorId actor, StreamPosition position) {
+    if (byStream.get(position.stream()) instanceof Mark mark
+        && mark.raisedAtS > mark.notedThroughS) {
+      mark.notedThroughS = mark.raisedAtS + NOTE_AHEAD_S;
+      shard.memories().keep(noteKey(shard, actor, position), new Memory(mark.notedThroughS, 0, NOTE));
+    }
+  }
+
+  /** Whether the stored copy of an actor is known to have no mark of a position's stream. */
+  static boolean noneStored(Shard shard, ActorId actor, StreamPosition position) {
+    return shard.memories().surelyAbsent(noteKey(shard, actor, position), false);
+  }
+
+  private static byte[] noteKey(Shard shard, ActorId actor, StreamPosition position) {
+    CallId id = CallId.numbered(position.stream(), ID_OF_NOTE);
+    return Keys.memory(actor, shard.site().cluster().region(), id);
   }
 
   /** Writes the marks that the open batch has raised, because it is being closed. */

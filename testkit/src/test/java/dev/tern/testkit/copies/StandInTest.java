@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.caller.UpdateStream;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
@@ -67,6 +68,34 @@ final class StandInTest {
     world.runForMs(5000);
 
     assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isOne();
+  }
+
+  /** Only the stored copy knows that the client's later update was accepted. */
+  @Test
+  void aKeyThatWasOvertakenIsNotShownBehindTheLaterUpdate() {
+    Request earlier = ticker.tick(true);
+    UpdateStream socket = ticker.client.caller().newStream();
+    socket.reserve(earlier);
+    ticker.client.caller().call(ticker.tick(true), socket, _ -> {});
+    world.runForMs(3000);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
+    Links.Cut stall = storeGoesAway();
+
+    ticker.client.caller().call(earlier, socket, _ -> {});
+    world.runForMs(2000);
+    assertThat(TickerCluster.valueOf(read(TickerRef.Requests.late(KEY)))).isZero();
+    assertThat(ticker.call(ticker.client, ticker.tick(true)).getFirst())
+        .as("an update of another client")
+        .isInstanceOf(Answer.Tentative.class);
+
+    ticker.cluster.links().remove(stall);
+    world.runForMs(5000);
+    List<Answer> answers = new ArrayList<>();
+    ticker.client.caller().call(earlier, socket, answers::add);
+    world.runForMs(2000);
+    assertThat(answers).last().isInstanceOf(Answer.Rejected.class);
   }
 
   @Test
