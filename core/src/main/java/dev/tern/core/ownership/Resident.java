@@ -335,8 +335,8 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     Answer answer = query(call, shard.site().actorClock().nowMs());
     if (live().stop() instanceof Stop stop) {
       revert();
-      shard.stoppedRuns().pause(id, false, true);
-      boolean guilty = shard.stoppedRuns().convicts(stop.error(), attempt);
+      shard.stoppedRuns().pause(id, false, stop.during() == Stop.During.METHOD);
+      boolean guilty = shard.stoppedRuns().convicts(stop, attempt);
       attempt.answerAfterCommit(guilty ? answer : Stop.REFUSAL);
     } else if (!home.settled()) {
       attempt.answerAfterCommit(answer);

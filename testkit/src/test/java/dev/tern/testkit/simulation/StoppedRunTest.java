@@ -36,6 +36,7 @@ final class StoppedRunTest implements StoppableType.Judge {
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private final List<Long> stoppedAtMs = new ArrayList<>();
   private Set<String> poisoned = Set.of("appendIfEven");
+  private int decodingsToSpare;
   private int decodingsToStop;
   private int savesToStop;
 
@@ -237,6 +238,26 @@ final class StoppedRunTest implements StoppableType.Judge {
     assertThat(log(scenario.inWest, SingleProbeRef.Requests.look("a"))).containsExactly(1L);
   }
 
+  /** A small state is decoded anew for each query that follows another. */
+  @Test
+  void aQueryIsNotBlamedForADecodingThatIsStopped() {
+    for (int spared = 0; spared < 4; spared++) {
+      List<Answer> answers = new ArrayList<>();
+      inWest(SingleProbeRef.Requests.append("a", spared, 0));
+      decodingsToSpare = spared;
+      decodingsToStop = 1;
+      scenario.inWest.caller().call(SingleProbeRef.Requests.append("a", 9, 0), answers::add);
+      for (int i = 0; i < 5; i++) {
+        scenario.inWest.caller().call(SingleProbeRef.Requests.look("a"), answers::add);
+      }
+      scenario.world.runForMs(5000);
+      assertThat(answers).hasSize(6).noneMatch(Answer.Rejected.class::isInstance);
+    }
+
+    assertThat(stoppedAtMs).hasSize(4);
+    assertThat(scenario.cluster.count(Stats.Event.RUN_CONVICTED)).isZero();
+  }
+
   @Test
   void aStoppedQueryOrTaskIsRejected() {
     poisoned = Set.of("look", "relay");
@@ -281,7 +302,7 @@ final class StoppedRunTest implements StoppableType.Judge {
 
   @Override
   public boolean stopsDecoding() {
-    return noted(decodingsToStop-- > 0);
+    return noted(decodingsToSpare-- <= 0 && decodingsToStop-- > 0);
   }
 
   @Override
