@@ -7,6 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.RunStopped;
 import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.OmittedFields;
 import dev.tern.core.ActorId;
@@ -23,7 +24,18 @@ final class StateLoss {
           Answer.Flaw.TOO_LARGE,
           "the state would pass " + Limits.STATE_BYTES + " bytes; split the actor");
 
+  static final Answer START_AGAIN =
+      new Answer.Refused(Answer.Cause.OVERLOADED, "the updates before this one must run again");
+
   private StateLoss() {}
+
+  /**
+   * For a view that failed to load while its updates were being run again. A later load would go on
+   * without some, so it is as spoiled as if the undo had been stopped, and must start that over.
+   */
+  static Stop undoCutShort() {
+    return new Stop(new RunStopped(RunStopped.Kind.BLOCKED), Stop.During.REDO, null);
+  }
 
   static Answer unsavable(boolean wasWritten, String where) {
     String why =

@@ -25,7 +25,9 @@ final class UnfitViewTest {
       long lines;
       String topic = "";
       static final java.util.concurrent.atomic.AtomicBoolean JINXED = new java.util.concurrent.atomic.AtomicBoolean();
-      @OnLoad void wake() { if (JINXED.getAndSet(false)) throw new IllegalStateException("not now"); }
+      static final java.util.concurrent.atomic.AtomicInteger LOADS_TO_JINX = new java.util.concurrent.atomic.AtomicInteger();
+      @Update void jinxSecondLoad() { say(); LOADS_TO_JINX.set(2); throw new Rejected("no"); }
+      @OnLoad void wake() { if (JINXED.getAndSet(false) || LOADS_TO_JINX.decrementAndGet() == 0) throw new IllegalStateException("not now"); }
       @Update void say() { lines++; }
       @Update void quote(byte[] text) { lines++; }
       @Update void cutTopic() { topic = Character.toString(0x1F426).substring(0, 1); }
@@ -89,12 +91,21 @@ final class UnfitViewTest {
 
   /** The last update is rejected, so the view is loaded again to undo it. */
   @Test
-  @ExpectedToFail("M32")
   void norIsOneThatFailsToLoadWithinAnUndo() {
     List.of("say", "say", "say", "sayAndJinx").forEach(it -> ask(request(it)));
     scenario.world.runForMs(5000);
 
     assertThat(numberIn(ask(request("lines")))).isEqualTo(4);
+  }
+
+  /** The undo succeeds, and the search for the update that cannot be saved then fails to load. */
+  @Test
+  void norOneThatFailsToLoadWhileAnUnsavableUpdateIsLeftOut() {
+    List.of("say", "say", "cutTopic", "say", "say", "jinxSecondLoad")
+        .forEach(it -> ask(request(it)));
+    scenario.world.runForMs(5000);
+
+    assertThat(numberIn(ask(request("lines")))).isEqualTo(5);
   }
 
   @Test
