@@ -1,7 +1,5 @@
 package dev.tern.core.copy;
 
-import dev.tern.core.cluster.Cluster;
-import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
@@ -16,8 +14,6 @@ import dev.tern.core.shard.ShardClock;
  * outcomes.
  */
 final class ReceiptAge {
-  private static final long AFTER_OUTAGE_MS = 15 * 60_000;
-
   private ReceiptAge() {}
 
   /** The latest time on a receipt that is written off. */
@@ -42,16 +38,6 @@ final class ReceiptAge {
 
   private static boolean standsStill(Shard shard) {
     return shard.meta().writtenOffS() < shard.meta().earlierReceiptCapS()
-        && shard.site().cluster().topology().regions().stream()
-            .anyMatch(region -> latelyApart(shard, region));
-  }
-
-  private static boolean latelyApart(Shard shard, Topology.Region region) {
-    Cluster cluster = shard.site().cluster();
-    long sinceMs = shard.site().loop().millis() - AFTER_OUTAGE_MS;
-    return !region.standing().gone()
-        && region.id() != cluster.region()
-        && (!shard.reaches(region.id())
-            || cluster.outageEndedAtMs(region.id(), shard.number()) > sinceMs);
+        && shard.meta().latelyApart();
   }
 }

@@ -2,6 +2,7 @@ package dev.tern.core.shard;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.state.Outcomes;
 import dev.tern.core.store.StoppedStore;
@@ -24,6 +25,8 @@ public final class ShardMeta {
   private static final long KEPT_BEFORE_SAVE_S =
       Outcomes.KEPT_S - ShardClock.SLACK_S - CLOCK_SAVE_S;
 
+  private static final long AFTER_OUTAGE_S = 15 * 60;
+
   /**
    * A time in which the shard wrote nothing. No update that was written before it has a receipt of
    * a later time than {@code lastReceiptS}.
@@ -45,6 +48,7 @@ public final class ShardMeta {
    * @param restoreWindow opened by the latest restore that the shard took part in
    * @param backups those for which it holds its letters
    * @param writtenOffS no receipt of this time or earlier leads to a withdrawal
+   * @param outageCountsUntilS see {@link #latelyApart}
    */
   record Stored(
       long clockS,
@@ -57,7 +61,8 @@ public final class ShardMeta {
       List<Lull> lulls,
       RestoreWindow restoreWindow,
       List<Long> backups,
-      long writtenOffS) {
+      long writtenOffS,
+      long outageCountsUntilS) {
     static final Stored FRESH =
         new Stored(
             1,
@@ -70,6 +75,7 @@ public final class ShardMeta {
             List.of(),
             RestoreWindow.UNKNOWN,
             List.of(),
+            0,
             0);
 
     static Stored read(Input in) {
@@ -86,7 +92,9 @@ public final class ShardMeta {
           RestoreWindow.read(in),
           // Disk formats before 4 end here.
           in.remaining() > 0 ? in.readList(Input::readLong) : List.of(),
-          in.remaining() > 0 ? in.readVarLong() : Math.max(0, clockS - KEPT_BEFORE_SAVE_S));
+          in.remaining() > 0 ? in.readVarLong() : Math.max(0, clockS - KEPT_BEFORE_SAVE_S),
+          // And format 4 here.
+          in.remaining() > 0 ? in.readVarLong() : 0);
     }
 
     byte[] toBytes() {
@@ -102,6 +110,7 @@ public final class ShardMeta {
           .writeRaw(restoreWindow.toBytes())
           .writeList(backups, (it, to) -> to.writeLong(it))
           .writeVarLong(writtenOffS)
+          .writeVarLong(outageCountsUntilS)
           .toBytes();
     }
   }
@@ -217,6 +226,25 @@ public final class ShardMeta {
     }
   }
 
+  /** Whether a region is out of reach, or was in the last quarter of an hour, under any epoch. */
+  public boolean latelyApart() {
+    return clock.nowS() < outageCountsUntilS();
+  }
+
+  private long outageCountsUntilS() {
+    Cluster cluster = shard.site().cluster();
+    long untilS = stored.outageCountsUntilS();
+    for (Topology.Region region : cluster.topology().regions()) {
+      if (!region.standing().gone() && region.id() != cluster.region()) {
+        long endedAtMs = cluster.outageEndedAtMs(region.id(), shard.number());
+        long agoS =
+            shard.reaches(region.id()) ? (shard.site().loop().millis() - endedAtMs) / 1000 : 0;
+        untilS = Math.max(untilS, clock.nowS() - agoS + AFTER_OUTAGE_S);
+      }
+    }
+    return untilS;
+  }
+
   void restore(Stored found) {
     stored = found;
     writtenOffS = found.writtenOffS();
@@ -279,7 +307,8 @@ public final class ShardMeta {
             lullsUntil(nowS),
             window,
             letterHolds.backups(),
-            writtenOffS);
+            writtenOffS,
+            outageCountsUntilS());
     savedInEpoch = true;
     stored = next;
     shard.put(Keys.META, next.toBytes());

@@ -206,7 +206,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   }
 
   @Test
-  @ExpectedToFail("M9")
   void soDoesOneWhoseNodeRestartsJustAfterTheHealing() {
     scenario.partition();
     List<Answer> answers = loseWithItsHost(true);
