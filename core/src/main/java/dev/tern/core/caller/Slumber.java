@@ -22,11 +22,17 @@ public final class Slumber {
 
   private static final long DRAIN_MS = 2000;
 
+  /**
+   * The clock may only have been set, and that must not stop tentative updates (promise 5). So for
+   * them it is short enough that a caller's retry is still answered in time.
+   */
+  private static final long TENTATIVE_DRAIN_AFTER_LEAP_MS = 500;
+
   private final Loop loop;
   private long awakeAtMs;
   private long awakeAtWallMs;
   private long drainedAtMs = Long.MIN_VALUE;
-  private long drainedAfterLeapAtMs = Long.MIN_VALUE;
+  private long leaptAtMs = Long.MIN_VALUE;
 
   public Slumber(Loop loop) {
     this.loop = loop;
@@ -38,11 +44,11 @@ public final class Slumber {
   /** Whether a call of this method is to be refused. */
   public boolean bars(ActorMethod method, long nowMs) {
     notice(nowMs);
-    // The clock may only have been set, and that must not stop tentative updates (promise 5).
     boolean tentative =
         method.kind() == ActorMethod.Kind.UPDATE && method.type().instances() == Instances.MULTI;
+    long afterLeapMs = tentative ? TENTATIVE_DRAIN_AFTER_LEAP_MS : DRAIN_MS;
     return method.kind() != ActorMethod.Kind.QUERY
-        && (nowMs < drainedAtMs || (nowMs < drainedAfterLeapAtMs && !tentative));
+        && (nowMs < drainedAtMs || nowMs < leaptAtMs + afterLeapMs);
   }
 
   private void notice(long nowMs) {
@@ -50,7 +56,7 @@ public final class Slumber {
     if (nowMs - awakeAtMs > LONG_MS) {
       drainedAtMs = nowMs + DRAIN_MS;
     } else if (wallMs - awakeAtWallMs > LONG_MS) {
-      drainedAfterLeapAtMs = nowMs + DRAIN_MS;
+      leaptAtMs = nowMs;
     }
     awakeAtMs = nowMs;
     awakeAtWallMs = wallMs;

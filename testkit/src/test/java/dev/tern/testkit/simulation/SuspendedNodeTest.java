@@ -29,6 +29,22 @@ final class SuspendedNodeTest {
             Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(3));
   }
 
+  /** Its sender has long since gone, so nobody retries it. */
+  @Test
+  void norDoesItAcceptSuchAnUpdateOfAMultiInstanceActor() {
+    Request keyed = MultiProbeRef.Requests.append("m", 1, 0).withIdempotencyKey("k");
+    scenario.settled(scenario.inEast, keyed);
+    scenario.world.runForMs(55 * 60_000);
+
+    scenario.west.nodes().forEach(node -> node.process().stepWallClock(55 * 60_000));
+    scenario.inWest.caller().call(keyed, _ -> {});
+    scenario.world.runForMs(100);
+    scenario.inWest.process().kill();
+    scenario.world.runForMs(3000);
+
+    assertThat(scenario.latestLog("m")).containsExactly(1L);
+  }
+
   @Test
   void itGoesOnTakingTentativeUpdatesSinceItsClockMayOnlyHaveBeenSet() {
     scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 1, 0));
