@@ -45,7 +45,17 @@ final class OldRecordsTest {
                 List.of(new ShardMeta.Lull(30, 250)),
                 new RestoreWindow(2, 900),
                 List.of(),
+                0,
                 0));
+  }
+
+  @Test
+  void andSoIsThatOfFormatFour() {
+    ShardMeta.Stored stored =
+        ShardMeta.Stored.read(new Input(bytes("ac0201030401d902c801011efa01028407002a")));
+
+    assertThat(stored.writtenOffS()).isEqualTo(42);
+    assertThat(stored.outageCountsUntilS()).isZero();
   }
 
   private static byte[] bytes(String hex) {
