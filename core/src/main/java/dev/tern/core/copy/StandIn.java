@@ -304,7 +304,7 @@ public final class StandIn {
       return false;
     }
     return call.id().named()
-        ? shard.memories().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
+        ? !shard.site().unjournaledKeys().include(call) && shard.memories().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
         : position != null && !call.repeated() && !numbered.mayKnow(call.id().client());
   }
 
@@ -312,6 +312,7 @@ public final class StandIn {
       Attempt attempt, Update update, byte @Nullable [] result, @Nullable String objection) {
     CallMessage.Call call = attempt.call();
     Answer.Tentative answer = tentative(result, objection, accepted.size() + 1);
+    shard.site().unjournaledKeys().answering(call);
     accepted.put(call.id(), new Accepted(call, attempt.from(), update, answer));
     acceptedBytes += UPDATE_BYTES + call.weightBytes() + 2L * Answers.payloadBytes(answer);
     if (call.position() instanceof StreamPosition position) {

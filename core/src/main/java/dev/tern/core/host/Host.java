@@ -37,6 +37,7 @@ import dev.tern.core.shard.Site;
 import dev.tern.core.shard.SlowCalls;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.shard.StopQueue;
+import dev.tern.core.shard.UnjournaledKeys;
 import dev.tern.core.shard.WallClocks;
 import dev.tern.core.sight.Dossier;
 import dev.tern.core.sight.Meters;
@@ -105,6 +106,7 @@ public final class Host implements Tenant {
             stats,
             new ActorFailures(loop::wallMs),
             new Quarantine(loop, network, cluster, catalog, stats),
+            new UnjournaledKeys(loop, network, cluster),
             new Shelf(memory * 3 / 4),
             // A quarter for the filters in use, and as much for those that sweeps are building.
             new Budget(memory / 2),

@@ -21,5 +21,7 @@ public enum Protocol {
   /** Between nodes that are finding out which cluster and store they belong to. */
   IDENTITY,
   /** Between the hosts of a region, about calls that are not to be run. */
-  QUARANTINE
+  QUARANTINE,
+  /** Between the hosts of a region, about keys that were answered before they were journaled. */
+  KEYS
 }

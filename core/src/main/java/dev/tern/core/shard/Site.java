@@ -55,6 +55,7 @@ public record Site(
     Stats stats,
     ActorFailures failures,
     Quarantine quarantine,
+    UnjournaledKeys unjournaledKeys,
     Shelf resting,
     Budget keyFilters,
     CopyMemory copyMemory,

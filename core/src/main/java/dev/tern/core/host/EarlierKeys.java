@@ -1,0 +1,61 @@
+package dev.tern.core.host;
+
+import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.UnjournaledKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Holds a new epoch's first keyed updates, while the region's hosts say which {@link
+ * UnjournaledKeys} the earlier epochs left.
+ */
+final class EarlierKeys {
+  private static final int LOOK_AGAIN_MS = 50;
+
+  private final Shard shard;
+  private final Consumer<Attempt> resume;
+  private final long openedAtMs;
+  private final List<Attempt> held = new ArrayList<>(0);
+  private boolean asking;
+  private boolean known;
+
+  EarlierKeys(Shard shard, Consumer<Attempt> resume) {
+    this.shard = shard;
+    this.resume = resume;
+    this.openedAtMs = shard.site().loop().millis();
+    this.known = shard.epoch() == 1;
+  }
+
+  /** Whether a copy may have a call now. If not, it is resumed shortly. */
+  boolean admits(Attempt attempt) {
+    if (known
+        || !UnjournaledKeys.concern(attempt.call())
+        || shard.site().loop().millis() - openedAtMs > UnjournaledKeys.KEPT_MS) {
+      return true;
+    }
+    held.add(attempt);
+    if (!asking) {
+      asking = true;
+      ask();
+    }
+    return false;
+  }
+
+  /** The last owner may add to them until its lease is over. */
+  private void ask() {
+    if (shard.site().cluster().rivalled(shard.number())) {
+      held.removeIf(Attempt::answered);
+      shard.schedule(LOOK_AGAIN_MS, this::ask);
+    } else {
+      shard.site().unjournaledKeys().collect(shard.number(), () -> shard.run(this::release));
+    }
+  }
+
+  private void release() {
+    known = true;
+    held.stream().filter(it -> !it.answered()).forEach(resume);
+    held.clear();
+  }
+}

@@ -1,0 +1,198 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.CallId;
+import dev.tern.core.Limits;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import dev.tern.core.shard.KeyMessage.Note;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The idempotency keys of updates that were answered as tentative before they were journaled.
+ *
+ * <p>If such an update is lost with its host, the store has no trace of it, and its repeat would be
+ * applied as a new one, behind later updates. So the host tells two other nodes, which keep a note
+ * in memory. A successor collects those, and withdraws a key that has a note and no outcome.
+ */
+public final class UnjournaledKeys {
+  /** As long as a key is promised to hold. An outcome, if there is one, outlasts its note. */
+  public static final long KEPT_MS = 15 * 60_000;
+
+  private static final int NODES_TOLD = 2;
+
+  /** They take about 3 MiB. Beyond that, a shard's newest takes the place of its oldest. */
+  private static final int MOST_NOTES = 1 << 16;
+
+  private static final long TIDY_EVERY_MS = 60_000;
+
+  /** A host that has not answered by then may be dead, and promise 5 does not wait for it. */
+  private static final long ANSWERS_WITHIN_MS = 250;
+
+  private static final class Question {
+    final Runnable then;
+    int unanswered;
+
+    Question(Runnable then) {
+      this.then = then;
+    }
+  }
+
+  private final Loop loop;
+  private final Network network;
+  private final Routes routes;
+
+  /** By shard and hash, when each note ends. */
+  private final Int2ObjectLinkedOpenHashMap<Long2LongLinkedOpenHashMap> notes =
+      new Int2ObjectLinkedOpenHashMap<>(0);
+
+  private final Map<Long, Question> questions = new HashMap<>(0);
+  private @Nullable List<Address> hosts;
+  private int count;
+  private long lastTicket;
+
+  public UnjournaledKeys(Loop loop, Network network, Routes routes) {
+    this.loop = loop;
+    this.network = network;
+    this.routes = routes;
+    routes.onChange(() -> hosts = null);
+    network.listen(Protocol.KEYS, this::receive);
+  }
+
+  /** Whether a call has a key of its caller's choice, and no stream that would keep its place. */
+  public static boolean concern(CallMessage.Call call) {
+    CallId id = call.id();
+    return id.named() && !id.drawn() && !id.awaited() && call.position() == null;
+  }
+
+  /** Call it before an update gets a tentative answer that has not waited for the journal. */
+  public void answering(CallMessage.Call update) {
+    if (!concern(update)) {
+      return;
+    }
+    int shard = update.actor().shard();
+    Note note = new Note(hashOf(update), KEPT_MS);
+    keep(shard, note);
+    List<Address> all = hosts();
+    List<Address> nodes = new ArrayList<>(1 + NODES_TOLD);
+    if (routes.owner(shard) instanceof Address own) {
+      nodes.add(own.withEndpoint(0));
+    }
+    for (int i = 0; i < all.size() && nodes.size() <= NODES_TOLD; i++) {
+      Address host = all.get((shard + i) % all.size());
+      if (!nodes.contains(host.withEndpoint(0))) {
+        nodes.add(host.withEndpoint(0));
+        network.peer(host).send(new KeyMessage.Keep(shard, note));
+      }
+    }
+  }
+
+  /** Whether this host, or one that it has {@linkplain #collect asked}, has a note of the key. */
+  public boolean include(CallMessage.Call update) {
+    return update.id().named()
+        && notes.get(update.actor().shard()) instanceof Long2LongLinkedOpenHashMap ofShard
+        && loop.millis() < ofShard.getOrDefault(hashOf(update), Long.MIN_VALUE);
+  }
+
+  /** Fetches the region's notes for a shard, and runs {@code then} in a later turn. */
+  public void collect(int shard, Runnable then) {
+    long ticket = ++lastTicket;
+    Question question = new Question(then);
+    questions.put(ticket, question);
+    for (Address host : hosts()) {
+      question.unanswered += network.peer(host).send(new KeyMessage.Ask(shard, ticket)) ? 1 : 0;
+    }
+    loop.scheduleMs(ANSWERS_WITHIN_MS, () -> end(ticket));
+  }
+
+  private void receive(Peer from, Input message) {
+    switch (KeyMessage.read(message)) {
+      case KeyMessage.Keep it -> keep(it.shard(), it.note());
+      case KeyMessage.Ask it ->
+          from.send(new KeyMessage.Kept(it.shard(), it.ticket(), notesOf(it.shard())));
+      case KeyMessage.Kept it -> {
+        it.notes().forEach(note -> keep(it.shard(), note));
+        if (questions.get(it.ticket()) instanceof Question open && --open.unanswered == 0) {
+          end(it.ticket());
+        }
+      }
+    }
+  }
+
+  private void end(long ticket) {
+    if (questions.remove(ticket) instanceof Question ended) {
+      ended.then.run();
+    }
+  }
+
+  private List<Note> notesOf(int shard) {
+    long nowMs = loop.millis();
+    return notes.get(shard) instanceof Long2LongLinkedOpenHashMap ofShard
+        ? ofShard.long2LongEntrySet().stream()
+            .filter(it -> it.getLongValue() > nowMs)
+            .map(it -> new Note(it.getLongKey(), it.getLongValue() - nowMs))
+            .toList()
+        : List.of();
+  }
+
+  private void keep(int shard, Note note) {
+    if (notes.isEmpty()) {
+      loop.scheduleMs(TIDY_EVERY_MS, this::tidy);
+    }
+    Long2LongLinkedOpenHashMap ofShard =
+        notes.computeIfAbsent(shard, _ -> new Long2LongLinkedOpenHashMap(1));
+    count -= ofShard.size();
+    ofShard.mergeLong(note.hash(), loop.millis() + Math.min(note.leftMs(), KEPT_MS), Math::max);
+    if (count + ofShard.size() > MOST_NOTES && ofShard.size() > 1) {
+      ofShard.removeFirstLong();
+    }
+    count += ofShard.size();
+  }
+
+  private void tidy() {
+    long nowMs = loop.millis();
+    count = 0;
+    for (Long2LongLinkedOpenHashMap ofShard : notes.values()) {
+      ofShard.long2LongEntrySet().removeIf(it -> it.getLongValue() <= nowMs);
+      ofShard.trim();
+      count += ofShard.size();
+    }
+    notes.int2ObjectEntrySet().removeIf(it -> it.getValue().isEmpty());
+    if (!notes.isEmpty()) {
+      loop.scheduleMs(TIDY_EVERY_MS, this::tidy);
+    }
+  }
+
+  private List<Address> hosts() {
+    if (hosts == null) {
+      hosts =
+          IntStream.range(0, Limits.SHARDS)
+              .mapToObj(routes::owner)
+              .filter(Objects::nonNull)
+              .distinct()
+              .toList();
+    }
+    return hosts;
+  }
+
+  private static long hashOf(CallMessage.Call update) {
+    Output out = new Output();
+    update.actor().write(out);
+    update.id().write(out);
+    return CallId.digestOf(out.toBytes()).client();
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tern.testkit.copies;
+
+import static dev.tern.testkit.copies.TickerCluster.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A host answers a keyed HTTP update while its store is away, and dies. The key is sent again. */
+final class UnjournaledKeyTest {
+  private final TickerCluster ticker = new TickerCluster(1, 3);
+  private final World world = ticker.world;
+
+  /** With no stall the answer waits a second for the journal. After a lull a stand-in gives it. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, false", "0, 5000, false", "0, 5000, true", "33, 5000, false"})
+  void itIsRejectedAndDoesNotFollowALaterUpdate(int lullMinutes, int stallMs, boolean restarts) {
+    world.runForMs(lullMinutes * 60_000L);
+    Request lost = ticker.tick(true);
+    loseWithItsHost(lost, stallMs, restarts);
+
+    assertThat(overHttp(ticker.tick(true), true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(overHttp(lost, true))
+        .isInstanceOfSatisfying(Answer.Rejected.class, it -> assertThat(it.lost()).isTrue());
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isOne();
+  }
+
+  @Test
+  void itIsRejectedThoughItIsTheFirstCallThatTheSuccessorGets() {
+    Request lost = ticker.tick(true);
+    loseWithItsHost(lost, 5000, true);
+
+    assertThat(overHttp(lost, true)).isInstanceOf(Answer.Rejected.class);
+  }
+
+  @Test
+  void aSuccessorWhoseStoreIsAwayDoesNotShowItEither() {
+    Request lost = ticker.tick(true);
+    loseWithItsHost(lost, 5000, true);
+    storeGoesAway(5000);
+
+    assertThat(overHttp(ticker.tick(true), false)).isInstanceOf(Answer.Tentative.class);
+    assertThat(overHttp(lost, false)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  void oneThatReachedTheJournalAfterAllKeepsItsOutcome() {
+    Request keyed = ticker.tick(true);
+    Links.Cut stall = storeGoesAway(5000);
+    assertThat(overHttp(keyed, false)).isInstanceOf(Answer.Tentative.class);
+    ticker.cluster.links().remove(stall);
+    world.runForMs(5000);
+    owner().crash();
+    world.runForMs(10_000);
+
+    assertThat(overHttp(keyed, true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isOne();
+  }
+
+  @Test
+  void aNeighbourThatIsSilentDoesNotKeepNewKeysOut() {
+    SimNode first = owner();
+    first.crash();
+    first.start();
+    world.runForMs(30_000);
+    SimNode owner = owner();
+    SimNode other = ticker.near.nodes().stream().filter(it -> it != owner).findFirst().orElseThrow();
+    ticker.cut((from, to) -> from == other.process() && to == owner.process());
+
+    assertThat(overHttp(ticker.tick(true), true)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private void loseWithItsHost(Request update, int stallMs, boolean restarts) {
+    Links.Cut stall = storeGoesAway(stallMs);
+    assertThat(overHttp(update, false)).isInstanceOf(Answer.Tentative.class);
+    SimNode owner = owner();
+    owner.crash();
+    if (restarts) {
+      owner.start();
+    }
+    ticker.cluster.links().remove(stall);
+    world.runForMs(30_000);
+  }
+
+  private Links.Cut storeGoesAway(int forMs) {
+    Links.Cut stall = ticker.cutOff(ticker.near.store().process());
+    world.runForMs(forMs);
+    return stall;
+  }
+
+  private Answer overHttp(Request update, boolean awaitVerdict) {
+    List<Answer> answers = new ArrayList<>();
+    ticker.client.caller().callOnce(update, awaitVerdict, answers::add);
+    assertThat(world.runUntil(() -> !answers.isEmpty(), 2000)).isTrue();
+    return answers.getFirst();
+  }
+
+  private SimNode owner() {
+    String name = ticker.ownerOf(ActorId.of(TickerType.INSTANCE.id(), KEY));
+    return ticker.near.nodes().stream()
+        .filter(it -> it.name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+}
