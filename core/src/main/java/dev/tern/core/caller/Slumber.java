@@ -4,6 +4,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.port.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices that a node's loop has been frozen for long. A call that lay in its socket meanwhile may
@@ -14,6 +15,10 @@ import dev.tern.core.port.Loop;
 public final class Slumber {
   public static final Answer JUST_ENDED =
       new Answer.Refused(Answer.Cause.TIMED_OUT, "this node has just been paused; try again");
+
+  /** For this cause a caller tries again until its deadline, and keeps its updates in order. */
+  private static final Answer SEND_AGAIN =
+      new Answer.Refused(Answer.Cause.NOT_OWNER, "this node may just have woken; try again");
 
   private static final long LOOK_EVERY_MS = 10_000;
 
@@ -41,14 +46,18 @@ public final class Slumber {
     look();
   }
 
-  /** Whether a call of this method is to be refused. */
-  public boolean bars(ActorMethod method, long nowMs) {
+  /** Null unless a call of this method is to be refused. */
+  public @Nullable Answer objection(ActorMethod method, long nowMs) {
     notice(nowMs);
+    if (method.kind() == ActorMethod.Kind.QUERY) {
+      return null;
+    }
     boolean tentative =
         method.kind() == ActorMethod.Kind.UPDATE && method.type().instances() == Instances.MULTI;
-    long afterLeapMs = tentative ? TENTATIVE_DRAIN_AFTER_LEAP_MS : DRAIN_MS;
-    return method.kind() != ActorMethod.Kind.QUERY
-        && (nowMs < drainedAtMs || nowMs < leaptAtMs + afterLeapMs);
+    if (nowMs < drainedAtMs || (!tentative && nowMs < leaptAtMs + DRAIN_MS)) {
+      return JUST_ENDED;
+    }
+    return nowMs < leaptAtMs + TENTATIVE_DRAIN_AFTER_LEAP_MS ? SEND_AGAIN : null;
   }
 
   private void notice(long nowMs) {
