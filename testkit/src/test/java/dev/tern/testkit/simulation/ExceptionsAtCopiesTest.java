@@ -140,6 +140,8 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
     String key = "k".repeat(Limits.KEY_BYTES);
     SimClient other = scenario.east.connect(CallerSettings.defaults());
     scenario.settled(other, MultiProbeRef.Requests.append(key, 0, 0));
+    // A client's first update writes a note, which would start a commit that takes the burst along.
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append(key, 2, 0));
     scenario.east.store().slowDown(90);
     List<Answer> heard = new ArrayList<>();
     Request idle = MultiProbeRef.Requests.append(key, 1, 0).withIfVersion(0);
