@@ -93,6 +93,11 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
   }
 
   @Override
+  public boolean disconnected() {
+    return !connection.isOpen();
+  }
+
+  @Override
   long roomBytes() {
     // Large answers do not wait for the turn to end, because only then are they counted.
     if (frames.size() >= FrameWriter.FULL_FRAME_BYTES) {

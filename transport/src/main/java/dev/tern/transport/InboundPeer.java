@@ -14,6 +14,11 @@ final class InboundPeer extends PackingPeer implements Connection.Owner {
   }
 
   @Override
+  public boolean disconnected() {
+    return !connection.isOpen();
+  }
+
+  @Override
   long roomBytes() {
     return connection.roomBytes();
   }

@@ -317,6 +317,11 @@ public final class Visit implements Peer {
         };
   }
 
+  @Override
+  public boolean disconnected() {
+    return client.disconnected();
+  }
+
   private boolean push(CallMessage.Verdicts verdicts) {
     long inward = verdicts.run().first().client();
     return picked.containsKey(inward)

@@ -324,7 +324,8 @@ public final class Caller implements Tern {
           tooLarge("the arguments have", request.arguments().length, Limits.ARGUMENT_BYTES));
       return false;
     }
-    if (slumber != null && slumber.objection(request.method(), loop.millis()) instanceof Answer it) {
+    if (slumber != null
+        && slumber.objection(request.method(), loop.millis()) instanceof Answer it) {
       decline(listener, it);
       return false;
     }

@@ -34,12 +34,14 @@ final class Deliveries {
   private final ActorId id;
   private final ViewGate gate;
   private final Conveyor conveyor;
+  private final UnheardVerdicts unheard;
   private final Map<CallId, List<Peer>> watchers = new HashMap<>();
   private int numberedWatchers;
   private List<Unsent> unsent = new ArrayList<>();
   private boolean held;
 
-  Deliveries(Shard shard, ActorId id, ViewGate gate) {
+  Deliveries(Shard shard, ActorId id, ViewGate gate, UnheardVerdicts unheard) {
+    this.unheard = unheard;
     this.gate = gate;
     this.shard = shard;
     this.id = id;
@@ -50,8 +52,13 @@ final class Deliveries {
     return (long) WATCHED_UPDATE_BYTES * watchers.size();
   }
 
+  UnheardVerdicts unheard() {
+    return unheard;
+  }
+
   /** Sends one update's verdict to a peer, when it comes. */
   void watch(CallId call, Peer peer) {
+    unheard.heardFrom(peer);
     List<Peer> peers = watchers.computeIfAbsent(call, _ -> new ArrayList<>(1));
     numberedWatchers += peers.isEmpty() && !call.named() ? 1 : 0;
     if (!peers.contains(peer)) {
@@ -101,7 +108,10 @@ final class Deliveries {
     List<Peer> peers = watchers.remove(call);
     if (peers != null) {
       numberedWatchers -= call.named() ? 0 : 1;
-      peers.forEach(peer -> peer.send(new CallMessage.Verdict(id, call, verdict)));
+      for (Peer peer : peers) {
+        peer.send(new CallMessage.Verdict(id, call, verdict));
+        unheard.sent(peer, id, call, verdict);
+      }
     }
   }
 

@@ -43,7 +43,9 @@ record Inquiries(
           if (memory != null) {
             tell(attempt, receipt, Estate.forReceipt(memory));
           } else if (!wouldBeKept.getAsBoolean()) {
-            tell(attempt, receipt, Estate.FORGOTTEN);
+            deliveries
+                .unheard()
+                .recall(receipt, teller.copy().pinned(it -> tell(attempt, receipt, it)));
           } else if (shard.meta().copiesClosed()) {
             tell(attempt, receipt, null);
           } else {

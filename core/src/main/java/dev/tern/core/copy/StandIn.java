@@ -304,7 +304,8 @@ public final class StandIn {
       return false;
     }
     return call.id().named()
-        ? !shard.site().unjournaledKeys().include(call) && shard.memories().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
+        ? !shard.site().unjournaledKeys().include(call)
+            && shard.memories().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
         : position != null && !call.repeated() && !numbered.mayKnow(call.id().client());
   }
 

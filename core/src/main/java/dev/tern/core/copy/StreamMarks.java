@@ -89,7 +89,9 @@ final class StreamMarks {
     if (byStream.get(position.stream()) instanceof Mark mark
         && mark.raisedAtS > mark.notedThroughS) {
       mark.notedThroughS = mark.raisedAtS + NOTE_AHEAD_S;
-      shard.memories().keep(noteKey(shard, actor, position), new Memory(mark.notedThroughS, 0, NOTE));
+      shard
+          .memories()
+          .keep(noteKey(shard, actor, position), new Memory(mark.notedThroughS, 0, NOTE));
     }
   }
 

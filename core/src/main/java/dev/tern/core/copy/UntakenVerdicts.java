@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 record UntakenVerdicts(Shard shard, ActorId actor) {
   /** Larger results and reasons are dropped. */
-  private static final int MOST_PAYLOAD_BYTES = 1024;
+  static final int MOST_PAYLOAD_BYTES = 1024;
 
   /** They may fill this share of the key filters' budget, which other keys need more. */
   private static final int BUDGET_DIVISOR = 8;
@@ -37,10 +37,14 @@ record UntakenVerdicts(Shard shard, ActorId actor) {
     ARCHIVED_OTHERS
   }
 
+  static boolean haveRoom(Shard shard) {
+    Budget filters = shard.site().keyFilters();
+    return filters.usedBytes() <= filters.limitBytes() / BUDGET_DIVISOR && !shard.batchFull();
+  }
+
   /** Adds one client's runs to the open batch, if there is room. */
   void keep(Source source, List<VerdictRun> runs) {
-    Budget filters = shard.site().keyFilters();
-    if (filters.usedBytes() > filters.limitBytes() / BUDGET_DIVISOR || shard.batchFull()) {
+    if (!haveRoom(shard)) {
       return;
     }
     Map<Long, Output> spans = new TreeMap<>();

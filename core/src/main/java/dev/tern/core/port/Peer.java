@@ -10,4 +10,9 @@ public interface Peer {
    *     down
    */
   boolean send(Message message);
+
+  /** Whether it had connected to this loop, and that connection has ended. */
+  default boolean disconnected() {
+    return false;
+  }
 }

@@ -260,6 +260,11 @@ public final class Internet {
     }
 
     @Override
+    public boolean disconnected() {
+      return connection.broken;
+    }
+
+    @Override
     public boolean send(Message message) {
       if (connection.broken) {
         return false;

@@ -73,7 +73,8 @@ final class UnjournaledKeyTest {
     first.start();
     world.runForMs(30_000);
     SimNode owner = owner();
-    SimNode other = ticker.near.nodes().stream().filter(it -> it != owner).findFirst().orElseThrow();
+    SimNode other =
+        ticker.near.nodes().stream().filter(it -> it != owner).findFirst().orElseThrow();
     ticker.cut((from, to) -> from == other.process() && to == owner.process());
 
     assertThat(overHttp(ticker.tick(true), true)).isInstanceOf(Answer.Confirmed.class);

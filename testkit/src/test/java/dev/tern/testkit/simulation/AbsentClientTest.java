@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.world.Links;
@@ -52,7 +53,6 @@ final class AbsentClientTest {
   }
 
   @Test
-  @ExpectedToFail("M20")
   void andThatOfAnUpdateWithAnIdempotencyKey() {
     List<Answer> answers = scenario.call(scenario.inEast, append(1).withIdempotencyKey("k"));
     stayAway(45);
@@ -60,11 +60,41 @@ final class AbsentClientTest {
     assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
   }
 
+  @Test
+  void thatKeyExpiresAllTheSame() {
+    scenario.call(scenario.inEast, append(1).withIdempotencyKey("k"));
+    stayAway(60);
+
+    scenario.settled(scenario.inEast, append(3).withIdempotencyKey("k"));
+
+    assertThat(scenario.latestLog("m")).containsExactly(0L, 1L, 2L, 3L);
+  }
+
+  /** The successor does not know that anybody waits for the verdict. */
+  @Test
+  @ExpectedToFail("M20")
+  void andThatOfSuchAnUpdateWhoseHostRestartsBeforeTheVerdict() {
+    List<Answer> answers = scenario.call(scenario.inEast, append(1).withIdempotencyKey("k"));
+    stayAway(
+        45,
+        () -> {
+          scenario.east.nodes().forEach(SimNode::crash);
+          scenario.east.nodes().forEach(SimNode::start);
+        });
+
+    assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
+  }
+
   private void stayAway(int minutes) {
+    stayAway(minutes, () -> {});
+  }
+
+  private void stayAway(int minutes, Runnable onceAway) {
     scenario.world.runForMs(100);
     Links.Cut away =
         (from, to) -> from == scenario.inEast.process() || to == scenario.inEast.process();
     scenario.cluster.links().add(away);
+    onceAway.run();
     scenario.heal();
     scenario.world.runForMs(minutes * 60_000L);
     scenario.settled(scenario.inWest, append(2));

@@ -1,0 +1,128 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.Answers;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Budget;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Shard;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The verdicts on idempotency keys that a shard has sent to callers who may have been cut off.
+ * Nobody acknowledges them, so each is held until its connection has shown that it lives. If that
+ * ends instead, the verdict is kept for a week, for its receipt alone: the key still expires.
+ */
+public final class UnheardVerdicts {
+  /** A caller that is heard so long after a verdict left has it, or can ask for it. */
+  private static final long HEARD_AFTER_MS = 2000;
+
+  private static final long LOOK_EVERY_MS = 60_000;
+  private static final long HELD_MS = Network.LONGEST_SILENCE_MS + LOOK_EVERY_MS;
+  private static final int VERDICT_BYTES = 160;
+
+  /** They may take this share of the budget for tracks. */
+  private static final int BUDGET_DIVISOR = 4;
+
+  private record Sent(ActorId actor, CallId id, Answer verdict, int era, long atMs) {
+    int weightBytes() {
+      return VERDICT_BYTES + actor.keyBytes() + Answers.payloadBytes(verdict);
+    }
+  }
+
+  private final Shard shard;
+  private final Map<Peer, ArrayDeque<Sent>> byCaller = new LinkedHashMap<>(0);
+
+  public UnheardVerdicts(Shard shard) {
+    this.shard = shard;
+  }
+
+  void sent(Peer caller, ActorId actor, CallId id, Answer verdict) {
+    Budget tracking = shard.site().tracking();
+    if (!id.named()
+        || id.drawn()
+        || id.awaited()
+        || tracking.usedBytes() > tracking.limitBytes() / BUDGET_DIVISOR) {
+      return;
+    }
+    if (byCaller.isEmpty()) {
+      shard.schedule(LOOK_EVERY_MS, this::look);
+    }
+    Answer kept =
+        verdict instanceof Answer.Confirmed it
+                && Answers.payloadBytes(it) > UntakenVerdicts.MOST_PAYLOAD_BYTES
+            ? new Answer.Confirmed(it.version(), null)
+            : verdict;
+    Sent sent = new Sent(actor, id, kept, era(), shard.site().loop().millis());
+    shard.tracking().take(sent.weightBytes());
+    byCaller.computeIfAbsent(caller, _ -> new ArrayDeque<>(1)).add(sent);
+  }
+
+  void heardFrom(Peer caller) {
+    if (!byCaller.isEmpty() && byCaller.get(caller) instanceof ArrayDeque<Sent> held) {
+      dropOlder(held, HEARD_AFTER_MS);
+    }
+  }
+
+  /** Answers for a receipt whose key has expired. The key may have been used again since. */
+  void recall(UpdateReceipt receipt, Consumer<Answer> then) {
+    shard
+        .memories()
+        .recall(
+            key(receipt.actor(), receipt.id()),
+            kept ->
+                then.accept(
+                    kept != null
+                            && receipt.region() == shard.site().cluster().region()
+                            && receipt.issuedAtS() <= kept.keptAtS()
+                            && !kept.outdatedIn(era())
+                        ? Estate.forReceipt(kept)
+                        : Estate.FORGOTTEN));
+  }
+
+  private void look() {
+    byCaller.forEach(
+        (caller, held) -> {
+          while (caller.disconnected() && !held.isEmpty() && !shard.batchFull()) {
+            keep(held.remove());
+          }
+          dropOlder(held, HELD_MS);
+        });
+    byCaller.values().removeIf(ArrayDeque::isEmpty);
+    if (!byCaller.isEmpty()) {
+      shard.schedule(LOOK_EVERY_MS, this::look);
+    }
+  }
+
+  private void keep(Sent sent) {
+    shard.tracking().take(-sent.weightBytes());
+    if (!shard.sealed() && UntakenVerdicts.haveRoom(shard)) {
+      Memory memory =
+          new Memory(shard.clockS(), 0, sent.verdict(), sent.era(), Memory.Term.LASTING);
+      shard.memories().keep(key(sent.actor(), sent.id()), memory);
+    }
+  }
+
+  private void dropOlder(ArrayDeque<Sent> held, long ageMs) {
+    long beforeMs = shard.site().loop().millis() - ageMs;
+    while (!held.isEmpty() && held.element().atMs() < beforeMs) {
+      shard.tracking().take(-held.remove().weightBytes());
+    }
+  }
+
+  private int era() {
+    return shard.site().cluster().topology().era();
+  }
+
+  private byte[] key(ActorId actor, CallId id) {
+    return Keys.memory(actor, shard.site().cluster().region(), id.withClient(~id.client()));
+  }
+}
