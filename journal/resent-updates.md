@@ -19,3 +19,4 @@ after, a resent or unacknowledged update may change its place. It is still appli
 
 **Since then** the promise has been restored for a Java client and for a WebSocket: a repeat keeps its place, or is rejected for
 good. See [submission order](submission-order.md). What is described above remains true only of separate HTTP requests, which have no order.
+Their repeat is rejected too, [if a neighbour of the dead host remembers the key](bugs/K18-a-resent-update-changes-its-place.md).

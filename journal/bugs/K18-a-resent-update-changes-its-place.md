@@ -1,18 +1,29 @@
 # K18. An HTTP update that is lost and sent again changes its place
 
-**Shows** A keyed update is answered as tentative, and is lost with its host. Another update is then made. The first is sent again under its key, and is
-confirmed after the second (promise 3).
+**Mended in part:** where the host dies and its neighbours live.
+
+**Showed** A keyed update is answered as tentative, and is lost with its host. Another update is then made. The first is sent again under its key, and is
+confirmed after the second (promise 3). It was seen with real nodes once, in [run 6 of the check of the promises](../../audit/promises/RESULTS.md#run-6-588ff4e5), where one node was killed while the store was stalled. It broke R3.c, R6.a and R9.
 
 **Cause** Separate HTTP requests belong to no stream, and the lost update left no trace. So its repeat looks new. See [the earlier
 decision](../resent-updates.md).
 
-**Fix** None is possible for a repeat that brings only its key. Take two histories. In one, the host answers the update while its store and the other regions are out of reach, as promise 5 demands, and its whole region then loses power. In the other, the update is never sent.
+**Fix** This page used to say that none is possible. Its proof has the whole region lose power, and so never covered the case that was seen.
+A host that answers such an update ahead of its journal now tells two other nodes, which keep a hash of actor and key in memory for 15 minutes (`UnjournaledKeys`).
+Before a new epoch takes its first such update, it asks all the region's hosts for theirs (`EarlierKeys`). A key that has a note and no outcome is withdrawn, just as if its receipt had been asked for.
+So the sequencer rejects it as lost, or gives the verdict that it already has. A note can never make an answer wrong, and a missing one leaves things as they were.
+
+**Left** The repeat still takes a later place if no note reaches the successor: the region has one node, or the two that were told have restarted too, or were cut off from the host or the successor.
+So it does if the host dies between the answer and the notes, which leave in the same turn, or if a host has over 65,536 notes.
+
+For the worst of these no fix is possible. Take two histories. In one, the host answers the update while its store and the other regions are out of reach, as promise 5 demands, and its whole region then loses power. In the other, the update is never sent.
 The successor and the sequencer hold the same bytes in both, and then get the same two requests. In the second history the keyed one is new, and must be applied after the other. So it is in the first.
+The other cases could be narrowed, by waiting for a neighbour's acknowledgement or by telling the sequencer. Neither was built.
 
-A caller that was answered has the receipt, though, and need not send anything again. Asking for it rejects the update as lost, a repeat is then told the same, and the order holds. That now takes one inquiry, and [works after a partition](M9-outcomes-expire-in-a-partition.md).
+A caller that was answered has the receipt, though. Asking for it rejects the update as lost, a repeat is then told the same, and the order holds. That [works after a partition](M9-outcomes-expire-in-a-partition.md) too.
 
-**Test** `RepeatedKeyTest#anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer` is expected to fail. `#anUpdateThatIsLostKeepsOutOfALaterPlaceIfItsReceiptIsAskedFirst` shows the way that works.
+**Test** Six cases of `UnjournaledKeyTest` failed before, and pass. They cover each way to an early answer, a successor that has restarted, and one whose store is away. Two more guard the other side.
+`RepeatedKeyTest#anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer`, whose region has one node, is still expected to fail.
 
-**Attacked** By reading. The argument had left out that a host might tell its sequencer or a neighbour, and now excludes both. To refuse all unknown keys for 15 minutes after a crash would keep the order, but breaks promise 5.
-
-**Seen** with real nodes, once, in [run 6 of the check of the promises](../../audit/promises/RESULTS.md#run-6-588ff4e5). It broke R3.c, R6.a and R9.
+**Cost** Such a repeat is now rejected, where it was applied late, so its caller must use a new key. While the store is slow, each keyed HTTP update costs two small messages, of a new protocol in wire format 5.
+After a shard has moved, its first such update waits for a round trip within the region, or 250 ms if a host is silent. Notes take up to about 3 MiB on each loop.

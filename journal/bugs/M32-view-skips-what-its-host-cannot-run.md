@@ -7,11 +7,12 @@
 
 **Fix** A rebase halts at a prefix that cannot be loaded, and at an update whose method or arguments the build lacks. There is then no tentative view, and calls are refused with that reason.
 It is tried again when the prefix grows, and after a rest of at least a second.
+A load can also fail within an undo, or in the search for an update that cannot be saved. The next load then succeeded, and the view went on without an update. Such a view now counts as spoiled, as after a stop, and the undo starts over.
 
 **Test** `UnfitViewTest#aSuccessorWhose*` and `#aPrefixThatFails*`. Both failed before. An argument with a newer field takes the same path, and has no case of its own.
-An `@OnLoad` that throws only now and then can still cost a view an update, if it throws within an undo.
-`UnfitViewTest#norIsOneThatFailsToLoadWithinAnUndo` shows what is left, and is expected to fail: the view has three lines of four.
+`#norIsOneThatFailsToLoadWithinAnUndo` and `#norOneThatFailsToLoadWhileAnUnsavableUpdateIsLeftOut` failed before the last part of the fix, and pass.
 
 **Cost** While an older node holds such a journal, that actor's tentative view and updates are refused in that region, until the update has its verdict or the node is upgraded. The `confirmed` view is served.
+They are also refused for as long as a load keeps failing within an undo, with the reason that is given for a stopped run. The log has the true one.
 
-**Attacked** Only by reading the change, which found nothing.
+**Attacked** The first part, only by reading, which found nothing.

@@ -10,15 +10,16 @@ Once all have, a later sweep may delete what had ended by the time of the questi
 
 For (c), `ReceiptAge`. A shard saves the time through which it has *written off* its receipts. While receipts of an earlier epoch are left, that stands still through an outage and 15 minutes more,
 and the copies keep the outcomes that go with it. So a later receipt that left no trace is still of a lost update, and its key is withdrawn. The inquiry waits up to 0.6 s for that verdict.
+The end of those 15 minutes is saved with the shard's clock, so a restart does not cut them short.
 
 **Test** `KeyAppliedTwiceTest#anHeirAndANamesake*` and `#aReceiptIssuedAfterALull*`, `ExceptionsAtCopiesTest#anUpdateThatAnHeirLoses*`, and `RetentionTest#aSequencerKeepsAKey*`, which adds a crash and
 sees the key forgotten in the end. All failed before, and pass. `ExceptionsAtCopiesTest#aReceiptOfAnUpdateThatWasLost*`, the first case of (c), failed and now passes unchanged.
 `RepeatedKeyTest#aReceiptThatOutlastsAPartition*` guards the other side.
-`ExceptionsAtCopiesTest#soDoesOneWhoseNodeRestartsJustAfterTheHealing` shows what is left, and is expected to fail: the receipt is said to have expired.
+`ExceptionsAtCopiesTest#soDoesOneWhoseNodeRestartsJustAfterTheHealing` failed until that end was saved, and passes unchanged.
 
 **Cost** A sequencer's keys stay 30 to 40 minutes, and not 20 to 30. While any region is away, or any copy of the shard cannot drain, they all stay, and the disk grows with no bound but the operator's declaring the region lost.
 So do the keys of a copy whose shard changed hands in or just before the outage. Two new messages between shards raise the wire format to 4, and the saved time is part of disk format 4.
-The 15 minutes after healing are not saved, so a restart cuts them short, and the receipt then says that it does not know.
+The end of the 15 minutes is part of disk format 5 and backup format 4.
 
 **Attacked** A test showed that an applied key could still be called lost after an outage, [L20](L20-an-applied-key-was-called-lost.md). The wait for dormant copies is sound, and now has `KeyHorizonTest#aKeyIsKeptWhileItsRepeatWaitsInADormantCopy`, which fails without it. Keys that pile up are [L23](L23-keys-pile-up-while-a-region-is-away.md).
 Case (c) was attacked only by reading: no outcome is swept before its receipt is durably written off.

@@ -101,7 +101,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | fixed | |
 | [D21](D21-old-build-with-the-same-schema.md) | An old build served on if the release that moved its value changed no schema. | fixed | |
 | [U42](U42-old-code-built-again-passed-for-new.md) | Old code that was built again served in place of the release that had moved its value. | fixed | |
-| [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. A restart just after the healing can still cost a lost update its verdict. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. | fixed | |
 | [L20](L20-an-applied-key-was-called-lost.md) | A key that another region had applied was called lost after an outage. | fixed | |
 | [O4](O4-a-move-makes-an-update-look-young.md) | A move made a task's unanswered update look young, so it was applied twice. See also [E31](E31-an-outage-makes-an-update-look-young.md). | fixed | |
 | [E33](E33-a-nested-task-runs-again-at-the-heir.md) | A nested task that ran on during a leave went another way at the heir. | fixed | |
@@ -119,7 +119,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M40](M40-a-moved-sequencer-ends-staleness.md) | A copy that had been cut off called itself current on hearing that its sequencer had moved. | fixed | |
 | [M51](M51-a-late-state-is-called-current.md) | A stand-in called a state current that had been seconds on its way. | fixed | |
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
-| [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. A load that fails only at times can still cost it one. | **partly fixed** | `UnfitViewTest` |
+| [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
+| [M70](M70-a-stand-in-shows-an-overtaken-update.md) | A stand-in showed an update behind a later one of its client. | fixed | |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | **partly fixed** | What is left is [U40](U40-a-collection-that-changes-when-read.md). |
 | [U40](U40-a-collection-that-changes-when-read.md) | A proved query changes a collection that changes when it is read. | **partly fixed** | `UnprovedPurityTest` |
@@ -241,13 +242,14 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. On a crowded host it still can. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
-| [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. | **open, no fix is possible** | `RepeatedKeyTest` |
+| [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no neighbour of its host remembers it. | **partly fixed** | `RepeatedKeyTest` |
 | [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. One batch whose own letters pass 1 MiB still has its last updates rejected. | **partly fixed** | What is left is [M37](M37-a-backlog-outruns-the-next-delivery.md). |
 | [M36](M36-one-failing-letter-had-a-backlog-rejected.md) | One failing letter had a partition's backlog rejected. | fixed | |
 | [M37](M37-a-backlog-outruns-the-next-delivery.md) | After a partition, a backlog is still rejected if its letters are for a receiver that was failing. | **open, not tried** | `SharedOutboxTest` |
 | [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt said `tentative` after `confirmed`. | fixed | |
 | [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host said `tentative` of a receipt whose verdict its region had given. | fixed | |
-| [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never heard its verdict. That is still so for an update with a key. | **partly fixed** | `AbsentClientTest` |
+| [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never heard its verdict. That is still so for an update with a key whose host restarts. | **partly fixed** | `AbsentClientTest` |
+| [M71](M71-a-stopped-decoding-bans-a-query.md) | A stopped decoding was held against a query, and its ban ended a watch. | fixed | |
 | [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that had left fell silent. | fixed | |
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. | **open, not tried** | `CloggedSenderTest` |
 | [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |

@@ -1,0 +1,15 @@
+# M70. A stand-in showed an update behind a later one of its client
+
+**Showed** Seeds 280939667114 and 280939675916 of `calls`, on `5699c756`, broke `SubmissionOrder`. A keyed update was refused, or left in doubt, and a later one of its client was confirmed.
+The client sent the key again while the region's store was away. It was answered as tentative, with a view that had it behind the later update (promise 3). When the store came back it was rejected as overtaken, so the confirmed order was right.
+
+**Cause** The copy was not in memory, so a `StandIn` answered. The stream's mark was in the stored header, and the stand-in went by its own marks alone. It checked that the update was no repeat, and not that it had not been overtaken.
+
+**Fix** A mark now has a note among the shard's memories, written in the same batch or an earlier one, and renewed every five minutes. Their filter so knows, in any epoch and without the store, whether a copy may have a mark of a stream.
+A stand-in takes an update only from a stream that surely has none, with or without a key. Its sender's word would not do, since an attempt can be held up until after a later update has been sent.
+To refuse every stream for 20 minutes after a shard has moved would need no writes, but would cost promise 5 far more.
+
+**Test** `StandInTest#aKeyThatWasOvertakenIsNotShownBehindTheLaterUpdate` failed before, and passes. It also has another client served meanwhile. The two seeds pass, but take other paths now.
+
+**Cost** While the store is away, a copy that is not in memory refuses a Java client that has updated it in about the last half hour, even with a new key. So it does a WebSocket that sent it several updates at once in that time.
+Each such stream and actor costs a record of about 40 bytes, and a write every five minutes (disk format 5). The effect on throughput was not measured. Marks that an earlier release wrote have no notes, and last 20 minutes.
