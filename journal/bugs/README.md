@@ -273,6 +273,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T5](T5-the-audit-passes-broken-promises.md) | The audit passed runs that break promises 2 and 3, and forgot crashes at a restart. The quick audit still enforces no bound of time. | **partly fixed** | `audit/check/rare.test.mjs` |
 | [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judged promise 5 while a region's own store was away. | fixed | |
 | [T4](T4-planted-bugs-that-nothing-catches.md) | Planted bugs were caught by nothing. One still is, so `./tern mutate` cannot pass. | **partly fixed** | `./tern mutate copy-takes-successors-verdicts` |
+| [M72](M72-the-seeds-took-a-dormant-copy-for-one-in-memory.md) | The seeds took a dormant copy for one that is surely in memory. | fixed | |
 
 ## Other names of the same bugs
 

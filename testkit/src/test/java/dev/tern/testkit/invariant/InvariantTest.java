@@ -303,7 +303,7 @@ final class InvariantTest {
             twinsSentNanos,
             grants,
             stalls,
-            new History.Strains(false, false));
+            new History.Strains(false, false, false));
     try {
       Invariant.all().forEach(invariant -> invariant.check(actor, history));
       new WatchesAdvance(vigils).check(actor, history);
