@@ -32,8 +32,8 @@ final class StreamMarks {
   /** They are in the header, which must fit a batch. */
   private static final int MOST_STREAMS = 100_000;
 
-  /** A note is dated so far ahead, and outlasts every mark that is raised until then. */
-  private static final long NOTE_AHEAD_S = 300;
+  /** A note is dated at the end of such a period, and outlasts every mark raised within it. */
+  private static final long NOTE_PERIOD_S = 300;
 
   /** The ids of a span below this one name {@link UntakenVerdicts}, and pages of an estate. */
   private static final int ID_OF_NOTE = 6;
@@ -44,7 +44,6 @@ final class StreamMarks {
     final long stream;
     long serial;
     long raisedAtS;
-    long notedThroughS = -1;
     boolean inOpenBatch;
 
     Mark(long stream) {
@@ -84,15 +83,16 @@ final class StreamMarks {
     }
   }
 
-  /** Adds a note to the open batch for a mark that was just raised, unless it has a recent one. */
-  void note(Shard shard, ActorId actor, StreamPosition position) {
-    if (byStream.get(position.stream()) instanceof Mark mark
-        && mark.raisedAtS > mark.notedThroughS) {
-      mark.notedThroughS = mark.raisedAtS + NOTE_AHEAD_S;
-      shard
-          .memories()
-          .keep(noteKey(shard, actor, position), new Memory(mark.notedThroughS, 0, NOTE));
+  /** Adds a note to the open batch for a mark that is about to be raised, unless it has one. */
+  void note(Shard shard, ActorId actor, StreamPosition position, long nowS) {
+    Mark mark = byStream.get(position.stream());
+    if (position.mayOvertake() && (mark == null || dateOfNote(mark.raisedAtS) < dateOfNote(nowS))) {
+      shard.memories().keep(noteKey(shard, actor, position), new Memory(dateOfNote(nowS), 0, NOTE));
     }
+  }
+
+  private static long dateOfNote(long raisedAtS) {
+    return (raisedAtS / NOTE_PERIOD_S + 1) * NOTE_PERIOD_S;
   }
 
   /** Whether the stored copy of an actor is known to have no mark of a position's stream. */
