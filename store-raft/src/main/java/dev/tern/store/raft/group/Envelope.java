@@ -50,6 +50,10 @@ record Envelope(
 
   private static final Kind[] KINDS = Kind.values();
 
+  Occupants.Occupant occupant() {
+    return new Occupants.Occupant(sender, stamp.sender());
+  }
+
   static Envelope read(Peer from, Input message) {
     Input in = Sealed.open(message);
     Occupants.Stamp stamp =

@@ -4,16 +4,20 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Which replica has each address. A machine that is taken for dead may still run when another takes
  * its place, so each replica numbers itself, and only the highest number heard at an address is
  * heeded. The guard has a new one heard by every member, which shuts the old one out of every
- * majority. Use it on the loop.
+ * majority. Members forget the numbers when they restart, so one that finds an address taken by a
+ * replica which it had no part in admitting passes the guard anew. Use it on the loop.
  */
 final class Occupants {
   record Occupant(Address address, long number) {
@@ -32,17 +36,20 @@ final class Occupants {
    *
    * @param sender the sender's own number
    * @param known others that it has heard of, so that a member which restarts learns of them again
+   * @param admittedBy the numbers of those on whose answers it passed the guard, its own included;
+   *     none until it has
    */
-  record Stamp(long sender, List<Occupant> known) {
+  record Stamp(long sender, List<Occupant> known, List<Long> admittedBy) {
     /** Of a node that has no replica, or is too old to number it. It is always heeded. */
-    static final Stamp NONE = new Stamp(0, List.of());
+    static final Stamp NONE = new Stamp(0, List.of(), List.of());
 
     static Stamp read(Input in) {
-      return new Stamp(in.readLong(), in.readList(Occupant::read));
+      return new Stamp(in.readLong(), in.readList(Occupant::read), in.readList(Input::readLong));
     }
 
     void write(Output out) {
       out.writeLong(sender).writeList(known, Occupant::write);
+      out.writeList(admittedBy, (number, to) -> to.writeLong(number));
     }
   }
 
@@ -52,6 +59,11 @@ final class Occupants {
   private final Address self;
   private final Loop loop;
   private final Map<Address, Long> highest = new LinkedHashMap<>();
+
+  /** At each address, the replica that this one has dealt with under its own present number. */
+  private final Map<Address, Long> met = new HashMap<>();
+
+  private List<Long> admittedBy = List.of();
   private long own;
 
   Occupants(Address self, Loop loop) {
@@ -68,18 +80,27 @@ final class Occupants {
     return own;
   }
 
+  /** Notes that this replica has passed the guard, on the answers of these. */
+  void admitted(Collection<Occupant> by) {
+    admittedBy = Stream.concat(Stream.of(own), by.stream().map(Occupant::number)).toList();
+  }
+
   Stamp stamp(Envelope.Kind kind) {
-    if (kind != Envelope.Kind.ANSWER && kind != Envelope.Kind.REPLACED) {
-      return new Stamp(own, List.of());
-    }
-    return new Stamp(
-        own,
-        highest.entrySet().stream().map(it -> new Occupant(it.getKey(), it.getValue())).toList());
+    boolean tells =
+        kind == Envelope.Kind.ANSWER
+            || kind == Envelope.Kind.REPLACED
+            || (kind == Envelope.Kind.QUESTION && admittedBy.isEmpty());
+    List<Occupant> known =
+        tells
+            ? highest.entrySet().stream().map(it -> new Occupant(it.getKey(), it.getValue())).toList()
+            : List.of();
+    return new Stamp(own, known, admittedBy);
   }
 
   /**
-   * Notes the numbers in a message. If one is higher at this very address, this replica takes a
-   * higher one still, and must have every member hear that before it takes part again.
+   * Notes the numbers in a message. If one is higher at this very address, or the sender was
+   * admitted unknown to this replica, that takes a higher number, and must have every member hear
+   * it before it takes part again.
    *
    * @return whether it has taken a new number
    */
@@ -87,16 +108,42 @@ final class Occupants {
     long before = own;
     note(message.sender(), message.stamp().sender());
     message.stamp().known().forEach(it -> note(it.address(), it.number()));
+    if (highest.getOrDefault(message.sender(), -1L) == message.stamp().sender()) {
+      meet(message.sender(), message.stamp());
+    }
     return own != before;
+  }
+
+  /**
+   * A replica that was admitted unknown to this one may lack what this one's partner at the same
+   * address has confirmed with the others, who may still heed that partner.
+   */
+  private void meet(Address address, Stamp stamp) {
+    long partner = met.computeIfAbsent(address, _ -> stamp.sender());
+    if (partner != stamp.sender() && !stamp.admittedBy().isEmpty()) {
+      if (!stamp.admittedBy().contains(own)) {
+        renumber(own);
+      }
+      met.put(address, stamp.sender());
+    }
+  }
+
+  private void renumber(long above) {
+    own = numberAfter(above >> RANDOM_BITS);
+    admittedBy = List.of();
+    met.clear();
   }
 
   private void note(Address address, long number) {
     if (address.equals(self)) {
-      own = number > own ? numberAfter(number >> RANDOM_BITS) : own;
+      if (number > own) {
+        renumber(number);
+      }
     } else if (number > highest.getOrDefault(address, 0L)) {
       highest.put(address, number);
       if (highest.size() > MAX_ADDRESSES) {
         highest.values().remove(Collections.min(highest.values()));
+        met.keySet().retainAll(highest.keySet());
       }
     }
   }

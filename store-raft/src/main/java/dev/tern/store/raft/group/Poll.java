@@ -2,16 +2,19 @@ package dev.tern.store.raft.group;
 
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Envelope.Kind;
+import dev.tern.store.raft.group.Occupants.Occupant;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Standing;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A round of asking other replicas for their standing. It keeps the latest answer of each. */
 final class Poll {
   private final Wire wire;
   private final Map<Address, Standing> answers = new HashMap<>();
+  private final Map<Address, Occupant> occupants = new HashMap<>();
   private long id;
   private long openedMs;
 
@@ -47,7 +50,13 @@ final class Poll {
       return false;
     }
     answers.put(answer.sender(), Standing.read(answer.body()));
+    occupants.put(answer.sender(), answer.occupant());
     return true;
+  }
+
+  /** The replicas that have answered from any of these addresses. */
+  List<Occupant> occupants(Collection<Address> among) {
+    return among.stream().filter(occupants::containsKey).map(occupants::get).toList();
   }
 
   Map<Address, Standing> answers() {
@@ -65,5 +74,6 @@ final class Poll {
   void close() {
     id = 0;
     answers.clear();
+    occupants.clear();
   }
 }

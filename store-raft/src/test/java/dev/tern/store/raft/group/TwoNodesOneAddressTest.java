@@ -22,7 +22,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine is cut off, is taken for dead, and is replaced at its address. It is still running. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -98,7 +97,6 @@ class TwoNodesOneAddressTest {
   }
 
   @Test
-  @ExpectedToFail("S4")
   void theTwoDoNotBothCountAfterTheOtherMembersRestartTogether() {
     try {
       Node a = new Node("a", 0, true);
@@ -114,15 +112,53 @@ class TwoNodesOneAddressTest {
       Node c = new Node("c", 2, false);
       Await.until(() -> b.replica.caughtUp() && c.replica.caughtUp(), () -> "both to catch up");
       assertThat(confirmsWithin(30, 1, a, b, c)).isTrue();
-      sides = List.of(Set.of("a", "b"), Set.of("new a", "c"));
 
-      assertThat(confirmsWithin(30, 2, newA, c)).as("the replacement serves").isTrue();
-      assertThat(confirmsWithin(60, 3, a, b))
-          .as("both sides confirm: b has %s, and c has %s", b.ledger.numbers(), c.ledger.numbers())
-          .isFalse();
+      assertOnlyOneSideConfirms(a, b, newA, c);
     } finally {
       nodes.forEach(Node::stop);
       loop.close();
+    }
+  }
+
+  @Test
+  void theAnswerOfAMemberThatHasSinceRestartedDoesNotAdmitTheReplacement() {
+    try {
+      Node a = new Node("a", 0, true);
+      Node formerB = new Node("b", 1, true);
+      Node c = new Node("c", 2, true);
+      Await.until(() -> nodes.stream().allMatch(it -> it.replica.caughtUp()), () -> "a founding");
+      sides = List.of(Set.of("a", "c"), Set.of("new a", "b"));
+      Node newA = new Node("new a", 0, false);
+      Await.until(
+          () -> newA.replica.health().detail().contains(List.of(c.address) + " to answer"),
+          () -> "the replacement to hear from one member");
+
+      formerB.stop();
+      sides = List.of(Set.of("a", "b", "c"));
+      Node b = new Node("b", 1, false);
+      Await.until(b.replica::caughtUp, () -> "that member to catch up");
+      Await.until(() -> takesTheLead(c), () -> "the other to lead");
+
+      assertOnlyOneSideConfirms(a, b, newA, c);
+    } finally {
+      nodes.forEach(Node::stop);
+      loop.close();
+    }
+  }
+
+  /** Parts the group, and then heals it without the old node. */
+  private void assertOnlyOneSideConfirms(Node a, Node b, Node newA, Node c) {
+    sides = List.of(Set.of("a", "b"), Set.of("new a", "c"));
+    assertThat(confirmsWithin(60, 2, a, b)).as("the side that has not heard serves").isTrue();
+    assertThat(confirmsWithin(10, 3, newA, c)).as("both sides confirm").isFalse();
+
+    a.stop();
+    sides = List.of(Set.of("new a", "b", "c"));
+    assertThat(confirmsWithin(60, 4, newA, b, c)).isTrue();
+    for (Node node : nodes) {
+      Await.until(
+          () -> node.ledger.numbers().containsAll(List.of(2L, 4L)),
+          () -> node.name + " to have all that was confirmed");
     }
   }
 
