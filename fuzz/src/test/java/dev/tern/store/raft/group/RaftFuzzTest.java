@@ -21,13 +21,20 @@ final class RaftFuzzTest {
     Envelope envelope = Envelope.read(_ -> true, new Input(message));
     Input body = envelope.body();
     return switch (envelope.kind()) {
-      case ANSWER -> Standing.read(body);
+      case ANSWER -> {
+        Standing.read(body);
+        body.readBoolean();
+        yield History.read(body);
+      }
       case SALVAGE -> Position.read(body);
       case APPEND -> {
         Lineage.read(body);
         yield Protobufs.parseInPlace(RpcRequests.AppendEntriesRequest.parser(), body);
       }
-      case VOTE -> Protobufs.parse(RpcRequests.RequestVoteRequest.parser(), body);
+      case VOTE -> {
+        Lineage.read(body);
+        yield Protobufs.parse(RpcRequests.RequestVoteRequest.parser(), body);
+      }
       case TIMEOUT_NOW -> Protobufs.parse(RpcRequests.TimeoutNowRequest.parser(), body);
       case INSTALL_SNAPSHOT -> {
         Lineage.read(body);

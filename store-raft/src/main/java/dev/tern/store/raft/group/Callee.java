@@ -240,6 +240,7 @@ final class Callee {
   }
 
   void vote(Envelope envelope) {
+    Lineage lineage = Lineage.read(envelope.body());
     RequestVoteRequest asked = Protobufs.parse(RequestVoteRequest.parser(), envelope.body());
     Position log = new Position(asked.getLastLogTerm(), asked.getLastLogIndex());
     // Read first: if the log grows meanwhile, JRaft refuses.
@@ -249,7 +250,7 @@ final class Callee {
       refuse(wire, envelope, "this replica has not caught up, or the candidate has not");
       return;
     }
-    if (disk.rulesOut(log, asked.getTerm())) {
+    if (new History(log, Position.NONE, lineage).wouldUndo(History.of(disk), asked.getTerm())) {
       refuse(wire, envelope, "the candidate lacks entries that this replica has applied");
       return;
     }

@@ -64,6 +64,15 @@ final class Damage {
     return remains().stream().flatMap(it -> Stream.of(it, it.resolve(Disk.LOG_FOLDER))).toList();
   }
 
+  /** The machines that were set aside when the log had gone beyond a position. */
+  List<Path> machinesBeyond(Position end) throws IOException {
+    return remains().stream()
+        .filter(it -> !end.reaches(endOf(it)))
+        .map(it -> it.resolve(Disk.MACHINE_FOLDER))
+        .filter(Files::isDirectory)
+        .toList();
+  }
+
   /** Whether a part of the replica was set aside when its log had ended at this position. */
   boolean holds(Position end, Path part) throws IOException {
     return remains().stream()

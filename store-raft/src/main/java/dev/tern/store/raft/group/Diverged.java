@@ -17,6 +17,11 @@ final class Diverged extends IOException {
             .formatted(end));
   }
 
+  static Diverged fromMajority(Position end) {
+    return new Diverged(
+        "this replica holds %s, and a majority runs with another history".formatted(end));
+  }
+
   private Diverged(String finding) {
     super(
         finding

@@ -33,6 +33,12 @@ record Lineage(List<Term> terms) {
     return new Lineage(all.subList(Math.max(0, all.size() - MOST_TERMS), all.size()));
   }
 
+  /** The part that describes a log, which may not have caught up with its leader's. */
+  Lineage upTo(Position end) {
+    Lineage part = new Lineage(terms.stream().filter(it -> it.number() <= end.term()).toList());
+    return part.termAt(end.index()) == end.term() ? part : UNKNOWN;
+  }
+
   /** The term that the log has or will have at an index, or 0 if that is not covered. */
   long termAt(long index) {
     for (Term term : terms.reversed()) {

@@ -61,7 +61,7 @@ final class LineageNote {
 
   /**
    * What to send for one of JRaft's requests. A leader's begin with its lineage, or if they carry
-   * entries, with only the last term of that.
+   * entries, with only the last term of that. A candidate's begin with the lineage of its log.
    *
    * @param id that no other request of any run has
    * @param end where this replica's log ends
@@ -75,7 +75,7 @@ final class LineageNote {
       case RequestVoteRequest it -> {
         stoodInTerm = it.getTerm();
         stoodAt = new Position(it.getLastLogTerm(), it.getLastLogIndex());
-        yield out -> Protobufs.write(it, out);
+        yield bodyOf(lineage.upTo(stoodAt), it);
       }
       default -> out -> Protobufs.write(request, out);
     };

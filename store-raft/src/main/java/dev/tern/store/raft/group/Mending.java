@@ -3,53 +3,88 @@ package dev.tern.store.raft.group;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
 import dev.tern.store.raft.group.Envelope.Kind;
+import dev.tern.store.raft.group.Occupants.Occupant;
 import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.Standing;
 import dev.tern.store.raft.group.log.Salvage;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Pieces a log together when no member has a whole one, because they are damaged in different
- * places. Each asks all, itself included, for what follows the end of its own log.
+ * places. Each asks all, itself included, for what follows the end of its own log, until all
+ * have said that nothing does. No time limit ends it, since a search may take any time.
  */
 final class Mending {
-  private static final Logger LOG = LoggerFactory.getLogger(Mending.class);
+  private record Miss(Occupant by, Position after) {}
 
-  /** The members ask once in each election timeout, so this many in vain end the hope. */
-  private static final int IDLE_ROUNDS = 4;
+  private static final Logger LOG = LoggerFactory.getLogger(Mending.class);
 
   private final Wire wire;
   private final Disk disk;
+  private final Poll poll;
+
+  /** The replicas whose disks are open, and whether each last said that it is still salvaging. */
+  private final Map<Address, Boolean> salvaging = new HashMap<>();
+
+  /** For each member, the position after which it last found nothing. */
+  private final Map<Address, Miss> misses = new HashMap<>();
+
+  private @Nullable Position finishedAt;
   private long nextAskMs = Long.MIN_VALUE;
   private int searches;
-  private @Nullable Position furthest;
-  private long hopeUntilMs;
 
-  Mending(Wire wire, Disk disk) {
+  Mending(Wire wire, Disk disk, Poll poll) {
     this.wire = wire;
     this.disk = disk;
+    this.poll = poll;
+  }
+
+  /** Notes what came with a member's answer to the poll. */
+  void note(Address member, boolean open, boolean stillSalvaging) {
+    if (open) {
+      salvaging.put(member, stillSalvaging);
+    } else {
+      salvaging.remove(member);
+    }
   }
 
   void ask(Collection<Address> members) {
+    Position end = disk.end();
+    Stream<Occupant> sources =
+        Stream.concat(
+            poll.occupants(members).stream().filter(it -> mayHaveMore(it.address())),
+            members.stream()
+                .filter(wire.self()::equals)
+                .map(it -> new Occupant(it, wire.occupants().own())));
+    finishedAt = sources.allMatch(it -> misses.containsValue(new Miss(it, end))) ? end : null;
     if (wire.nowMs() >= nextAskMs) {
       nextAskMs = wire.nowMs() + wire.timeoutMs();
-      members.forEach(member -> wire.send(member, Kind.SALVAGE, 0, disk.end()::write));
+      members.forEach(member -> wire.send(member, Kind.SALVAGE, 0, end::write));
     }
   }
 
-  /**
-   * Notes where the best log ends, and says whether the salvage has just begun or lengthened it.
-   */
-  boolean makesProgress(Position best) {
-    if (!best.equals(furthest)) {
-      furthest = best;
-      hopeUntilMs = wire.nowMs() + (long) IDLE_ROUNDS * wire.timeoutMs();
-    }
-    return wire.nowMs() < hopeUntilMs;
+  /** A closed replica cannot search, so it is waited for only if it has damaged remains. */
+  private boolean mayHaveMore(Address member) {
+    return salvaging.containsKey(member)
+        || (poll.answers().get(member) instanceof Standing it && !it.lost().equals(Position.NONE));
+  }
+
+  /** Whether every member that answers has said that it has nothing after the end of this log. */
+  boolean isFinished() {
+    return disk.end().equals(finishedAt);
+  }
+
+  boolean othersSalvage(Collection<Address> members) {
+    return members.stream()
+        .anyMatch(it -> poll.answers().containsKey(it) && salvaging.getOrDefault(it, false));
   }
 
   void answer(Envelope request) {
@@ -78,16 +113,14 @@ final class Mending {
 
   private void reply(Peer asker, Position end, byte[] found) {
     searches--;
-    if (found.length > 0) {
-      wire.send(
-          asker,
-          Kind.SALVAGED,
-          0,
-          out -> {
-            end.write(out);
-            out.writeBytes(found);
-          });
-    }
+    wire.send(
+        asker,
+        Kind.SALVAGED,
+        0,
+        out -> {
+          end.write(out);
+          out.writeBytes(found);
+        });
   }
 
   /**
@@ -96,6 +129,10 @@ final class Mending {
   void take(Envelope reply, Consumer<Runnable> beforeJRaft) {
     Position end = Position.read(reply.body());
     byte[] found = reply.body().readBytes();
+    if (found.length == 0) {
+      misses.put(reply.sender(), new Miss(reply.occupant(), end));
+      return;
+    }
     beforeJRaft.accept(
         () -> {
           if (disk.end().equals(end)) {

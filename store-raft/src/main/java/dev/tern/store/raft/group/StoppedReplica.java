@@ -17,14 +17,25 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A replica that does not run, opened in a copy so that its own folder stays as it is. Nobody can
  * say which of its last entries were committed, so all of them count. Every method blocks.
  */
 public final class StoppedReplica implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StoppedReplica.class);
+
   private final Path copy;
   private final Disk disk;
+  private final Machine.Opener opener;
+
+  /** Tables that reach past a gap in every log, which then carries on from them; or null. */
+  private @Nullable Machine tables;
+
+  private Position tablesAt = Position.NONE;
 
   /**
    * @param copy a folder that does not exist yet, and is deleted on closing
@@ -32,6 +43,7 @@ public final class StoppedReplica implements AutoCloseable {
   public StoppedReplica(Path replica, Path copy, Address self, Machine.Opener opener)
       throws IOException {
     this.copy = copy;
+    this.opener = opener;
     copyTree(replica, copy);
     GroupSettings settings = GroupSettings.joining("stopped", copy, List.of(self));
     // The machine is rebuilt, since it may be damaged where only a read would find that out.
@@ -67,12 +79,12 @@ public final class StoppedReplica implements AutoCloseable {
   /**
    * Of a group's replicas, those that hold something which no other does, the furthest first. That
    * is one, unless the group went on from old disks: their later term then stands for nothing that
-   * a newer disk has. Damaged logs are first mended from the others.
+   * a newer disk has. Damaged logs are first mended from the others, and then from their tables.
    */
   public static List<StoppedReplica> histories(List<StoppedReplica> replicas) throws IOException {
     for (StoppedReplica replica : replicas) {
       if (replica.isCutShort()) {
-        replica.salvageFrom(Stream.concat(Stream.of(replica), replicas.stream()).toList());
+        replica.mend(Stream.concat(Stream.of(replica), replicas.stream()).toList());
       }
     }
     List<StoppedReplica> histories = new ArrayList<>();
@@ -83,6 +95,62 @@ public final class StoppedReplica implements AutoCloseable {
       }
     }
     return histories;
+  }
+
+  private void mend(List<StoppedReplica> sources) throws IOException {
+    salvageFrom(sources);
+    for (Path folder : disk.damage.machinesBeyond(end())) {
+      if (goesOnFrom(folder)) {
+        salvageFrom(sources);
+      }
+    }
+  }
+
+  /** An entry that is damaged in every log may have been applied to tables that are sound. */
+  private boolean goesOnFrom(Path folder) throws IOException {
+    if (!(openIfSound(folder) instanceof Machine found)) {
+      return false;
+    }
+    long index = found.appliedIndex();
+    if (index <= end().index()) {
+      found.close();
+      return false;
+    }
+    closeTables();
+    tables = found;
+    long term = 0;
+    for (Path log : disk.damage.logs()) {
+      term = Math.max(term, Salvage.termAt(index, log));
+    }
+    tablesAt = new Position(term == 0 ? disk.damage.lost().term() : term, index);
+    if (!disk.log.reset(index + 1)) {
+      throw new IOException("cannot write to " + copy + "; check its room");
+    }
+    return true;
+  }
+
+  private @Nullable Machine openIfSound(Path folder) {
+    Machine machine = null;
+    try {
+      machine = opener.open(folder);
+      for (Path file : machine.files()) {
+        machine.verify(file);
+      }
+      return machine;
+    } catch (IOException e) {
+      LOG.warn("The tables in {} are of no use: {}", folder, e.toString());
+      if (machine != null) {
+        machine.close();
+      }
+      return null;
+    }
+  }
+
+  private void closeTables() {
+    if (tables != null) {
+      tables.hurry();
+      tables.close();
+    }
   }
 
   private void salvageFrom(List<StoppedReplica> sources) throws IOException {
@@ -128,14 +196,14 @@ public final class StoppedReplica implements AutoCloseable {
 
   /** The last entry that it can apply, or {@code NONE}. */
   public Position end() {
-    return disk.end();
+    return disk.end().max(tablesAt);
   }
 
   /** Brings the machine to the {@link #end}, and returns it. */
   public Machine replay() throws IOException {
-    Machine machine = disk.machine;
+    Machine machine = tables == null ? disk.machine : tables;
     long index = 0;
-    if (disk.snapshot() instanceof Snapshot snapshot) {
+    if (tables == null && disk.snapshot() instanceof Snapshot snapshot) {
       index = snapshot.position().index();
       machine.load(Snapshot.machineFiles(Snapshot.folder(disk.snapshots, index)));
     }
@@ -156,6 +224,7 @@ public final class StoppedReplica implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    closeTables();
     disk.machine.hurry();
     disk.close();
     Folders.delete(copy);

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two disks of three are empty. */
 class EmptiedMajorityGapsTest {
@@ -38,7 +37,6 @@ class EmptiedMajorityGapsTest {
 
   /** The first step bears fruit only after dozens of election timeouts. */
   @Test
-  @ExpectedToFail("S10")
   void anAcceptedLossWaitsForAVerySlowSalvage() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
       Node survivor = damageOneAndEmptyTwo(group);

@@ -129,7 +129,7 @@ class ReturningReplicaTest {
               .setPreVote(false)
               .build();
 
-      candidate.forge(emptied, Kind.VOTE, id, out -> Protobufs.write(request, out));
+      candidate.forge(emptied, Kind.VOTE, id, LineageNote.bodyOf(Lineage.UNKNOWN, request));
 
       group.await(reply::isDone);
       assertThat(reply).isCompletedWithValue(Kind.ERROR);

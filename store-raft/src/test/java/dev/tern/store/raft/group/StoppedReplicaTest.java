@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is left of a group is read while none of it runs. */
 class StoppedReplicaTest {
@@ -60,7 +59,6 @@ class StoppedReplicaTest {
 
   /** Each replica's tables still have that entry, and its log has those that follow. */
   @Test
-  @ExpectedToFail("O40")
   void logsThatAreAllDamagedAtOneEntryStillGiveAllThatWasConfirmed() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
       Node reader = group.start();

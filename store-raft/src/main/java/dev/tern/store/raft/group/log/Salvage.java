@@ -52,6 +52,21 @@ public final class Salvage {
   }
 
   /**
+   * The term of an entry in a folder's segments, or if that one is damaged, of the next; or 0.
+   * Either will do for {@link #after}.
+   */
+  public static long termAt(long index, Path folder) throws IOException {
+    return Folders.list(folder).stream()
+        .filter(Segment::isSegment)
+        .flatMap(path -> readableFrames(path).stream())
+        .map(Frame::position)
+        .filter(it -> it.index() == index || it.index() == index + 1)
+        .mapToLong(Position::term)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /**
    * The newest entry that a sound batch in a folder's segments knew to be committed. What cannot be
    * read says nothing.
    */

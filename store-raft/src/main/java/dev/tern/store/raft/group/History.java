@@ -1,0 +1,46 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.store.raft.group.guard.Guard;
+import dev.tern.store.raft.group.guard.Position;
+
+/**
+ * What tells one replica's log from that of a group which went on from older disks.
+ *
+ * @param committed an entry that the replica knows to be committed
+ * @param lineage that of this very log, or unknown
+ */
+record History(Position end, Position committed, Lineage lineage) {
+  static History of(Disk disk) {
+    Position end = disk.end();
+    Position committed =
+        disk.applied().max(disk.commitMark.position()).max(disk.log.notedCommitted());
+    return new History(end, committed, disk.terms.lineage().upTo(end));
+  }
+
+  /**
+   * Whether this log would beat the other in an election in a term, though it lacks what that one
+   * knows to be committed, or has used one of its terms again. In one history no such log can win.
+   * What an operator has given up does not count.
+   */
+  boolean wouldUndo(History other, long term) {
+    if (!end.reaches(other.end) || Guard.predatesLoss(other.end, new Position(term, 0))) {
+      return false;
+    }
+    Position kept = other.committed;
+    long termThere = lineage.termAt(kept.index());
+    boolean lacks = kept.contradicts(end) || (termThere != 0 && termThere != kept.term());
+    return (lacks && !kept.equals(Position.NONE)) || lineage.forksFrom(other.lineage, end);
+  }
+
+  static History read(Input in) {
+    return new History(Position.read(in), Position.read(in), Lineage.read(in));
+  }
+
+  void write(Output out) {
+    end.write(out);
+    committed.write(out);
+    lineage.write(out);
+  }
+}
