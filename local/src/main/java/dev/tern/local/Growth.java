@@ -136,7 +136,7 @@ public final class Growth {
               ledger.requireUp();
               Seat seat = ledger.addNode(region);
               provision(ledger, seat);
-              // A lone replica grows only onto a node that its own store.seeds name.
+              // A group may wait to move onto a node until its members' store.seeds name it.
               ledger.seatsOf(region).forEach(it -> NodeConfigFile.write(folder, ledger, it));
               launcher.start(ledger, seat);
               return seat.name;

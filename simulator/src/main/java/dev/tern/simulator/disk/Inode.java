@@ -75,6 +75,7 @@ sealed interface Inode extends BasicFileAttributes {
     private static final int SECTOR_BYTES = 512;
 
     byte[] bytes = new byte[0];
+    long createdMs;
 
     /** What the disk is sure to hold, or null if that is all of it. */
     private byte @Nullable [] synced;
@@ -88,6 +89,11 @@ sealed interface Inode extends BasicFileAttributes {
     @Override
     public long size() {
       return bytes.length;
+    }
+
+    @Override
+    public FileTime creationTime() {
+      return FileTime.fromMillis(createdMs);
     }
 
     void spoilSector(int at) {
@@ -171,6 +177,7 @@ sealed interface Inode extends BasicFileAttributes {
           _ -> {
             File copy = new File();
             copy.bytes = bytes.clone();
+            copy.createdMs = createdMs;
             return copy;
           });
     }

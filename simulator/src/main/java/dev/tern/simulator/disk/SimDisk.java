@@ -66,6 +66,13 @@ public final class SimDisk {
     return new SimDisk(root.copy(new IdentityHashMap<>()));
   }
 
+  /** As {@link #copy}, but made file by file, so that each is created anew. */
+  public SimDisk copyOfFiles() {
+    SimDisk copy = copy();
+    copy.inodes().values().forEach(file -> file.createdMs++);
+    return copy;
+  }
+
   public Condition condition() {
     return condition;
   }

@@ -32,7 +32,8 @@ final class DiskFaults {
 
   void rollBack(StoreMachine machine) {
     note(machine, "came back old");
-    machine.disk = cluster.any(copies.get(machine)).copy();
+    SimDisk old = cluster.any(copies.get(machine));
+    machine.disk = world.chance(0.3) ? old.copyOfFiles() : old.copy();
   }
 
   void empty(StoreMachine machine) {

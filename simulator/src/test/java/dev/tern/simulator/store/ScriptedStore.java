@@ -30,7 +30,7 @@ final class ScriptedStore {
     return cluster.machines.stream().sorted(Comparator.comparing(it -> !leads(it))).toList();
   }
 
-  /** The simulator leaves store.seeds empty at a start, while all three founders are in service. */
+  /** Starts a machine whose store.seeds name every machine, whatever they were. */
   static void startWithAllListed(StoreCluster cluster, StoreMachine machine) {
     List<Address> all = cluster.machines.stream().map(it -> it.self.address()).toList();
     machine.start();

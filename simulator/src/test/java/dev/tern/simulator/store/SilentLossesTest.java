@@ -8,11 +8,13 @@ import static dev.tern.simulator.store.ScriptedStore.startWithAllListed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.simulator.disk.SimDisk;
+import dev.tern.store.raft.group.Health;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -38,6 +40,29 @@ final class SilentLossesTest {
     playOldDiskBeside(0, (_, emptied) -> emptied.disk = new SimDisk());
   }
 
+  /** However recent it is, a copy of the files is known for one. */
+  @Test
+  void anEmptyDiskStopsACopyOfTheFilesAndALaggard() {
+    playOldDiskBeside(0, SimDisk::copyOfFiles, (_, emptied) -> emptied.disk = new SimDisk());
+  }
+
+  @Test
+  void aCopyOfTheFilesBesideAGoneMemberAndALaggardLosesNothing() {
+    declareGoneBesideAnOldDisk(0, SimDisk::copyOfFiles);
+  }
+
+  @Test
+  void twoCopiesOfTheFilesWaitForTheNodeThatTheGroupMovedToThoughNothingNamesIt() {
+    play(
+        (cluster, _) ->
+            rollBackToBeforeAReplacement(
+                cluster,
+                machine -> {
+                  machine.disk = machine.disk.copyOfFiles();
+                  startWithNoneListed(machine);
+                }));
+  }
+
   /** The laggard has seen that member hold more than the copy does. */
   @Test
   void aLaggardStopsADiskThatIsOlderThanItselfBesideAnEmptyOrDestroyedOne() {
@@ -47,21 +72,21 @@ final class SilentLossesTest {
 
   @Test
   void aLaggardStopsADiskThatIsOlderThanItselfThoughTheThirdMemberIsDeclaredGone() {
-    declareGoneBesideAnOldDisk(SEEN_SINCE_MS);
+    declareGoneBesideAnOldDisk(SEEN_SINCE_MS, SimDisk::copy);
   }
 
   @Test
   @ExpectedToFail("S7")
   void declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing() {
-    declareGoneBesideAnOldDisk(0);
+    declareGoneBesideAnOldDisk(0, SimDisk::copy);
   }
 
-  private static void declareGoneBesideAnOldDisk(int ageMs) {
+  private static void declareGoneBesideAnOldDisk(int ageMs, UnaryOperator<SimDisk> copier) {
     play(
         (cluster, episodes) -> {
           List<StoreMachine> order = leaderFirst(cluster);
           StoreMachine old = order.get(1);
-          SimDisk copy = old.disk.copy();
+          SimDisk copy = copier.apply(old.disk);
           cluster.world.runForMs(ageMs);
           order.getLast().halt(true);
           cluster.world.runForMs(4_000);
@@ -93,11 +118,16 @@ final class SilentLossesTest {
 
   /** The copy is taken this long before the laggard is cut off. */
   private static void playOldDiskBeside(int ageMs, BiConsumer<StoreCluster, StoreMachine> spoil) {
+    playOldDiskBeside(ageMs, SimDisk::copy, spoil);
+  }
+
+  private static void playOldDiskBeside(
+      int ageMs, UnaryOperator<SimDisk> copier, BiConsumer<StoreCluster, StoreMachine> spoil) {
     play(
         (cluster, episodes) -> {
           List<StoreMachine> order = leaderFirst(cluster);
           StoreMachine old = order.get(1);
-          SimDisk copy = old.disk.copy();
+          SimDisk copy = copier.apply(old.disk);
           cluster.world.runForMs(ageMs);
           episodes.nemesis.isolate(order.get(2));
           cluster.world.runForMs(4_000);
@@ -135,16 +165,41 @@ final class SilentLossesTest {
                 if (machine.equals(lister)) {
                   startWithAllListed(cluster, machine);
                 } else {
-                  machine.start();
+                  startWithNoneListed(machine);
                 }
               });
         });
   }
 
+  /** So a move always leaves a trace outside the disks. */
+  @Test
+  void noGroupMovesOntoANodeThatIsNotListed() {
+    play(
+        (cluster, episodes) -> {
+          cluster.tellsSeeds = false;
+          StoreMachine dead = leaderFirst(cluster).getLast();
+          dead.halt(false);
+          StoreMachine newcomer = cluster.addMachine();
+          newcomer.start();
+          cluster.world.runForMs(25_000);
+          assertThat(newcomer.health().values()).noneMatch(Health::serves);
+
+          cluster.tellsSeeds = true;
+          cluster.retire(dead);
+          episodes.operator.heal();
+        });
+  }
+
+  /** Whole machines go back, their configurations too. */
   @Test
   @ExpectedToFail("S5")
   void theyWaitForItThoughNoConfigurationNamesIt() {
-    play((cluster, _) -> rollBackToBeforeAReplacement(cluster, StoreMachine::start));
+    play((cluster, _) -> rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
+  }
+
+  private static void startWithNoneListed(StoreMachine machine) {
+    machine.knowsSeeds = false;
+    machine.start();
   }
 
   /** Nothing names the newcomer, so the group goes on. Tern must not delete the only copy. */
@@ -154,7 +209,7 @@ final class SilentLossesTest {
     failuresOf(
         (cluster, _) -> {
           List<Long> written =
-              new ArrayList<>(rollBackToBeforeAReplacement(cluster, StoreMachine::start));
+              new ArrayList<>(rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
           written.removeAll(cluster.writesOnDisks());
           deleted.addAll(written);
         });

@@ -1,17 +1,21 @@
 package dev.tern.store.raft.group;
 
+import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Says that a replica began on an empty disk, or one shown to be old, and has not caught up since.
+ * Says that a replica began on an empty disk, one shown to be old, or a copy that may be, and has not caught up since.
  * It is a file, since a replica that restarts half filled has forgotten as much as before. Its
  * methods block.
  */
 final class EmptiedMark {
+  private static final Logger LOG = LoggerFactory.getLogger(EmptiedMark.class);
   private static final String NAME = "emptied";
   private static final String NEWCOMER = "newcomer";
 
@@ -21,14 +25,21 @@ final class EmptiedMark {
   private final boolean excused;
 
   /**
-   * @param emptiedNow whether the disk has just been found empty, and is not a founder's first
+   * @param mayFound whether this is a founder's first disk, which has forgotten nothing
+   * @param onlyRegion whether no other region could tell that a copy of the disk is an old one
    */
-  EmptiedMark(Path folder, boolean emptiedNow) throws IOException {
-    this.folder = folder;
+  EmptiedMark(Wire wire, Disk disk, boolean mayFound, boolean onlyRegion) throws IOException {
+    folder = wire.settings().folder();
     file = folder.resolve(NAME);
-    if (emptiedNow && !Files.exists(folder.resolve(NEWCOMER))) {
+    boolean empty = disk.end().max(disk.damage.lost()).equals(Position.NONE);
+    CopyCheck copies = new CopyCheck(folder);
+    if (onlyRegion && copies.isCopy() && !disk.roster().isOnly(wire.self())) {
+      LOG.warn("{} is a copy, which may be old, so it counts as empty until it catches up", folder);
+      set();
+    } else if (empty && !mayFound && !Files.exists(folder.resolve(NEWCOMER))) {
       set();
     }
+    copies.adopt();
     set = Files.exists(file);
     excused = Files.exists(folder.resolve(NEWCOMER));
   }
