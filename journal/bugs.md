@@ -238,8 +238,7 @@ They cost time, or need an operator's word to lose anything.
 
 - Actor code that stays in native code other than a socket's [cannot be stopped](runaway-code.md). It costs a node, and may cost two.
 - A letter whose receiver stays out of reach is retried for ever, and keeps its sender awake. It cannot be rejected, for an earlier attempt may have got through.
-- **The advice to accept a loss can still come too early:** when [one step of a salvage](bugs/S10-accepted-loss-before-salvage.md) takes more than four election timeouts,
-  and when an emptied founder's neighbours both have logs that break off within the entries of its days alone. Nothing is lost or deleted
+- **The advice to accept a loss can still come too early:** when an emptied founder's neighbours both have logs that break off within the entries of its days alone. Nothing is lost or deleted
   unless an operator follows it. A node's hint that two members came back empty also names the command when no copy is left.
 - **A second fault soon after a node's return may cost more than it did.** A busy shard now stays with its heir, so losing that heir can leave 400 shards to a node that is
   seconds old. On one saturated machine such a fault failed 12,094 calls, against at most 41 before ([the runs](failover-waits.md)). With CPU to spare, [a later run](warm-takeover.md) of such faults failed 30. The head start that the next coordinator has since been given has no test.

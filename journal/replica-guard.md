@@ -68,7 +68,7 @@ With four or more members, a set that meets every majority will do, on two more 
   winning an election that none of those asked has heard of, and no candidate counts a vote later than
   that. This trusts the rate of monotonic clocks, and only after a disk was rolled back.
 
-A leaderless verdict takes two rounds. In one, a leader could commit and resign between two answers.
+A verdict takes two rounds. In one, a leader could commit and resign between two answers, or a member [restart and forget who asked](bugs/S4-two-nodes-at-one-address.md).
 
 ### A leader that remembers too much
 
@@ -123,7 +123,7 @@ If no batch is left, it is about a second's worth, or more if the file is damage
 If a group has gone on from old disks, and a newer one is put back, that one has applied entries at indexes where the leader has others. So `Callee` compares each append and each offered
 snapshot with the last entry that the disk shows to be applied, in its snapshot, its commit mark or its machine. Terms never fall along a log, so two positions are enough to
 show a contradiction. A deposed leader proves nothing, and is not compared. Two positions show nothing if the group has used a term again, or if the leader's log begins after the disk's end.
-So a leader also sends [the terms of its log](bugs/S8-a-newer-disk-is-put-back.md), each with a random id.
+So a leader also sends [the terms of its log](bugs/S8-a-newer-disk-is-put-back.md), each with a random id. The guard [compares them too](bugs/O42-a-disk-of-a-later-term-takes-the-group-back.md), before it trusts the furthest log.
 
 The replica's whole folder then moves to `GROUP.kept/` in one rename, and the replica begins empty. We did not use `damaged/`, because that is deleted once the replica has caught up, and is salvaged from until then.
 One false alarm is possible, and costs a copy: a crash after the machine has saved an entry, and before the log has dropped the one that it replaces.

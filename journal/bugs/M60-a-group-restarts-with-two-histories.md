@@ -5,8 +5,8 @@ The two sound replicas said that they waited for members which were running, and
 
 **Cause** The guard has a restarted replica vote for no less than the furthest log, and O42's fix has it refuse that very log. To wait is right, since either history holds confirmed updates. Before that fix, the sound disks were kept aside.
 
-**Fix** Such a replica says that a member is of another history, and where its log ends. The group goes on once that member has its last disk again and the loss of the other history is accepted, for the rest have heard of it by then.
+**Fix** Every replica says which member is of another history than which. The group goes on once the disks of one history have been moved away, and their nodes started empty.
 
-**Test** `NewerDiskPutBackTest.aGroupThatRestartsWithSuchADiskSaysWhyItWaits` failed without the fix. The way out was run once by hand, and lost nothing of the group's own history.
+**Test** `NewerDiskPutBackTest.aGroupThatRestartsWithSuchADiskSaysWhyItWaits` failed without the fix. It also takes that way out, and loses nothing of the group's own history.
 
 **Cost** None. The group still needs an operator.

@@ -7,10 +7,13 @@ The old disks reached entry 109 of term 3, and the kept replica, which alone had
 
 **Fix** Kept replicas are read too, and a log that damage has cut short is mended from the others. A replica is left out only if one that goes further has all that it knows to be committed.
 Otherwise the backup holds both histories, and the restore takes each actor's highest version, as it does of two backups. A deposed leader's last entries and what `tern accept-loss` gave up are no history.
+If every log is damaged at one entry, a replica goes on from its tables, if they pass their checksums and have applied that entry, and then from the entries that follow in any log.
+
+An entry that is in no log, snapshot or table is on no disk. The backup then ends before it, and says so. Later entries cannot be applied without it: they hold changes to values that it may have written, in any shard of the group.
 
 **Test** `NewerDiskPutBackTest.aBackupOfTheStoppedDisksHasBothHistories`, `StoppedReplicaTest.twoLogsThatAreDamagedInDifferentPlacesMendEachOther` and
 `StoppedBackupTest.aNewerDiskIsRestoredThoughTheStoreWentOnFromAnOlderOne` fail without their parts of the fix. On the real cluster the restore had all 60 updates.
-`StoppedReplicaTest.logsThatAreAllDamagedAtOneEntryStillGiveAllThatWasConfirmed` is expected to fail. It shows what is left: if every log is damaged at one entry, the backup ends before it.
+`StoppedReplicaTest.logsThatAreAllDamagedAtOneEntryStillGiveAllThatWasConfirmed` fails without the step to the tables. That step was not run on RocksDB's.
 
 **Cost** Room for copies of all the replicas of one group at once. An actor that was updated in both histories keeps only one, since they cannot be merged. No format changed.
 

@@ -1,19 +1,17 @@
-# O42. A disk of another history wins the election, and two sound replicas are kept aside
+# O42. A disk of another history won the election, and two sound replicas were kept aside
 
-**Shows** A group has gone on from old disks, as in [S8](S8-a-newer-disk-is-put-back.md), and confirms more. Then a disk is put back whose last term is later than the group's.
+**Showed** A group has gone on from old disks, as in [S8](S8-a-newer-disk-is-put-back.md), and confirms more. Then a disk is put back whose last term is later than the group's.
 It is elected, and both sound replicas are kept aside. The group then serves without what they had confirmed, or waits for `tern accept-loss`. Nothing is deleted.
 One split vote was enough to give S8's own tests such a disk, so they could fail by chance.
 
-**Cause** Histories are compared only when a leader sends entries. A vote goes to the later term.
+**Cause** Histories were compared only when a leader sent entries. The guard trusted the furthest log, and a vote went to the later term.
 
-**Fixed in part** A replica refuses a candidate of a later term whose log ends at or before an entry that it has applied. In one history such a candidate cannot win.
-The others elect one of their own, and the returning disk is kept aside. S8's tests now take the group to the newer disks' term before they go on.
+**Fix** Each answer to the guard carries the replica's `History`: the lineage of its log, and an entry that it knows to be committed. If the furthest log has restarted, and lacks such an entry or has used a term again, nobody is admitted on it.
+In one history that cannot be. If a majority runs without it, it keeps itself aside, as it does if none of them has ever reached its last term. Otherwise the group waits, and says which members differ.
 
-**Left** If the returning log is the longer, its last position looks like that of a sound candidate. A vote request would have to carry its lineage. That has not been tried.
+The guard is the place for this, since it hears every member, while the one voter that a candidate needs may be a laggard. A vote request carries its lineage too, for what is committed after the guard's answers.
 
-**Test** `NewerDiskPutBackTest.aDiskOfALaterTermDoesNotTakeTheGroupBack`. Before the fix, S8's tests failed in this way once a later term was forced.
-`aDiskOfALaterTermWithALongerLogDoesNotTakeTheGroupBack` is expected to fail.
+**Test** In `NewerDiskPutBackTest`, `…WithALongerLogDoesNotTakeTheGroupBack`, `norDoesItWithTheVoteOfALaggard` and `aGroupThatRestartsWithSuchADisk…` fail without the fix and pass. `HistoryTest`.
 
-**Cost** None in one history. With two, a group that restarts as a whole waits for an operator.
-
-**Attacked** By reading, no candidate that could win in one history is refused. A test showed that a group which restarts with such a disk elects nobody: [M60](M60-a-group-restarts-with-two-histories.md).
+**Cost** Each answer and vote request carries up to 256 terms of about 12 bytes. Wire format 5. A group that restarts with two histories now waits for an operator whichever is the further, and so does one in which two newer disks are put back beside a third that went on.
+Where a lineage is missing, as [S8](S8-a-newer-disk-is-put-back.md) lists, only the positions and terms are compared.

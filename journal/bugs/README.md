@@ -35,7 +35,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D3](D3-connections-followed-a-lowered-synchronous-commit.md) | Open connections followed PostgreSQL when its `synchronous_commit` was lowered. | fixed | |
 | [S12](S12-founder-on-a-vanished-folder.md) | A founder whose folder vanished under it took the empty folder for its first disk. | fixed | |
 | [S13](S13-error-in-an-entry.md) | An `Error` in the middle of an entry let half a batch be stored for good. | fixed | |
-| [S10](S10-accepted-loss-before-salvage.md) | `accept-loss` gave up entries that the survivor could have salvaged. If one step of the salvage is very slow, it still can. | **partly fixed** | `EmptiedMajorityGapsTest.anAcceptedLossWaitsForAVerySlowSalvage` |
+| [S10](S10-accepted-loss-before-salvage.md) | `accept-loss` gave up entries that the survivor could have salvaged. | fixed | |
 | [M2](M2-view-leaves-out-updates.md) | While a spilled journal drained, the view left out updates from the middle of its queue. | fixed | |
 | [M8](M8-one-key-through-two-regions.md) | One idempotency key was applied twice if it was sent through two regions. | fixed | |
 | [W2](W2-one-key-split-between-doors.md) | One idempotency key was two, over HTTP and over a socket. | fixed | |
@@ -92,12 +92,12 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S41](S41-one-answer-vouched-for-every-shard.md) | After a restart, one shard's answer vouched for all, and an actor lived twice. | fixed | |
 | [S42](S42-an-old-store-calls-an-update-lost.md) | A region that had restarted on an old store called a confirmed update lost. | fixed | |
 | [S43](S43-the-witness-is-not-heard.md) | A store that goes back while its witness is not heard serves, and an actor can live twice. | **open, tried** | `UnheardWitnessTest` |
-| [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. It still does if both other members restart together. | **partly fixed** | `TwoNodesOneAddressTest.theTwoDoNotBothCountAfterTheOtherMembersRestartTogether` |
+| [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. | fixed | |
 | [S50](S50-a-late-acknowledgement-under-a-new-number.md) | A replaced node's late acknowledgement was counted under its new number. | fixed | |
-| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that is put back after an unnoticed loss is overwritten, or serves another history. | **partly fixed** | What is left is [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md). |
-| [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) | A disk of another history wins the election, and two sound replicas are kept aside. | **partly fixed** | `NewerDiskPutBackTest` |
+| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. | fixed | |
+| [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) | A disk of another history won the election, and two sound replicas were kept aside. | fixed | |
 | [S9](S9-the-third-disk-is-useless.md) | With several regions, two lost disks made the sound third one useless. | fixed | |
-| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term. It still ends early if every log is damaged at one entry. | **partly fixed** | `StoppedReplicaTest.logsThatAreAllDamagedAtOneEntryStillGiveAllThatWasConfirmed` |
+| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term, and ended early if every log was damaged at one entry. | fixed | |
 | [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | fixed | |
 | [D21](D21-old-build-with-the-same-schema.md) | An old build served on if the release that moved its value changed no schema. | fixed | |
 | [U42](U42-old-code-built-again-passed-for-new.md) | Old code that was built again served in place of the release that had moved its value. | fixed | |

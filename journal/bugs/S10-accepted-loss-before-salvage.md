@@ -4,11 +4,9 @@
 
 **Cause** The guard's verdict on an empty majority came before the one that starts a salvage. An operator's word also took effect at once, whatever a salvage might still have found.
 
-**Fix** A damaged log is salvaged beside empty disks too. A verdict that gives up what a damaged disk once held is held back while the salvage has just begun or makes progress (`Admission.givesUpDamagedEntries`). Progress is still judged by time: one step that takes over four election timeouts looks like the end, and the files are then kept.
+**Fix** A damaged log is salvaged beside empty disks too. A verdict that gives up what a damaged disk once held is held back until the salvage is over (`Admission.givesUpDamagedEntries`).
+That was at first judged by time, so one slow step looked like the end. Now a member that finds nothing says so. A replica has finished when every member that answers has nothing after the end of its log, and each tells the others whether it has.
 
-**Test** `EmptiedMajorityGapsTest.anAcceptedLossGivesUpNothingThatTheSurvivorCanSalvage`, with the word given when asked for and at once. Both fail without the fix. `GuardTest.noWordOfAnOperatorsPutsAnEmptyGroupInPlaceOfDamagedData` now expects a salvage where it expected a plain wait.
-`EmptiedMajorityGapsTest.anAcceptedLossWaitsForAVerySlowSalvage` is expected to fail. It shows the slow step, by dropping what the salvage finds at first.
+**Test** `EmptiedMajorityGapsTest.anAcceptedLossGivesUpNothingThatTheSurvivorCanSalvage`, with the word given when asked for and at once, and `anAcceptedLossWaitsForAVerySlowSalvage`. Each fails without its part of the fix. `GuardTest.noWordOfAnOperatorsPutsAnEmptyGroupInPlaceOfDamagedData` expects a salvage where it expected a plain wait.
 
-**Cost** Beside a damaged disk, an accepted loss takes effect up to four election timeouts after the salvage last advanced.
-
-**Attacked** By reading: a word that is given before, during or after the salvage. Nothing was found beyond the slow step above.
+**Cost** Beside a damaged disk, an accepted loss waits for the salvage, however long that takes. A member whose search hangs, or whose damaged disk cannot be opened, must be stopped and declared gone. Wire format 5.

@@ -6,11 +6,15 @@
 
 **Fix** Each replica numbers itself, and stamps its messages (`Occupants`). A member heeds only the highest number that it has heard at an address, and acknowledges nothing more to a lower one. The guard already has a new replica heard by both others, so that shuts the old one out. One that hears of a higher number at its own address takes a higher one still, and passes the guard anew, so no clock is trusted: the simulator now steps it at each start. Two live nodes at one address can thus depose each other again and again, but never both count. The log says to stop one. A number is not the disk's id, since a cloned machine has the same disk.
 
-The numbers are only in memory, and a member that restarts learns them again from the others' answers. They are forgotten if both others restart at once; it then takes each reaching a different A, and their parting before one has told the other. They also do not bind a member that was declared gone.
+The numbers are only in memory, since a disk may be old. So restarts forgot them, and both sides still confirmed if both others restarted, or if one restarted between two answers to the new A. Two rules end that.
 
-**Test** `TwoNodesOneAddressTest`, the case that showed it, fails without the fix and passes with it. It now also restarts B beside the old A. Its network is a stub. The seeds never run two nodes at one address.
-`TwoNodesOneAddressTest.theTwoDoNotBothCountAfterTheOtherMembersRestartTogether` is expected to fail. It shows that both sides still confirm if both others restart while the new A is cut off.
+- **The guard always takes two rounds, and the same replicas must answer both.** So all had heard the new number, and ran, at one moment; one that restarts later learns it from the other. The second round's questions carry the numbers that the first brought, so two members that restart together, and reach different As, tell each other before either takes part.
+- **Each message names the replicas on whose answers its sender was admitted.** A member that has dealt with one A, and hears from another which it had no part in admitting, takes a new number and passes the guard anew. That needs the third member, which then shuts the old A out, and whose log sets the mark.
 
-**Cost** 17 bytes and one lookup a message between replicas, not measured. The stamp follows the message, so an older node overlooks it, and is not protected.
+The numbers do not bind a member that was declared gone, which must be stopped first.
 
-**Attacked** By reading: clocks that go back, late messages of an earlier life, and older nodes, which send no stamp and so are never sent the new kind of message. Nothing was found beyond the gaps above.
+**Test** `TwoNodesOneAddressTest`. Its first case fails without the numbers, and `theTwoDoNotBothCountAfterTheOtherMembersRestartTogether` and `theAnswerOfAMemberThatHasSinceRestarted…` fail without the two rules.
+The former also asked that the new A serve with one member, while the old A and the other had heard nothing; that is the fork. It now asks that their side serves, that the other does not, and that all is kept once the old A is stopped.
+The network is a stub. The seeds run both rules, but never two nodes at one address.
+
+**Cost** About 42 bytes and three lookups a message between replicas, not measured. One more round trip before a replica rejoins a led group. A member that missed another's return, because it was declared gone or the group had four members, reopens once. Wire format 5.

@@ -8,12 +8,13 @@
 
 Members tell each other whom they list, so one member's list is enough. And in a cluster of several regions, a group that goes on without N is [behind its marks](../witnesses.md), and its region stops.
 
-**Still open, in a cluster of one region:** if none of the old members lists N, and no neighbour knows of it, they still go on without it. N's replica is then kept, but the group does not use it.
-While N is down, nothing that runs holds a trace of the move, so this looks just like a power cut before it. Refusing a move onto a node that is not listed would leave a trace, unless the configuration goes back with the disk.
-That was weighed and not built: a region with the default, empty list would then never replace a dead replica, which risks more than two old disks do.
+In a cluster of one region, **a group moves only onto a node that its leader lists** (`MoveCheck`), and the founders stand for an empty list. So every move leaves a trace outside the disks. And [copies of the files](S7-old-disk-beside-a-bad-one.md) count as empty disks, so two of them wait whatever is listed.
 
-**Test** Four cases of `SilentLossesTest` fail without the fix and pass with it: `twoOldDisksAndAReplacedMember…`, `thatNodesReplicaIsNotDeleted`, `anAcceptedLossDoesNotGoOn…` and `aMemberThatWasDeclaredGone…`. `theyAllWaitForItThoughOnlyOneOfThemListsIt` failed in 10 of 10 timings without the sharing of lists. `theyWaitForItThoughNoConfigurationNamesIt` is marked, for what is left.
+**What no design can mend, in a cluster of one region:** snapshots of whole machines, whose `store.seeds` go back with their disks, while N is down and no neighbour knows of it.
+A, B and C are then just as they were after a power cut before N was added, bit for bit, and hear the same messages. Whatever waits here waits for ever after every power cut. N's replica is kept, but the group does not use it.
 
-**Cost** After most of a group restarts, a dead node that is still in `store.seeds` must be taken off every member's list or declared gone, even if it is no member. The simulator's operator now takes retired nodes off the list. A replaced node that returns, and a failing disk that is relieved, keep their replicas and raise `TernDataKept`, so only an operator frees that space. So did some node in 155 of 1,500 runs that moved replicas during storms.
+**Test** Four cases of `SilentLossesTest` fail without the fix and pass with it: `twoOldDisksAndAReplacedMember…`, `thatNodesReplicaIsNotDeleted`, `anAcceptedLossDoesNotGoOn…` and `aMemberThatWasDeclaredGone…`. `theyAllWaitForItThoughOnlyOneOfThemListsIt` failed in 10 of 10 timings without the sharing of lists. `noGroupMovesOntoANodeThatIsNotListed` and `twoCopiesOfTheFilesWait…` fail without their parts. `theyWaitForItThoughNoConfigurationNamesIt` puts the lists back too, and is marked, for what is left.
+
+**Cost** In a cluster of one region, a node that is no founder gets no replica, not even a dead member's, until the members list it; `/readyz` says so. With an empty list, a group that restarts waits for spare founders too. After most of a group restarts, a dead node that is still in `store.seeds` must be taken off every member's list or declared gone, even if it is no member. The simulator's operator now takes retired nodes off the list. A replaced node that returns, and a failing disk that is relieved, keep their replicas and raise `TernDataKept`, so only an operator frees that space. So did some node in 155 of 1,500 runs that moved replicas during storms.
 
 **Attacked** The wait for `store.seeds` had brought two hangs, which were shown by tests and mended: [S21](S21-seed-under-another-name.md) and [S22](S22-wait-for-a-spare-that-runs.md). The status named a dead seed, but not the list that it is on; now it does, and `ListedNodesTest` takes both ways out. What is kept and what is deleted was checked by reading.

@@ -17,4 +17,4 @@ for those of a group's only member, after a leader has lost its list, and for a 
 
 **Attacked** A cluster of disk format 3, with a laggard, was started on this code, and went through six kills and a move of its group. No disk was kept aside, and all 600 actors were whole.
 By reading, a torn, missing or stale `lineage` only loses evidence. A newer disk that was put back beside two old ones was kept, but [a backup did not read it](O40-a-stopped-backup-dropped-the-newer-disk.md).
-And a disk of a later term [was elected, and had two sound ones kept aside](O42-a-disk-of-a-later-term-takes-the-group-back.md).
+And a disk of a later term [was elected, and had two sound ones kept aside](O42-a-disk-of-a-later-term-takes-the-group-back.md). Both are mended.

@@ -198,7 +198,7 @@ public final class Steward {
           new Plan(
               view, true, directoryPlanner.plan(view.leaderLast(), topology, loop.millis()), null);
       directoryPlan = plan;
-      group.carryOut(plan, loop.millis());
+      holdings.carryOut(group, plan);
     }
   }
 

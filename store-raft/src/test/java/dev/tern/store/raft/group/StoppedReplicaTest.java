@@ -77,6 +77,21 @@ class StoppedReplicaTest {
   }
 
   @Test
+  void anEntryThatIsDamagedInTheTablesTooEndsTheHistoryBeforeIt() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node survivor = group.start();
+      group.write(20);
+      group.assertNothingLost(group.nodes);
+      List<Long> history = survivor.ledger.numbers();
+      group.cutPower();
+      survivor.folder.flipBitIn(Ledger.entry(history.get(5), 100));
+      Folder.flipBit(survivor.folder.path().resolve("machine/ledger"), 20);
+
+      assertThat(read(survivor)).isEqualTo(history.subList(0, 5));
+    }
+  }
+
+  @Test
   void whatADeposedLeaderNeverCommittedIsNoHistory() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
       Node deposed = group.start();
