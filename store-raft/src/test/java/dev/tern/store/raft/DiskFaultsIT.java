@@ -162,6 +162,7 @@ class DiskFaultsIT {
     rig.restart(founders.get(1));
     owner.write(5, 10);
     rig.start(settings(spare));
+    founders.forEach(node -> rig.store(node).identity().nameSeeds(Rig.addresses(List.of(spare))));
 
     rig.eventually("the old replica retired", () -> !Files.exists(replica(failing)));
     assertThat(rig.serving(GROUP)).contains(spare);

@@ -2,6 +2,7 @@ package dev.tern.store.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.store.raft.StoreSettings.Node;
@@ -131,8 +132,9 @@ class RegionStoreIT {
   @Test
   void replacesANodeThatIsGoneAndRetiresItsReplicaIfItReturns() {
     Node spare = rig.nodes("home", 1).getFirst();
+    List<Address> listed = Rig.addresses(List.of(spare));
     Stream.concat(founders.stream(), Stream.of(spare))
-        .forEach(node -> rig.start(settings(node, 1).withReplaceAfterMs(4000)));
+        .forEach(node -> rig.start(settings(node, 1).withSeeds(listed).withReplaceAfterMs(4000)));
     Owner owner = new Owner(rig.caller(founders, 1), 5);
     owner.write(60, 50_000);
 
@@ -151,7 +153,7 @@ class RegionStoreIT {
   @Test
   void outlivesAllItsFounders() {
     List<Node> heirs = rig.nodes("home", 3);
-    Stream.concat(founders.stream(), heirs.stream()).forEach(node -> rig.start(settings(node, 2)));
+    Stream.concat(founders.stream(), heirs.stream()).forEach(node -> rig.start(settings(node, 2).withSeeds(Rig.addresses(heirs))));
     Rig.Caller caller = rig.caller(founders, 2);
     List<Owner> owners = List.of(new Owner(caller, 5), new Owner(caller, 1000));
     owners.forEach(owner -> owner.write(30, 50_000));

@@ -4,12 +4,14 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import dev.tern.store.raft.group.guard.Roster;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -104,12 +106,12 @@ final class Occupants {
    *
    * @return whether it has taken a new number
    */
-  boolean hear(Envelope message) {
+  boolean hear(Envelope message, Supplier<Roster> roster) {
     long before = own;
     note(message.sender(), message.stamp().sender());
     message.stamp().known().forEach(it -> note(it.address(), it.number()));
     if (highest.getOrDefault(message.sender(), -1L) == message.stamp().sender()) {
-      meet(message.sender(), message.stamp());
+      meet(message.sender(), message.stamp(), roster);
     }
     return own != before;
   }
@@ -118,14 +120,20 @@ final class Occupants {
    * A replica that was admitted unknown to this one may lack what this one's partner at the same
    * address has confirmed with the others, who may still heed that partner.
    */
-  private void meet(Address address, Stamp stamp) {
-    long partner = met.computeIfAbsent(address, _ -> stamp.sender());
-    if (partner != stamp.sender() && !stamp.admittedBy().isEmpty()) {
+  private void meet(Address address, Stamp stamp, Supplier<Roster> roster) {
+    if (met.computeIfAbsent(address, _ -> stamp.sender()) == stamp.sender()) {
+      return;
+    }
+    // Only members are asked by every guard, and only they count towards a majority.
+    if (roster.get().everyone().containsAll(List.of(self, address))) {
+      if (stamp.admittedBy().isEmpty()) {
+        return;
+      }
       if (!stamp.admittedBy().contains(own)) {
         renumber(own);
       }
-      met.put(address, stamp.sender());
     }
+    met.put(address, stamp.sender());
   }
 
   private void renumber(long above) {
