@@ -194,7 +194,9 @@ final class SilentLossesTest {
   @Test
   @ExpectedToFail("S5")
   void theyWaitForItThoughNoConfigurationNamesIt() {
-    play((cluster, _) -> rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
+    play(
+        (cluster, _) ->
+            rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
   }
 
   private static void startWithNoneListed(StoreMachine machine) {
@@ -209,7 +211,8 @@ final class SilentLossesTest {
     failuresOf(
         (cluster, _) -> {
           List<Long> written =
-              new ArrayList<>(rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
+              new ArrayList<>(
+                  rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
           written.removeAll(cluster.writesOnDisks());
           deleted.addAll(written);
         });

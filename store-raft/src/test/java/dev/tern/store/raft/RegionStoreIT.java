@@ -153,7 +153,8 @@ class RegionStoreIT {
   @Test
   void outlivesAllItsFounders() {
     List<Node> heirs = rig.nodes("home", 3);
-    Stream.concat(founders.stream(), heirs.stream()).forEach(node -> rig.start(settings(node, 2).withSeeds(Rig.addresses(heirs))));
+    Stream.concat(founders.stream(), heirs.stream())
+        .forEach(node -> rig.start(settings(node, 2).withSeeds(Rig.addresses(heirs))));
     Rig.Caller caller = rig.caller(founders, 2);
     List<Owner> owners = List.of(new Owner(caller, 5), new Owner(caller, 1000));
     owners.forEach(owner -> owner.write(30, 50_000));

@@ -10,9 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Says that a replica began on an empty disk, one shown to be old, or a copy that may be, and has not caught up since.
- * It is a file, since a replica that restarts half filled has forgotten as much as before. Its
- * methods block.
+ * Says that a replica began on an empty disk, one shown to be old, or a copy that may be, and has
+ * not caught up since. It is a file, since a replica that restarts half filled has forgotten as
+ * much as before. Its methods block.
  */
 final class EmptiedMark {
   private static final Logger LOG = LoggerFactory.getLogger(EmptiedMark.class);

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Pieces a log together when no member has a whole one, because they are damaged in different
- * places. Each asks all, itself included, for what follows the end of its own log, until all
- * have said that nothing does. No time limit ends it, since a search may take any time.
+ * places. Each asks all, itself included, for what follows the end of its own log, until all have
+ * said that nothing does. No time limit ends it, since a search may take any time.
  */
 final class Mending {
   private record Miss(Occupant by, Position after) {}

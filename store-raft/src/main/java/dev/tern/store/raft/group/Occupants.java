@@ -94,7 +94,9 @@ final class Occupants {
             || (kind == Envelope.Kind.QUESTION && admittedBy.isEmpty());
     List<Occupant> known =
         tells
-            ? highest.entrySet().stream().map(it -> new Occupant(it.getKey(), it.getValue())).toList()
+            ? highest.entrySet().stream()
+                .map(it -> new Occupant(it.getKey(), it.getValue()))
+                .toList()
             : List.of();
     return new Stamp(own, known, admittedBy);
   }
