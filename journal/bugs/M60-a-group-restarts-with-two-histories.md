@@ -5,7 +5,7 @@ The two sound replicas said that they waited for members which were running, and
 
 **Cause** The guard has a restarted replica vote for no less than the furthest log, and O42's fix has it refuse that very log. To wait is right, since either history holds confirmed updates. Before that fix, the sound disks were kept aside.
 
-**Fix** Every replica says which member is of another history than which. The group goes on once the disks of one history have been moved away, and their nodes started empty.
+**Fix** Every replica says which member is of another history than which. The group goes on once the disks of one history have been moved away, their nodes started empty, and the loss accepted.
 
 **Test** `NewerDiskPutBackTest.aGroupThatRestartsWithSuchADiskSaysWhyItWaits` failed without the fix. It also takes that way out, and loses nothing of the group's own history.
 

@@ -17,7 +17,8 @@ Take two runs. In the first, A and B confirm an entry that C lacks; then A is em
 The three disks are the same, bit for bit, so no rule can wait in the first and go on in the second. The second is one lost disk and a power cut, after which a node must catch up by itself.
 With A put back too, in place of emptied, the second run is a power cut alone.
 
-**Tried:** to wait for `tern accept-loss` in both runs. STRICT
+**Tried:** to wait for `tern accept-loss` in both runs. With that rule 126 of 300 store seeds failed, as did five of the six cases in `OldDisksTest`. Their demand is that of the design: one bad disk beside restarts heals with no operator.
+`OneRegionIT` and `EmptyDisksIT` ask the same of real processes. So for a snapshot of a volume the two demands cannot both be met, and Tern keeps the one that a single lost disk puts to it. That much is a choice; for two such snapshots there is none.
 
 **Test** In `SilentLossesTest`, `aDamagedDiskThatWasAhead…` and `aLaggardStopsTwoDisks…` fail without the fix and pass with it, and `aLaggardStopsADiskThatIsOlderThanItselfBeside…` is new. `anEmptyDiskStopsAnOldDiskAndALaggard` and `declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing` put back a snapshot of the volume, and stay marked. `anEmptyDiskStopsACopyOfTheFilesAndALaggard` and `aCopyOfTheFilesBesideAGoneMember…` are the same with a copy of the files, and fail without `CopyCheck`. The first case, on real processes, now waits, and says why. The marks have the tests of [K7](K7-disks-that-go-back-together.md). `OldDisksTest.noStormMakesASoundDiskLookOld` guards the other side; in 1,500 longer runs of its kind no sound disk was called old.
 

@@ -48,7 +48,7 @@ final class Histories {
     for (Address best : furthest) {
       for (Address other : members) {
         if (of(best).wouldUndo(of(other), verdict.term())) {
-          return "%s is of another history than %s, and each may hold confirmed updates that the other lacks: save both with 'tern backup --stopped', or move the disks of one history away, keep them, and start their nodes empty"
+          return "%s is of another history than %s, and each may hold confirmed updates that the other lacks: save both with 'tern backup --stopped', or move the disks of one history away, keep them, start their nodes empty, and run 'tern accept-loss'"
               .formatted(best, other);
         }
       }
