@@ -64,7 +64,7 @@ healed the links had returned.
 
 Netty 4.2.21's epoll channel cannot wait for room to write once its peer has half closed: `epoll_ctl` fails
 with ENOENT. A test with pipelined 1 MiB HTTP responses found it. Tern's own connections never half close.
-For HTTP it remains, and is documented: such a connection is closed early.
+For HTTP that was [P-15](bugs/P-15-a-half-closed-client-loses-responses.md), and is mended.
 
 ## Not done
 

@@ -1,12 +1,13 @@
-# P-15. An HTTP client that shuts down its sending side loses its large responses
-
-Open, and not tried. [docs/http.md](../../docs/http.md#connections) admitted it as a known flaw, but no list of bugs had it.
+# P-15. An HTTP client that shut down its sending side lost its large responses
 
 **Showed** Pipelined requests are to be answered in order (R28 of [the promises](../../audit/promises/PROMISES.md)). A client sent six calls whose responses have 2 MiB each, shut down its sending side, and read.
-It got one or two of them whole, and then a closed connection. The calls are run all the same. No answer is wrong, and responses that fit the socket's buffers arrive.
+It got one or two of them whole, and then a closed connection. The calls were run all the same. `docs/http.md` admitted it as a known flaw, but no list of bugs had it.
 
-**Cause** By [the transport's journal](../transport.md#what-failed), Netty's epoll channel cannot wait for room to write once its peer has half closed. `HttpConnection` closes the connection when a write fails. This was not traced again.
+**Cause** Once its peer has half closed, a socket with nothing to write waits for nothing. Netty 4.2.21 then takes it out of epoll, but remembers it as being in. When the socket later had to wait for room to write,
+Netty asked epoll to change an entry that was not there. That failed the write, and `HttpConnection` closed the connection.
 
-**Fix** None yet.
+**Fix** `LastingRegistration` keeps every socket in epoll until it is closed.
 
-**Test** `HalfClosedClientTest`, which is marked. It failed in 10 of 10 runs, and passed when the client ended with a last request in place of the shutdown.
+**Test** `HalfClosedClientTest`, which first showed the bug. It failed in 10 of 10 runs without the fix, and passes with it.
+
+**Cost** None. A half-closed client that does not read now holds its responses as any slow reader does, within the same limits.

@@ -230,7 +230,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L21](L21-the-throttle-refused-regions-that-kept-up.md) | The throttle refused regions that had kept up. | fixed | |
 | [L9](L9-late-answers-at-a-restart-and-in-a-flood.md) | Answers take over 2 s at a restarted node, and in a flood. | **partly fixed** | `LateCallsTest`, `./tern bugs L9` |
 | [U10](U10-a-slow-name-lookup-stops-a-loop.md) | A slow name lookup stopped a loop for 5 s. | fixed | |
-| [P-15](P-15-a-half-closed-client-loses-responses.md) | An HTTP client that shuts down its sending side loses its large responses. | **open, not tried** | `HalfClosedClientTest` |
+| [P-15](P-15-a-half-closed-client-loses-responses.md) | An HTTP client that shuts down its sending side lost its large responses. | fixed | |
 | [D22](D22-rejections-of-a-large-actor-are-late.md) | A flood of rejections at a large shared actor is answered late. | **open, not tried** | `./tern bugs D22` |
 | [U43](U43-a-newer-caller-was-taken-for-an-older.md) | A caller that had dropped a component was rejected as too old. | fixed | |
 | [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asks for a move runs out of time if its actor is running other tasks. It still can while a node restarts. | **partly fixed** | `./tern promises upgrade`, in some runs |

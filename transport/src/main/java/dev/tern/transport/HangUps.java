@@ -56,7 +56,9 @@ final class HangUps {
 
     @Override
     public IoRegistration register(IoHandle handle) throws Exception {
-      return inner.register(handle instanceof EpollIoHandle it ? new Socket(it) : handle);
+      return handle instanceof EpollIoHandle it
+          ? new LastingRegistration(inner.register(new Socket(it)))
+          : inner.register(handle);
     }
 
     @Override

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The responses here are more than a socket's buffers hold, so the node must wait for room. */
 @Timeout(60)
@@ -30,7 +29,6 @@ class HalfClosedClientTest {
   }
 
   @Test
-  @ExpectedToFail("P-15")
   void aClientThatShutsItsOutputGetsAllOfItsLargeResponses() throws IOException {
     node.answer = new Answer.Rejected("x".repeat(2 << 20), false);
     try (Socket socket = new Socket()) {
