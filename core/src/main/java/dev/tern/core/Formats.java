@@ -6,7 +6,7 @@ package dev.tern.core;
  */
 public final class Formats {
   /** Messages between nodes, and between clients and nodes. */
-  public static final Span WIRE = new Span(4, 4);
+  public static final Span WIRE = new Span(5, 5);
 
   /** A node's data folder: its logs and tables, and the records in them. */
   public static final Span DISK = new Span(2, 5);
