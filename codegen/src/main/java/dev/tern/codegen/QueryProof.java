@@ -34,8 +34,10 @@ final class QueryProof {
   private final Elements elements;
   private final Set<TypeElement> classes = new LinkedHashSet<>();
   private final Set<String> stored = new HashSet<>();
+  private final StoredMaps maps;
 
-  private QueryProof(Trees trees, Elements elements) {
+  private QueryProof(Trees trees, Elements elements, StoredMaps maps) {
+    this.maps = maps;
     this.trees = trees;
     this.elements = elements;
   }
@@ -43,7 +45,7 @@ final class QueryProof {
   /** The names of the queries for which it holds. */
   static Set<String> proved(
       Trees trees, Elements elements, List<StructModel> structs, List<ActorModel.Method> methods) {
-    QueryProof proof = new QueryProof(trees, elements);
+    QueryProof proof = new QueryProof(trees, elements, new StoredMaps(trees, elements, structs));
     for (StructModel struct : structs) {
       proof.classes.add(struct.element());
       for (StructModel.Member member : struct.members()) {
@@ -102,6 +104,10 @@ final class QueryProof {
     }
     // What the compiler gives a record or an enum.
     return trees.getTree(method.getEnclosingElement()) != null;
+  }
+
+  StoredMaps maps() {
+    return maps;
   }
 
   boolean declaresMethod(String name) {

@@ -53,6 +53,13 @@ final class ReadingBody extends TreeScanner<Void, Void> {
           formatted valueOf abs clamp floorMod equals hashCode toString compareTo compare name
           ordinal key now isBefore isAfter toEpochMilli clone""");
 
+  /** Those of the readers that do move a key, in a map that is in order of access. */
+  private static final Set<String> LOOKUPS = words("get getOrDefault");
+
+  /** What may call a map's {@code equals}, which looks up each key in the other map. */
+  private static final Set<String> COMPARERS =
+      words("equals contains containsAll containsValue indexOf distinct toSet");
+
   private static final Set<String> COLLECTIONS =
       words("ArrayList ArrayDeque LinkedHashMap LinkedHashSet TreeMap TreeSet");
 
@@ -182,6 +189,10 @@ final class ReadingBody extends TreeScanner<Void, Void> {
 
   private void call(Tree receiver, String name) {
     calls.accept(name);
+    if (proof.maps().anyUnknown()) {
+      require(!COMPARERS.contains(name));
+      require(!LOOKUPS.contains(name) || proof.maps().isKnown(fieldNamedBy(receiver)));
+    }
     if (FILLERS.contains(name) && isVariable(receiver)) {
       filled.add(receiver.toString());
       return;
@@ -191,6 +202,15 @@ final class ReadingBody extends TreeScanner<Void, Void> {
     if (!JDK_CLASSES.contains(type) && !type.equals("Map.Entry") && !proof.isEncoded(type)) {
       scan(receiver, null);
     }
+  }
+
+  /** Null unless a receiver can be nothing but a field. */
+  private @Nullable String fieldNamedBy(Tree receiver) {
+    return switch (receiver) {
+      case IdentifierTree it when !variables.contains(it.toString()) -> it.toString();
+      case MemberSelectTree it -> it.getIdentifier().toString();
+      default -> null;
+    };
   }
 
   private void create(NewClassTree creation) {

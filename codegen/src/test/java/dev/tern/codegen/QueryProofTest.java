@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which queries may share the object of a large state. */
 class QueryProofTest {
@@ -77,6 +79,31 @@ class QueryProofTest {
             .type();
 
     assertThat(type.onlyReads(type.methods().getFirst().id())).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          final Map<String, Long> books = new LinkedHashMap<>(); | var all = books; return all.get(""); | true
+          SortedMap<String, Long> books = new TreeMap<>();   | return books.get("");             | true
+          Map<String, Long> books = new LinkedHashMap<>();   | return books.size() + ids.get(0); | true
+          Map<String, Long> books = new LinkedHashMap<>();   | return books.get("");             | false
+          Map<String, Long> books = new LinkedHashMap<>();   | var ids = books; return ids.get(""); | false
+          Map<String, Long> books = new LinkedHashMap<>();   | return Map.of("", 1L).equals(books) ? 1 : 0; | false
+          List<Map<String, Long>> books = new ArrayList<>(); | return books.get(0).get("");      | false
+          record Shelf(Map<String, Long> books) {} Shelf top; | return top.books().getOrDefault("", 0L); | false
+          """)
+  void aLookupIsProvedOnlyInAMapThatCannotBeInOrderOfAccess(
+      String state, String body, boolean proved) {
+    ActorType<?> type =
+        Compilation.ofHero(
+                "List<Long> ids = new ArrayList<>(); %s @Query long look() { %s }".formatted(state, body))
+            .load()
+            .type();
+
+    assertThat(type.onlyReads(type.methods().getFirst().id())).isEqualTo(proved);
   }
 
   /** The bodies for which the proof comes out so. */

@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Code that the compiler's checks let through, and that changes state outside a good update. */
 final class UnprovedPurityTest {
@@ -111,9 +110,7 @@ final class UnprovedPurityTest {
     assertThat(result(shelf, "order", answers.getLast())).isEqualTo("[a, b]");
   }
 
-  /** To close this, each query of a view with updates pending would cost a save and a load. */
   @Test
-  @ExpectedToFail("U40")
   void norThatOfATentativeView() {
     ActorType<?> shelf = shelf(Instances.MULTI);
     scenario.deploy(new Catalog(List.of(shelf)));
