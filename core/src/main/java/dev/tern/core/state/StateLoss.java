@@ -51,22 +51,6 @@ final class StateLoss {
     return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, reason);
   }
 
-  /** A caller that leaves out a field which has since been dropped is newer, and not older. */
-  static @Nullable OmittedFields omittedBy(
-      Update update, ActorType<?> type, Supplier<SchemaHistory> deployed) {
-    return type.method(update.method()) instanceof ActorMethod method
-            && OmittedFields.of(method.parameters(), update.arguments()) instanceof OmittedFields it
-        ? it.without(deployed.get().latest()::hasDropped)
-        : null;
-  }
-
-  static Answer erasing(Field field) {
-    return new Answer.Rejected(
-        "the caller's build lacks %s.%s, of which this actor holds a value that the update could erase; build the caller again"
-            .formatted(field.owner(), field.name()),
-        false);
-  }
-
   /** Throws unless loading a state that was written, and saving it again, gives the same bytes. */
   static void requireReadsBack(ActorType<Object> type, Output state) {
     Input written = new Input(state.array(), 0, state.size());

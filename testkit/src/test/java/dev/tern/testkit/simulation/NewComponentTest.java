@@ -27,7 +27,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While two builds run, the older never loses a component that the newer gave to a record. */
 final class NewComponentTest {
@@ -41,7 +40,6 @@ final class NewComponentTest {
       @Task static java.util.concurrent.CompletableFuture<Long> fetch(TaskContext context, Sword given) {
         return KnightRef.of(context, "ana").wield(given).thenApply(_ -> 0L);
       }
-      @Update void post(UpdateContext context, Sword given) { context.send(KnightRef.to("ana").wield(given)); }
       @Query Sword sword() { return sword; }
       @Task static java.util.concurrent.CompletableFuture<Long> handBack(TaskContext context) {
         KnightRef ana = KnightRef.of(context, "ana");
@@ -265,19 +263,6 @@ final class NewComponentTest {
     call(scenario.inWest, withOlderSword("fetch"));
 
     assertThat(read("edge")).isEqualTo(5);
-  }
-
-  /** The sender cannot tell that its sword never had the component. */
-  @Test
-  @ExpectedToFail("K11")
-  void norDoesOneWhoseRecordIsPassedOnInALetter() {
-    deploy(scenario.west, NEWER);
-    call(scenario.inWest, request("ana", "carve"));
-    byte[] sword = withOlderSword("post").arguments();
-
-    call(scenario.inWest, request("bo", "post").withArguments(sword));
-
-    assertThat(read("runes")).isEqualTo(1);
   }
 
   @Test

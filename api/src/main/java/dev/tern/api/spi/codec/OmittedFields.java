@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * is older. It goes by shapes alone, and runs none of the application's code.
  */
 public final class OmittedFields {
-  private record Name(String owner, String field) {
+  record Name(String owner, String field) {
     static Name of(Field field) {
       return new Name(field.owner(), field.name());
     }
@@ -70,29 +70,37 @@ public final class OmittedFields {
    * read the same, and their receiver can tell that nobody has given the components a value.
    */
   public byte[] leftOutOf(List<Parameter> parameters, byte[] arguments) {
-    Input in = new Input(arguments);
-    Output out = new Output(arguments.length);
-    parameters.forEach(it -> copy(it.shape(), in, out));
+    return copy(parameters, new Input(arguments), false);
+  }
+
+  /** The arguments with some value for each of these fields, to see where an update puts it. */
+  public byte[] filledIn(List<Parameter> parameters, Input arguments) {
+    return copy(parameters, arguments, true);
+  }
+
+  private byte[] copy(List<Parameter> parameters, Input arguments, boolean filling) {
+    Output out = new Output(arguments.remaining());
+    parameters.forEach(it -> copy(it.shape(), arguments, out, filling));
     return out.toBytes();
   }
 
-  private void copy(Shape shape, Input in, Output out) {
+  private void copy(Shape shape, Input in, Output out, boolean filling) {
     int start = in.position();
     if (!holdsStruct(shape) || Sizes.read(ahead(in)) == Sizes.NULL) {
       Signatures.skip(shape.bare(), in, 0);
       out.writeRaw(in.array(), start, in.position() - start);
     } else if (shape.bare() instanceof Shape.Struct struct) {
-      copyFields(struct, in, out);
+      copyFields(struct, in, out, filling);
     } else {
       int size = Sizes.read(in);
       Sizes.write(size, out);
       for (; size > 0; size--) {
-        shape.arguments().forEach(part -> copy(part, in, out));
+        shape.arguments().forEach(part -> copy(part, in, out, filling));
       }
     }
   }
 
-  private void copyFields(Shape.Struct struct, Input in, Output out) {
+  private void copyFields(Shape.Struct struct, Input in, Output out, boolean filling) {
     List<Field> unseen = new ArrayList<>(struct.fields().get());
     Output kept = new Output();
     int count = 0;
@@ -104,13 +112,18 @@ public final class OmittedFields {
       if (field == null) {
         Field.skip(tag, in);
         kept.writeRaw(in.array(), start, in.position() - start);
-      } else if (isStillUnset(field, value)) {
+      } else if (!filling && isStillUnset(field, value)) {
         Signatures.skip(field.shape().bare(), value, 0);
         continue;
       } else {
         field.writeHeader(kept);
-        copy(field.shape(), value, kept);
+        copy(field.shape(), value, kept, filling);
       }
+      count++;
+    }
+    for (Field absent : filling ? unseen : List.<Field>of()) {
+      absent.writeHeader(kept);
+      StoredValues.writeSample(absent.shape(), kept);
       count++;
     }
     Sizes.write(count, out);
@@ -135,6 +148,16 @@ public final class OmittedFields {
         };
     walk(shape, state, 0, seeking);
     return held[0];
+  }
+
+  /** Whether it is one of them. */
+  public boolean includes(Field field) {
+    return omitted.containsKey(Name.of(field));
+  }
+
+  /** Whether a record or class of this name lacks one of them. */
+  public boolean lacksFieldOf(String owner) {
+    return omitted.keySet().stream().anyMatch(it -> it.owner().equals(owner));
   }
 
   private static boolean anyHoldsStruct(List<Parameter> parameters) {
@@ -184,7 +207,7 @@ public final class OmittedFields {
     unseen.forEach(field -> visitor.visit(field, struct, Content.ABSENT));
   }
 
-  private static @Nullable Field take(int tag, List<Field> fields) {
+  static @Nullable Field take(int tag, List<Field> fields) {
     for (int i = 0; i < fields.size(); i++) {
       if (Field.idIn(fields.get(i).tag()) == Field.idIn(tag)) {
         return fields.remove(i);
