@@ -14,6 +14,7 @@ import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Postmark;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.Stats;
@@ -117,6 +118,10 @@ public final class StandIn {
 
   /** Answers a call and returns true, or returns false if it should wait for the copy as well. */
   boolean serves(Attempt attempt) {
+    if (Postmark.isOn(attempt)) {
+      // Its check needs the store, as does the task that sent it.
+      return false;
+    }
     calledAtMs = loop.millis();
     waiting.add(attempt);
     if (firstGlanceAtMs != NOT_YET || shard.storeTrouble() != null) {

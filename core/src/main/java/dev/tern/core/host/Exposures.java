@@ -42,7 +42,7 @@ final class Exposures {
         continue;
       }
       call.doubtful = !earlier.isTakenBack();
-      if ((call.doubtful && call.ages() && earlier.tooOldAt(now))
+      if ((call.doubtful && ages(call) && earlier.tooOldAt(now))
           || (call.kind == Kind.REGIONAL_UPDATE && topology.passesLoss(earlier.region()))) {
         call.state = State.STRANDED;
       } else if (!call.doubtful) {
@@ -51,6 +51,11 @@ final class Exposures {
       }
     }
     return save();
+  }
+
+  /** Whether an update's receiver may forget the outcome, whatever the task has heard. */
+  private boolean ages(TaskCall update) {
+    return update.awaited == null || (update.postmark != null && !log.beganWithHolds());
   }
 
   /** The region that may have taken a logged update. */

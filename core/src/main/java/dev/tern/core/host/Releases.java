@@ -56,8 +56,10 @@ final class Releases {
           atCopy
               ? shard.site().cluster().topology().successor(exposures.regionOf(call))
               : shard.site().cluster().region();
-      Release release = new Release(it.actor(), it.id(), atCopy, HOPS);
+      for (CallId id : it.ids()) {
+      Release release = new Release(it.actor(), id, atCopy, HOPS);
       shard.site().links().sendToOwner(region, it.actor().shard(), release);
+      }
     }
   }
 }

@@ -20,6 +20,7 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Postmark;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -145,14 +146,13 @@ final class TaskCalls implements TaskContext {
             (it, then) -> caller.call(request, id, it.floorNow(), then),
             watched);
     update.floor = floorFor(id);
-    boolean own = !multi && callee.equals(call.actor());
     if (id.awaited()) {
-      update.awaited = new TaskCall.Awaited(callee, id);
-    } else if (request.idempotencyKey() != null && call.id().named() && !own) {
+      update.awaited = new TaskCall.Awaited(callee, List.of(id));
+    } else if (request.idempotencyKey() != null && call.id().named()) {
       update.postmark = Postmark.insteadOf(log.childId(-count));
-      update.awaited = new TaskCall.Awaited(callee, update.postmark.id());
+      update.awaited = new TaskCall.Awaited(callee, update.postmark.ids());
     }
-    if (own) {
+    if (!multi && callee.equals(call.actor())) {
       update.ownUpdate = ownUpdate(request, id);
     } else if (update.kind == Kind.REGIONAL_UPDATE) {
       update.regional = message(callee, request, id);

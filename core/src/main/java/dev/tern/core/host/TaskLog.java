@@ -54,6 +54,7 @@ final class TaskLog {
 
   private Origin origin;
   private int length;
+  private boolean beganWithHolds = true;
 
   /** Whether the last entry is an amendment of this generation, which the next one replaces. */
   private boolean amending;
@@ -91,6 +92,11 @@ final class TaskLog {
     return earlier;
   }
 
+  /** False for a task of disk format 4 or older, in which not every postmark was checked. */
+  boolean beganWithHolds() {
+    return beganWithHolds;
+  }
+
   /** The exposure of an update that leaves now. */
   Exposure now() {
     return new Exposure(shard.site().cluster().region(), storage.generation(), shard.clockS());
@@ -114,6 +120,7 @@ final class TaskLog {
     }
     (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent()))
         .write(out, shard.site().wallClocks().now());
+    out.writeBoolean(beganWithHolds);
     // A task that awaits this one may come back at any time, and must find that it has begun.
     Term term = index == 0 && call.id().awaited() ? Term.AWAITED : Term.LASTING;
     if (!keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term)) {
@@ -210,6 +217,7 @@ final class TaskLog {
             }
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
+            beganWithHolds &= in.remaining() > 0 && in.readBoolean();
             earlier.add(step);
             amending = step.isAmendment() && step.sent().generation() == storage.generation();
             loadStep(then);

@@ -8,6 +8,7 @@ import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.JoinedScan;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.OutcomeHolds;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Image;
 import dev.tern.core.store.Store;
@@ -28,6 +29,7 @@ final class Handover {
   private final Location destination;
   private final Resident resident;
   private final Retry retry = new Retry();
+  private final OutcomeHolds holds = new OutcomeHolds();
 
   /** Null until all earlier pages have been taken. */
   private @Nullable List<Store.Entry> lastMemories;
@@ -110,9 +112,10 @@ final class Handover {
     List<Store.Entry> sent = new ArrayList<>(stored.size());
     for (Store.Entry entry : stored) {
       Memory memory = Memory.read(entry.value());
+      holds.meet(entry.key(), memory);
       if (!Keys.isOutcome(entry.key())) {
         sent.add(entry);
-      } else if (!memory.expired(nowS) || resident.sequencer() != null) {
+      } else if (!memory.expired(nowS) || holds.hold(entry.key()) || resident.sequencer() != null) {
         Memory leaving = memory.leavingAt(nowS, destination.generation());
         sent.add(new Store.Entry(entry.key(), leaving.toBytes()));
       }

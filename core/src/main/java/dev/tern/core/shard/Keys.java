@@ -146,6 +146,15 @@ public final class Keys {
     return CallId.read(in);
   }
 
+  /** Where the id begins, in the key of a {@link #memory} or an {@link #outcome}. */
+  static int startOfCall(byte[] key) {
+    Input in = afterActor(key);
+    if (in.readVarInt() == 0) {
+      in.readVarInt();
+    }
+    return in.position();
+  }
+
   public static byte[] archives() {
     return new byte[] {ARCHIVE};
   }

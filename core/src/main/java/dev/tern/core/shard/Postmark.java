@@ -5,20 +5,25 @@ import dev.tern.core.CallId;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage.Call;
 import dev.tern.core.state.Outcomes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dates, on its receiver's clock, an update to which a task has given a key of its own. The key's
- * outcome is forgotten in time, and the task's clocks may not know that time has passed. So the
- * postmark is {@linkplain CallId#awaited awaited}, and once it is old a repeat is left in doubt.
+ * Marks an update to which a task has given a key of its own. Others may use that key, so its
+ * outcome has the usual term. The first attempt that arrives puts a {@linkplain OutcomeHolds hold}
+ * on it, and while that is in force any repeat is safe. It also leaves a stamp, which is {@linkplain
+ * CallId#awaited awaited}: a repeat that finds an old stamp and no hold is left in doubt.
  *
  * <p>It travels as the call's floor, for which a named id has no other use.
  *
  * @param number the same in every run of the task, and never 0
  */
 public record Postmark(long number) {
-  /** Longer than a task goes on repeating, and well short of the time that an outcome is kept. */
+  /** For a stamp with no hold: well short of the time that an outcome is kept. */
   static final long GOOD_FOR_S = Outcomes.KEPT_S - 180;
+
+  /** As long as a task can be finished, and well short of the time that a hold is kept. */
+  private static final long HELD_FOR_S = Memory.LASTING_S / 2;
 
   /** What a postmark's record holds. Only its age matters. */
   static final Answer STAMP = new Answer.InDoubt("postmark");
@@ -33,9 +38,17 @@ public record Postmark(long number) {
     return attempt.call().id().named() && attempt.call().floor() != 0 && !attempt.isQuery();
   }
 
-  /** The id of its record at the receiver. */
-  public CallId id() {
+  /** The ids of what it leaves at the receiver, until the task releases them. */
+  public List<CallId> ids() {
+    return List.of(stampId(), holdId());
+  }
+
+  private CallId stampId() {
     return CallId.numbered(number, 0).asAwaited();
+  }
+
+  private CallId holdId() {
+    return OutcomeHolds.idOf(number);
   }
 
   /** {@code doubtful} says whether an earlier attempt may have taken effect. */
@@ -46,33 +59,41 @@ public record Postmark(long number) {
   /** Stamps an attempt's postmark, or answers the attempt if that is too old. */
   public static void check(Shard shard, Attempt attempt, TaskStorage records, Runnable then) {
     Call call = attempt.call();
-    CallId id = new Postmark(call.floor() >>> 1).id();
-    boolean doubtful = (call.floor() & 1) != 0;
+    Postmark postmark = new Postmark(call.floor() >>> 1);
     records.recall(
-        id,
-        stamp -> {
-          if (doubtful && stamp != null && !good(shard, stamp)) {
-            attempt.answer(Answers.OLD_POSTMARK);
+        postmark.holdId(),
+        hold -> {
+          if (inForce(shard, hold)) {
             then.run();
             return;
           }
           records.recall(
-              call.id(),
-              outcome -> {
-                // The outcome's term must not begin before the date.
-                if (stamp == null || !good(shard, stamp) || undecided(outcome)) {
-                  records.keep(id, new Memory(shard.clockS(), 0, STAMP, 0, Memory.Term.AWAITED));
-                }
+              postmark.stampId(),
+              stamp -> {
+                postmark.stampAnew(shard, attempt, records, stamp);
                 then.run();
               });
         });
   }
 
-  private static boolean good(Shard shard, Memory stamp) {
-    return stamp.answer().equals(STAMP) && stamp.ageS(shard.clockS()) <= GOOD_FOR_S;
+  private void stampAnew(Shard shard, Attempt attempt, TaskStorage records, @Nullable Memory stamp) {
+    boolean doubtful = (attempt.call().floor() & 1) != 0;
+    if (doubtful && stamp != null && !good(shard, stamp)) {
+      attempt.answer(Answers.OLD_POSTMARK);
+    } else if (stamp == null || stamp.term() == Memory.Term.AWAITED) {
+      // One that was released is met only by a late attempt, which nobody would release again.
+      records.keep(stampId(), new Memory(shard.clockS(), 0, STAMP, 0, Memory.Term.AWAITED));
+      records.keep(holdId(), OutcomeHolds.holdOn(attempt.call().id(), shard.clockS()));
+    }
   }
 
-  private static boolean undecided(@Nullable Memory outcome) {
-    return outcome == null || outcome.answer() instanceof Answer.Tentative;
+  private static boolean inForce(Shard shard, @Nullable Memory hold) {
+    return hold != null
+        && hold.term() == Memory.Term.LASTING
+        && hold.ageS(shard.clockS()) <= HELD_FOR_S;
+  }
+
+  private static boolean good(Shard shard, Memory stamp) {
+    return stamp.answer().equals(STAMP) && stamp.ageS(shard.clockS()) <= GOOD_FOR_S;
   }
 }

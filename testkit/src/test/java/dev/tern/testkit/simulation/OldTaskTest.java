@@ -21,13 +21,13 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A task began under disk format 3, and its last update was applied unheard. */
+/** A task began under an older disk format, and its last update was applied unheard. */
 final class OldTaskTest {
   private static final ActorId CROWN = ActorId.of(TreasuryType.INSTANCE.id(), "crown");
   private static final CallId TASK = CallId.named("once");
 
-  /** What a step has gained since: two wall clocks, a generation, and a count of amendments. */
-  private static final int NEWER_BYTES = 18;
+  /** What a step has gained since: two wall clocks, a generation, a count of amendments, and a flag. */
+  private static final int NEWER_BYTES = 19;
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
 
@@ -43,8 +43,8 @@ final class OldTaskTest {
     scenario.world.runForMs(300);
     scenario.west.nodes().forEach(SimNode::crash);
 
-    long seed = new Input(makeOld(0, 0)).readLong();
-    makeOld(seed, 1);
+    long seed = new Input(makeOld(0, 0, NEWER_BYTES)).readLong();
+    makeOld(seed, 1, NEWER_BYTES);
     CallId payment = TASK.withClient(TASK.client() ^ seed).child(CROWN, 1);
     scenario.inEast.caller().call(TreasuryRef.Requests.change("far", 90), payment, 0, _ -> {});
     scenario.world.runForMs(5000);
@@ -57,15 +57,39 @@ final class OldTaskTest {
     assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
   }
 
-  /** Rewrites a step as format 3 had it, and returns that. */
-  private byte[] makeOld(long seed, int index) {
+  /** Under format 4 such an update could be applied and leave no postmark. */
+  @Test
+  void itsUpdateWithAKeyOfItsOwnStillAges() {
+    scenario.deploy(new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE)));
+    scenario.settled(scenario.inEast, TreasuryRef.Requests.change("far", 0));
+    scenario.settled(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
+    assertThat(balance("far")).isZero();
+    Request payOut = TreasuryRef.Requests.payOutUnderKey("crown", "far").withIdempotencyKey("once");
+    scenario.partition();
+    scenario.inWest.caller().call(payOut, _ -> {});
+    scenario.world.runForMs(300);
+    scenario.west.nodes().forEach(SimNode::crash);
+
+    makeOld(new Input(makeOld(0, 0, 1)).readLong(), 1, 1);
+    scenario.call(scenario.inEast, TreasuryRef.Requests.change("far", 90).withIdempotencyKey("pay-out"));
+    scenario.world.runForMs(5000);
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.heal();
+    scenario.world.runForMs(35 * 60_000);
+
+    assertThat(scenario.call(scenario.inWest, payOut).getFirst().toString()).contains("part done");
+    assertThat(balance("far")).isEqualTo(90);
+  }
+
+  /** Rewrites a step as an older format had it, and returns that. */
+  private byte[] makeOld(long seed, int index, int lessBytes) {
     Output name = new Output().writeLong(seed).writeInt(index);
     TASK.write(name);
     byte[] key = Keys.outcome(CROWN, 0, CallId.digestOf(name.toBytes()));
     Memory stored = Memory.read(scenario.west.store().peek(CROWN.shard(), key).orElseThrow());
     byte[] step = result(stored.answer());
-    byte[] old = Arrays.copyOf(step, step.length - NEWER_BYTES);
-    Memory rewritten = new Memory(stored.keptAtS(), stored.method(), new Answer.Confirmed(0, old));
+    byte[] old = Arrays.copyOf(step, step.length - lessBytes);
+    Memory rewritten = new Memory(stored.keptAtS(), stored.method(), new Answer.Confirmed(0, old), 0, lessBytes == NEWER_BYTES ? Memory.Term.USUAL : stored.term());
     scenario.west.store().poke(CROWN.shard(), key, rewritten.toBytes());
     return old;
   }

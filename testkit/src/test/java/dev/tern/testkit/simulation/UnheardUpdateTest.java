@@ -43,14 +43,16 @@ final class UnheardUpdateTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"14, true", "17, false"})
+  @CsvSource({"14, true", "17, true", "4800, true", "5100, false"})
   void anUpdateIsRepeatedOnlyWhileItsOutcomeMustBeKnown(long minutes, boolean goesOn) {
     Request payOut = payOutUnheard(UNDER_ITS_OWN_KEY);
+    long pausedMs = Math.max(0, minutes - 30) * 60_000;
+    scenario.cluster.nodes().forEach(node -> node.process().pause(pausedMs));
     scenario.world.runForMs(minutes * 60_000);
 
     Answer answer = scenario.call(scenario.inWest, payOut).getFirst();
 
-    assertThat(answer.toString()).contains(goesOn ? "Confirmed" : "over 16 minutes ago");
+    assertThat(answer.toString()).contains(goesOn ? "Confirmed" : "part done");
     assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
   }
 
@@ -63,13 +65,36 @@ final class UnheardUpdateTest {
   }
 
   @Test
-  @ExpectedToFail("E30")
   void soCanOneWhoseUpdateHasAKeyOfItsOwn() {
     Request payOut = payOutUnheard(UNDER_ITS_OWN_KEY);
     scenario.world.runForMs(30 * 60_000);
 
     assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
     assertThat(balance("far")).isEqualTo(90);
+  }
+
+  @Test
+  void andOneWhoseUpdateNeverArrived() {
+    confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
+    Request payOut = UNDER_ITS_OWN_KEY.withIdempotencyKey("once");
+    scenario.partition();
+    assertThat(scenario.call(scenario.inWest, payOut).getFirst()).isInstanceOf(Answer.InDoubt.class);
+    restartWest();
+    scenario.heal();
+    scenario.world.runForMs(35 * 60_000);
+
+    assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
+    assertThat(balance("far")).isEqualTo(90);
+  }
+
+  @Test
+  void aKeyThatWasHeldForATaskIsForgottenOnceItHasHeard() {
+    Request payOut = payOutUnheard(UNDER_ITS_OWN_KEY);
+    scenario.world.runForMs(35 * 60_000);
+    confirmed(scenario.inWest, payOut);
+    scenario.world.runForMs(35 * 60_000);
+
+    assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "far")).isZero();
   }
 
   @Test
@@ -97,6 +122,16 @@ final class UnheardUpdateTest {
     Request payOut = payOutUnheard(UNDER_ITS_OWN_KEY);
     hideAnOutage();
     confirmed(scenario.inWest, TreasuryRef.Requests.balance("far").withMoveHere());
+    scenario.world.runForMs(35 * 60_000);
+
+    assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
+    assertThat(balance("far")).isEqualTo(90);
+  }
+
+  @Test
+  void norOneWhoseHoldHasRunOutInAHiddenOutageOfWeeks() {
+    Request payOut = payOutUnheard(UNDER_ITS_OWN_KEY);
+    hideAnOutageOfWeeks();
 
     assertThat(scenario.call(scenario.inWest, payOut).getFirst().toString()).contains("part done");
     assertThat(balance("far")).isEqualTo(90);
@@ -118,8 +153,7 @@ final class UnheardUpdateTest {
     hideAnOutage();
     confirmed(scenario.inEast, TreasuryRef.Requests.change("far", 5));
 
-    assertThat(scenario.call(scenario.inWest, collect).getFirst())
-        .isInstanceOf(Answer.InDoubt.class);
+    assertThat(confirmed(scenario.inWest, collect)).isEqualTo(90L);
     assertThat(balance("far")).isEqualTo(5);
   }
 
@@ -209,8 +243,10 @@ final class UnheardUpdateTest {
   void aTaskThatCannotBeFinishedNeverStartsAgainWhileItIsRetried() {
     Request payOut = payOutUnheard(UNDER_ITS_OWN_KEY);
     confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 5));
+    scenario.cluster.nodes().forEach(node -> node.process().pause(2 * DAY_MS));
+    scenario.world.runForMs(2 * DAY_MS + 11 * 60_000);
 
-    for (int day = 2; day <= 12; day += 2) {
+    for (int day = 4; day <= 14; day += 2) {
       // Each shard's clock runs on, and no turn is spent on the wait.
       scenario.cluster.nodes().forEach(node -> node.process().pause(2 * 86_400_000L));
       scenario.world.runForMs(2 * 86_400_000L + 11 * 60_000);
