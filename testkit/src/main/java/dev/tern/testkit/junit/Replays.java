@@ -1,10 +1,13 @@
 package dev.tern.testkit.junit;
 
 import dev.tern.api.Context;
+import dev.tern.api.Letter;
+import dev.tern.api.UpdateContext;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.CallId;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -21,7 +24,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Catches updates that are not deterministic. Each is noted as it runs, and run again at the end
+ * Catches updates and hooks that are not deterministic. Each is noted as it runs, and run again at the end
  * from its saved state. By then the real clock has moved, and so has whatever is static. Also
  * catches queries that change the state.
  */
@@ -48,12 +51,17 @@ final class Replays {
     }
   }
 
-  /** All that an update may depend on. */
+  /** An update or a hook. */
+  private interface Code<A> {
+    void run(A actor, Context context, Output result);
+  }
+
+  /** All that one may depend on. */
   private record Turn<A>(
       ActorType<A> type,
-      ActorMethod method,
+      String name,
+      Code<A> code,
       byte[] before,
-      byte[] arguments,
       Class<?>[] contextTypes,
       String key,
       Instant now,
@@ -70,7 +78,7 @@ final class Replays {
                 case "now" -> now;
                 case "random" -> random;
                 default -> {
-                  asked.add(called.getName());
+                  asked.add(called.getName() + Arrays.stream(with == null ? new Object[0] : with).map(Replays::describe).toList());
                   try {
                     yield real == null ? null : forward(real, called, with);
                   } catch (IllegalArgumentException objection) {
@@ -80,8 +88,7 @@ final class Replays {
                 }
               };
       outcome.add(new Outcome(null, null, List.of()));
-      type.invoke(
-          actor, method.id(), new Input(arguments), (Context) proxy(context, contextTypes), result);
+      code.run(actor, (Context) proxy(context, contextTypes), result);
       outcome.set(0, new Outcome(result.toBytes(), encode(type, actor), asked));
     }
 
@@ -135,7 +142,7 @@ final class Replays {
             HashMap and HashSet."""
                 .formatted(
                     it.turn().type().name(),
-                    it.turn().method().name(),
+                    it.turn().name(),
                     it.turn().key(),
                     difference));
       }
@@ -171,7 +178,11 @@ final class Replays {
     @SuppressWarnings("unchecked") // A host passes a type only the actors that it made.
     private @Nullable Object pass(Object self, Method called, Object[] with) throws Throwable {
       if (called.getName().equals("invoke") && isNoted((int) with[1])) {
-        note((A) with[0], (int) with[1], (Input) with[2], (Context) with[3], (Output) with[4]);
+        noteUpdate((A) with[0], (int) with[1], (Input) with[2], (Context) with[3], (Output) with[4]);
+        return null;
+      }
+      if (hook(called.getName()) instanceof Code<A> hook && bytes < MOST_BYTES) {
+        note(called.getName(), hook, (A) with[0], (Context) with[1], new Output());
         return null;
       }
       if (called.getName().equals("invoke")
@@ -203,21 +214,53 @@ final class Replays {
           && it.kind() == ActorMethod.Kind.UPDATE;
     }
 
-    private void note(A actor, int method, Input arguments, Context context, Output result) {
+    private @Nullable Code<A> hook(String name) {
+      return switch (name) {
+        case "onCreate" -> (actor, context, _) -> type.onCreate(actor, (UpdateContext) context);
+        case "onDelete" -> (actor, context, _) -> type.onDelete(actor, (UpdateContext) context);
+        default -> null;
+      };
+    }
+
+    private void noteUpdate(A actor, int method, Input given, Context real, Output result) {
+      byte[] arguments = given.readRaw(given.remaining());
+      bytes += arguments.length;
+      note(
+          Objects.requireNonNull(type.method(method)).name(),
+          (it, context, out) -> type.invoke(it, method, new Input(arguments), context, out),
+          actor,
+          real,
+          result);
+    }
+
+    private void note(String name, Code<A> code, A actor, Context context, Output result) {
       Turn<A> turn =
           new Turn<>(
               type,
-              Objects.requireNonNull(type.method(method)),
+              name,
+              code,
               encode(type, actor),
-              arguments.readRaw(arguments.remaining()),
               context.getClass().getInterfaces(),
               context.key(),
               context.now(),
               context.random().nextLong());
-      bytes += OVERHEAD_BYTES + 2L * turn.before().length + turn.arguments().length;
+      bytes += OVERHEAD_BYTES + 2L * turn.before().length;
       noted.add(new Noted(turn, new ArrayList<>(1)));
       turn.run(actor, context, result, noted.getLast().outcome());
     }
+  }
+
+  /** An argument of a context's method, by its content. */
+  private static String describe(@Nullable Object argument) {
+    return argument instanceof Letter it
+        ? "%d.%d to %s with %s, else %s"
+            .formatted(
+                it.method().type().id(),
+                it.method().id(),
+                it.key(),
+                CallId.digestOf(it.arguments()),
+                describe(it.otherwise()))
+        : String.valueOf(argument);
   }
 
   private static <A> byte[] encode(ActorType<A> type, A actor) {

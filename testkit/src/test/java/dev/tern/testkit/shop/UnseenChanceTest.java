@@ -5,19 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tern.testkit.junit.SimulatedTern;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** "The test kit sees what runs. That catches the clock, static state, unseeded randomness." */
 final class UnseenChanceTest {
-  @Test
-  @ExpectedToFail("U16")
-  void chanceInOnCreateOrInALetterIsNamed() {
-    SimulatedTern tern =
-        new SimulatedTern(List.of("virginia"), 1, 1, List.of(LotteryType.INSTANCE));
-    LotteryRef lottery = LotteryRef.of(tern.in("virginia"), "weekly");
-    lottery.reveal().join();
-    lottery.drawAndPost().join();
+  private final SimulatedTern tern =
+      new SimulatedTern(List.of("virginia"), 1, 1, List.of(LotteryType.INSTANCE));
 
-    assertThatThrownBy(tern::close).hasMessageContaining("is not deterministic");
+  @Test
+  void chanceInOnCreateIsNamed() {
+    LotteryRef.of(tern.in("virginia"), "weekly").reveal().join();
+
+    assertThatThrownBy(tern::close).hasMessageContaining("Lottery.onCreate is not deterministic");
+  }
+
+  @Test
+  void soIsChanceInALetter() {
+    LotteryRef.of(tern.in("virginia"), "plain").drawAndPost().join();
+
+    assertThatThrownBy(tern::close).hasMessageContaining("Lottery.drawAndPost is not deterministic");
   }
 }
