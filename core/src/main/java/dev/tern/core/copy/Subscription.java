@@ -64,6 +64,7 @@ final class Subscription {
   private long askedUnder;
   private long askedAtMs;
   private @Nullable Peer askedHost;
+  private @Nullable Peer submittedTo;
   private long nextGapReportMs = Long.MIN_VALUE;
 
   Subscription(Shard shard, ActorId id) {
@@ -271,7 +272,17 @@ final class Subscription {
   }
 
   boolean send(ShardMessage.ToSequencer message) {
+    if (submittedTo == null && message instanceof ShardMessage.Submit) {
+      submittedTo = host();
+    }
     return reachable() && shard.send(region(), message);
+  }
+
+  /** Whether a host that was sent updates has been replaced since. It says so once. */
+  boolean lostHost() {
+    boolean lost = submittedTo != null && host() instanceof Peer now && !now.equals(submittedTo);
+    submittedTo = lost ? null : submittedTo;
+    return lost;
   }
 
   /**

@@ -1,5 +1,8 @@
 package dev.tern.core.link;
 
+import dev.tern.core.port.Peer;
+import org.jspecify.annotations.Nullable;
+
 /** When to repeat something that has gone unanswered. The wait doubles, up to a bound. */
 public final class Retry {
   private static final int FIRST_WAIT_MS = 800;
@@ -7,6 +10,7 @@ public final class Retry {
 
   private int waitMs = FIRST_WAIT_MS;
   private long dueMs = Long.MIN_VALUE;
+  private @Nullable Peer host;
 
   /** Starts the wait afresh: something was sent for the first time, or was answered in part. */
   public void restart(long nowMs) {
@@ -23,6 +27,17 @@ public final class Retry {
   public void expedite() {
     waitMs = FIRST_WAIT_MS;
     dueMs = Long.MIN_VALUE;
+  }
+
+  /**
+   * Notes which host owns the receiver's shard, or null if none does. What was sent to an earlier
+   * one may have been dropped as it let the shard go, so a change makes the next repeat due.
+   */
+  public void follow(@Nullable Peer owner) {
+    if (owner != null && host != null && !owner.equals(host)) {
+      expedite();
+    }
+    host = owner != null ? owner : host;
   }
 
   /** Whether to repeat now. If so, the next wait has begun. */

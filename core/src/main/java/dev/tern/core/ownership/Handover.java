@@ -65,6 +65,7 @@ final class Handover {
     if (lastMemories == null || ended) {
       return;
     }
+    retry.follow(shard.site().cluster().owner(region, shard.number()));
     if (!shard.reaches(region)) {
       retry.expedite();
     } else if (retry.fire(nowMs)) {

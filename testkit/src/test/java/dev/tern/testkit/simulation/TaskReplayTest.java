@@ -184,16 +184,22 @@ final class TaskReplayTest {
 
   @Test
   void aTaskThatAsksForAMoveIsServedWhileItsActorRunsOtherTasks() {
-    assertThat(taskWithMoveBeside(60)).singleElement().isInstanceOf(Answer.Confirmed.class);
+    assertThat(taskWithMoveBeside(60, 50)).singleElement().isInstanceOf(Answer.Confirmed.class);
+  }
+
+  /** Each request for the actor meets one of them, and each has ended before the next request. */
+  @Test
+  void andIfThoseLeaveGaps() {
+    assertThat(taskWithMoveBeside(4, 600)).singleElement().isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test
   void aTaskThatAsksForAMoveIsServedIfItsActorIsIdle() {
-    assertThat(taskWithMoveBeside(0)).singleElement().isInstanceOf(Answer.Confirmed.class);
+    assertThat(taskWithMoveBeside(0, 0)).singleElement().isInstanceOf(Answer.Confirmed.class);
   }
 
-  /** The east moves the crown for a task, while the west starts others, one every 50 ms. */
-  private List<Answer> taskWithMoveBeside(int otherTasks) {
+  /** The east moves the crown for a task, while the west starts others. */
+  private List<Answer> taskWithMoveBeside(int otherTasks, int everyMs) {
     // A call over HTTP has this long.
     SimClient mover = scenario.east.connect(CallerSettings.defaults().withDeadlineMs(1500));
     String eastern = scenario.inEast.caller().mintKey();
@@ -206,7 +212,7 @@ final class TaskReplayTest {
     mover.caller().call(task.withMoveHere(), answers::add);
     for (int i = 0; i < otherTasks; i++) {
       scenario.inWest.caller().call(TreasuryRef.Requests.noteAndPay("crown", eastern), _ -> {});
-      scenario.world.runForMs(50);
+      scenario.world.runForMs(everyMs);
     }
     scenario.world.runForMs(2000);
     return answers;

@@ -154,6 +154,16 @@ public class Treasury {
         .thenCompose(_ -> TreasuryRef.of(context, context.key()).change(-1));
   }
 
+  /** Pays one, notes that in a multi-instance actor, and then pays another. */
+  @Task
+  public static CompletableFuture<Long> payInTurn(
+      TaskContext context, String first, String register, String last) {
+    return TreasuryRef.of(context, first)
+        .change(1)
+        .thenCompose(_ -> MultiProbeRef.of(context, register).append(1, 0))
+        .thenCompose(_ -> TreasuryRef.of(context, last).change(1));
+  }
+
   /** Pays two at once, and when the first has its gold, pays it a sum from outside as well. */
   @Task
   public static CompletableFuture<Long> payTwo(TaskContext context, String first, String second) {

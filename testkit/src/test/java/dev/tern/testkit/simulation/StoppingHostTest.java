@@ -1,0 +1,89 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.treasury.TreasuryRef;
+import dev.tern.testkit.treasury.TreasuryType;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A western node stops in good order, and drops what is on its way to the shards that it had. */
+final class StoppingHostTest {
+  private static final int CALLS = 60;
+
+  /** The tasks take up to 540 ms, and what goes unanswered is repeated after 800. */
+  private static final CallerSettings NO_TIME_FOR_A_REPEAT = CallerSettings.withinHost().withDeadlineMs(1000);
+
+  private final World world = new World(1);
+  private final SimCluster cluster =
+      new SimCluster(
+          world, new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE)), Wiring.DIRECT);
+  private final SimRegion west = cluster.start(new RegionShape("west", 3, 1, 1, 1 << 24));
+  private final SimRegion east = cluster.start(new RegionShape("east", 1, 1, 1, 1 << 24));
+
+  private final SimClient inWest = west.connect(NO_TIME_FOR_A_REPEAT);
+  private final SimClient inEast = east.connect(NO_TIME_FOR_A_REPEAT);
+
+  @BeforeEach
+  void settleTheActors() {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    world.runForMs(8000);
+    for (int i = 0; i < CALLS; i++) {
+      inWest.caller().call(MultiProbeRef.Requests.append("register" + i, 0, 0), _ -> {});
+      inWest.caller().call(TreasuryRef.Requests.change("western" + i, 0), _ -> {});
+      inEast.caller().call(TreasuryRef.Requests.change("eastern" + i, 0), _ -> {});
+    }
+    world.runForMs(3000);
+    for (int i = 0; i < CALLS; i++) {
+      inEast.caller().call(MultiProbeRef.Requests.append("register" + i, 0, 0), _ -> {});
+      inEast.caller().call(TreasuryRef.Requests.balance("western" + i), _ -> {});
+      inWest.caller().call(TreasuryRef.Requests.balance("eastern" + i), _ -> {});
+    }
+    world.runForMs(3000);
+  }
+
+  @Test
+  void aTaskWhoseUpdateIsOnItsWayToASequencerIsServed() {
+    assertServedAsANodeStops(
+        inEast,
+        i -> TreasuryRef.Requests.payInTurn("eastern" + i, "western" + i, "register" + i, "western" + i));
+  }
+
+  @Test
+  void soIsOneWhoseActorIsOnItsWayToTheNode() {
+    assertServedAsANodeStops(
+        inWest,
+        i -> TreasuryRef.Requests.payInTurn("eastern" + i, "eastern" + (i + 1) % CALLS, "register" + i, "eastern" + (i + 2) % CALLS).withMoveHere());
+  }
+
+  private void assertServedAsANodeStops(SimClient client, IntFunction<Request> task) {
+    List<Answer> answers = new ArrayList<>();
+    SimNode stopping = west.nodes().getLast();
+    for (int i = 0; i < CALLS; i++) {
+      client.caller().call(task.apply(i).withIdempotencyKey("once"), answers::add);
+      if (i == CALLS / 2) {
+        stopping.stop();
+      }
+      world.runForMs(20);
+    }
+    world.runForMs(2000);
+
+    assertThat(answers).hasSize(CALLS).filteredOn(it -> !(it instanceof Answer.Confirmed)).isEmpty();
+  }
+}
