@@ -63,6 +63,7 @@ final class Launcher {
       copies.add(copy.toString());
     }
     ledger.classPath = copies;
+    ledger.appEntries = ledger.spec.apps().size();
     if (ledger.spec.faultShim()) {
       compileShim();
     }
@@ -77,11 +78,11 @@ final class Launcher {
       FileTrees.copy(app, copy);
       copies.add(copy.toString());
     }
-    ledger.classPath.stream()
-        .skip(ledger.spec.apps().size())
+    ledger.ternsCode().stream()
         .filter(entry -> !holdsActors(Path.of(entry)))
         .forEach(copies::add);
     ledger.classPath = copies;
+    ledger.appEntries = apps.size();
     ledger.spec = ledger.spec.withApps(apps);
   }
 
@@ -219,7 +220,7 @@ final class Launcher {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Djava.net.preferIPv4Stack=true"));
     command.addAll(options);
-    command.addAll(List.of("-cp", String.join(File.pathSeparator, ledger.classPath)));
+    command.addAll(List.of("-cp", String.join(File.pathSeparator, ledger.ternsCode())));
     return command;
   }
 }

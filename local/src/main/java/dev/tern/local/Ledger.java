@@ -65,6 +65,10 @@ final class Ledger {
 
   OsProcess emulator = OsProcess.NONE;
   List<String> classPath = List.of();
+
+  /** How many of its first entries are apps. The spec may already name those of the next start. */
+  int appEntries;
+
   int nextOrdinal;
   final List<Seat> seats = new ArrayList<>();
   final Map<String, Founding> foundings = new TreeMap<>();
@@ -80,6 +84,15 @@ final class Ledger {
   @JsonCreator
   Ledger(@JsonProperty("spec") ClusterSpec spec) {
     this.spec = spec;
+  }
+
+  /** The copies of the apps, which a node loads as it does in production. */
+  List<String> hostedCode() {
+    return classPath.subList(0, appEntries);
+  }
+
+  List<String> ternsCode() {
+    return classPath.subList(appEntries, classPath.size());
   }
 
   Ports ports() {

@@ -31,6 +31,7 @@ final class NodeConfigFile {
     settings.put("network.http_port", ports.httpOf(seat.ordinal));
     settings.put("network.seeds", neighbours);
     settings.put("network.region_proxy", Ports.HOST + ":" + ports.emulatorProxy());
+    settings.put("host.apps", ledger.hostedCode());
     settings.put("host.loops", ledger.spec.region(seat.region).loops());
     settings.put(
         "store.founders",

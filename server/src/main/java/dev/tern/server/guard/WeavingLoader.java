@@ -121,12 +121,26 @@ public final class WeavingLoader extends URLClassLoader {
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    if (!(takenOver.findResource(fileOf(name)) instanceof URL file)) {
+    URL file = takenOver.findResource(fileOf(name));
+    if (file == null && findResource(fileOf(name)) instanceof URL own && !isShared(name)) {
+      file = own;
+    }
+    if (file == null) {
       return super.loadClass(name, resolve);
     }
     synchronized (getClassLoadingLock(name)) {
       return findLoadedClass(name) instanceof Class<?> loaded ? loaded : define(name, file);
     }
+  }
+
+  /**
+   * Whether the node's own class comes before one in the jars: the JDK's, Tern's, and those of the
+   * log. Of any other library the application gets its own version.
+   */
+  private static boolean isShared(String name) {
+    return name.startsWith("dev.tern.")
+        || name.startsWith("org.slf4j.")
+        || ClassLoader.getPlatformClassLoader().getResource(fileOf(name)) != null;
   }
 
   @Override
