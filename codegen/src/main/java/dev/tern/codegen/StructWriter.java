@@ -83,7 +83,7 @@ final class StructWriter {
   private MethodSpec shapeMethod() {
     return TypeWriter.override("shape", TypeName.get(Shape.class))
         .addStatement(
-            "return new $T($S, () -> $T.of($L),$W$L, $L)",
+            "return new $T($S, () -> $T.of($L),$W$L, $L, this)",
             Shape.Struct.class,
             name.simpleName(),
             List.class,

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** New code is given the sword of a client that knows only of its edge, and passes it on. */
@@ -110,6 +111,28 @@ final class OlderCallTest {
 
     assertThat(call(withOlderSword("ana", "mend"))).isInstanceOf(Answer.Confirmed.class);
     assertThat(shown()).isEqualTo("7 false []");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"post", "fetch"})
+  void norIsANewFieldOfAClassPutBackToItsInitialValue(String method) {
+    deployAndCarve(
+        Instances.SINGLE,
+        """
+        static class Sword { long edge; long runes = 3; }
+        Sword sword = new Sword();
+        @Update void carve() { sword.runes = 7; }
+        @Update void wield(Sword given) { sword = given; }
+        @Update void post(UpdateContext context, Sword given) { context.send(KnightRef.to("ana").wield(given)); }
+        @Task static java.util.concurrent.CompletableFuture<Long> fetch(TaskContext context, Sword given) {
+          return KnightRef.of(context, "ana").wield(given).thenApply(_ -> 0L);
+        }
+        @Query String show() { return sword.edge + " " + sword.runes; }
+        """);
+
+    call(withOlderSword("bo", method));
+
+    assertThat(shown()).isEqualTo("0 7");
   }
 
   /** Once it is stored, the zero is a value like any other. */

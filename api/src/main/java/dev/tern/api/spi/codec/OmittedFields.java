@@ -5,6 +5,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of records and classes that a call's arguments leave out, because its caller's build
- * is older. It goes by shapes alone, and runs none of the application's code.
+ * is older. To find them runs none of the application's code.
  */
 public final class OmittedFields {
   record Name(String owner, String field) {
@@ -66,8 +67,8 @@ public final class OmittedFields {
   }
 
   /**
-   * Arguments that this build has written, less those of these components that are zero. They are
-   * read the same, and their receiver can tell that nobody has given the components a value.
+   * Arguments that this build has written, less those of these fields that are still zero, or as
+   * their class made them. They are read the same, and their receiver can tell that nobody has given the fields a value.
    */
   public byte[] leftOutOf(List<Parameter> parameters, byte[] arguments) {
     return copy(parameters, new Input(arguments), false);
@@ -112,7 +113,7 @@ public final class OmittedFields {
       if (field == null) {
         Field.skip(tag, in);
         kept.writeRaw(in.array(), start, in.position() - start);
-      } else if (!filling && isStillUnset(field, value)) {
+      } else if (!filling && isStillUnset(field, struct, value)) {
         Signatures.skip(field.shape().bare(), value, 0);
         continue;
       } else {
@@ -130,10 +131,34 @@ public final class OmittedFields {
     out.writeRaw(kept.array(), 0, kept.size());
   }
 
-  private boolean isStillUnset(Field field, Input value) {
-    return omitted.get(Name.of(field)) instanceof Omission it
-        && it.readAsZero()
-        && isZero(field.shape(), value);
+  private boolean isStillUnset(Field field, Shape.Struct of, Input value) {
+    if (!(omitted.get(Name.of(field)) instanceof Omission it)) {
+      return false;
+    }
+    return it.readAsZero()
+        ? isZero(field.shape(), value)
+        : of.codec() instanceof Codec<?> codec
+            && Arrays.equals(bytesOf(field, ahead(value)), initialValue(field, codec));
+  }
+
+  /** What a field of a class is read as if it is left out. This runs the class's constructor. */
+  private static <T> byte[] initialValue(Field field, Codec<T> codec) {
+    Output none = new Output();
+    Sizes.write(0, none);
+    Output whole = new Output();
+    codec.write(codec.read(new Input(none.toBytes()), 0), whole, 0);
+    Input in = new Input(whole.toBytes());
+    Sizes.read(in);
+    for (int tag = in.readInt(); tag != field.tag(); tag = in.readInt()) {
+      Field.skip(tag, in);
+    }
+    return bytesOf(field, field.open(field.tag(), in));
+  }
+
+  private static byte[] bytesOf(Field field, Input value) {
+    int start = value.position();
+    Signatures.skip(field.shape().bare(), value, 0);
+    return Arrays.copyOfRange(value.array(), start, value.position());
   }
 
   /** One of them of which a state holds a value that the arguments could replace, or null. */

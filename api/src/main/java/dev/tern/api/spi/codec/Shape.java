@@ -3,6 +3,7 @@ package dev.tern.api.spi.codec;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A type as bytes see it: enough to skip a value or turn it into JSON, with no class at hand. */
 public sealed interface Shape {
@@ -114,9 +115,14 @@ public sealed interface Shape {
    * A record or a plain class. Its fields are supplied lazily, as they may lead back to it.
    *
    * @param isClass whether a field that is not in the bytes has its initial value, and not zero
+   * @param codec null if the type is known only from a description
    */
-  record Struct(String name, Supplier<List<Field>> fields, List<String> dropped, boolean isClass)
+  record Struct(String name, Supplier<List<Field>> fields, List<String> dropped, boolean isClass, @Nullable Codec<?> codec)
       implements Shape {
+    public Struct(String name, Supplier<List<Field>> fields, List<String> dropped, boolean isClass) {
+      this(name, fields, dropped, isClass, null);
+    }
+
     public Struct(String name, Supplier<List<Field>> fields) {
       this(name, fields, List.of(), false);
     }
