@@ -15,6 +15,8 @@ it is taken to be that old, and the retry is in doubt. The wall clock alone was 
 An outage and a wrong clock together still got past that. So such an update also bears a `Postmark`, which its receiver dates on its own clock and keeps until the task releases it.
 A repeat whose postmark is over 17 minutes old is left in doubt. The date is renewed for as long as the key has no outcome. A task with no key, or one that updates its own actor, needs none.
 
+Since then the postmark also [holds the outcome](E30-an-unheard-update-strands-its-task.md), and its age counts only once that hold has run out.
+
 **Test** `UnheardUpdateTest#anUpdateIsNotAppliedAgainAfterItsTasksRegionWasLongDown`, the first case, and `#anUpdateIsNotAppliedAgainAfterAnOutageThatTheWallClockHides` failed before and pass.
 `#anUpdateIsNotAppliedAgainAfterAHiddenOutageOfWeeks` and `#norDoesANestedTaskStartAgain` meet the stubs. `#norOneWithAKeyOfItsOwnIfTheWallClockHidesIt`, and its kin with a move, a nested task and a copy, fail without the postmark.
 

@@ -8,6 +8,6 @@
 
 **Test** `StoppedTaskTest` fails without the fix.
 
-**Cost** That retry must come within 16 minutes, if the update that waited has [a key of its own](E30-an-unheard-update-strands-its-task.md).
+**Cost** That retry must come within [three and a half days](E30-an-unheard-update-strands-its-task.md).
 
 **Attacked** Only by reading the change, which found nothing.

@@ -8,5 +8,6 @@ A client of an open cluster can pick such ids at will, and by reading so can a p
 **Cause** The receiver cannot tell a task that is dead from one whose clocks stand still.
 
 **Fix** Not tried. To drop stubs after a fixed time would bring [E31](E31-an-outage-makes-an-update-look-young.md) back for longer outages. The receiver would have to know the task's actor, and ask it.
+Or each awaited call could bear the time at which its task began, and an actor's stubs be folded into one record of the latest such time. A repeat from no later than that would be in doubt.
 
 **Test** `UnheardUpdateTest#andSoIsOneWhoseTaskWasNeverRetried` is expected to fail.

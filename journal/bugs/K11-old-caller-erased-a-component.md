@@ -10,17 +10,23 @@ Fixed in part.
 An old host writes them into its queries' results.
 
 A caller that makes a new record from the old one still sends none. Its update is now rejected if the actor holds a value of the missing component (`OmittedFields`).
-A copy and a sequencer judge it alike, so an old copy is no way round. Letters and reminders from before the upgrade still run.
+A copy and a sequencer judge it alike, so an old copy is no way round.
 
-A task whose caller left a component out leaves it out of its own calls wherever it is still zero, so they are judged alike.
+The update is also tried on an object of its own (`OlderCall`). If that takes a value from any field, it is tried again with the component filled in. A field that then keeps more values
+was given a copy of the component, and the update is rejected. A letter, of an old build too, is judged by these trials alone, so a reminder from before the upgrade fails only if it would erase something.
 
-**Left** An update that is given such a record cannot tell it from one whose component is zero. If it sends the record in a letter, or copies the component into another field, a stored value can be overwritten. So can a letter of an old build, and a task that passes on a class.
-Letters could be written as a task's calls are, and judged too; that has not been tried, and would fail those that wait at an upgrade. A copied component can be stopped only by rejecting every old client of the method, which the guide promises to serve.
+The calls of a task, and the letters of an update, leave the component out again wherever it is still zero, or for a class still has its initial value. So their receivers judge them alike.
 
-**Test** `NewComponentTest`. `anOlderClientThatPassesTheRecordBackDoesNotEraseIt` failed before, and now covers both kinds of actor and an old copy. `norDoesOneWhoseRecordNewerCodePassesOn` failed until tasks were mended, and `OmittedFieldsTest` covers what they send. `norDoesOneWhoseRecordIsPassedOnInALetter` is expected to fail.
+**Left** The zero can still do harm once it is no longer known for what it is. An actor that holds no runes may store the old client's sword, and a later update may send that on.
+So may an update or task send the bare number, or compute another value from it. Each is a step that the code also takes, rightly, with a zero that a new client has sent.
+Only the rejection of every old call of the method would stop them all. That would fail the calls and tasks of a rolling upgrade, where none may fail, even before any value exists.
 
-**Cost** A weak entry for each object that carries a newer field, which waits if it is passed to an old host. Arguments that hold records are walked once more, and for an old caller so is the state.
-An old client is rejected by an actor that holds the component even if its update would have done no harm. So is a call of its task, whose earlier calls stand.
+**Test** `NewComponentTest` and `OmittedFieldsTest`; `anOlderClientThatPassesTheRecordBackDoesNotEraseIt` failed before. `OlderCallTest` has the letter, which was the marked case, the copy into another field, and the class.
+Its `norDoesASwordThatAnotherActorHasKeptForAWhile` is expected to fail.
+
+**Cost** A weak entry for each object that carries a newer field, which waits if it is passed to an old host. Arguments that hold records are walked once more, and again for each letter.
+An old caller's update runs up to three times, each with a load and a save. It is rejected by an actor that holds the component even if it would have done no harm. So is a call of its task, whose earlier calls stand.
+A letter that would erase a value is rejected, and takes its fallback or becomes a dead letter.
 
 **Attacked** By reading: tasks that resume on another build, and dropped components. Nothing was found beyond what is left above.
 

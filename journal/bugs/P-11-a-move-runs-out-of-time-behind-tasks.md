@@ -11,10 +11,18 @@ But `Search` asks again only every 600 ms, so the handover starts after 1.2 s at
 
 **Test** `TaskReplayTest#aTaskThatAsksForAMoveIsServedWhileItsActorRunsOtherTasks` got `in_doubt` before, with the same reason, and now passes. The check itself was not run again. With the actor idle, the same call is confirmed.
 
-**Cost** A task that takes 0.6 to 1.2 s is now cut short by a move, and must be retried.
+**Cost** A task that takes over 0.5 s is now cut short by a move, and must be retried.
 
 **Attacked** By reading. A task that the move cuts short can be retried.
 
-**Seen again** [The check of the promises](../../audit/promises/RESULTS.md) on `20f2f3b0`, which has the fix, broke R60 in one call of 11,172: such a task was in doubt after 1.52 s while another region's node restarted. Its retry was confirmed.
-The cause was not traced, and only `./tern promises upgrade` shows it, in some runs.
-In [run 6 of the check of the promises](../../audit/promises/RESULTS.md#run-6-588ff4e5), one such task was refused and one was in doubt, of 14,178 calls.
+**Seen again** in runs 6 and 7 of [the check](../../audit/promises/RESULTS.md), at last with no fault in force. Its record showed a second cause. A request that was put off was dropped, and the delay began afresh
+whenever the actor had been idle for a moment. So tasks that came with gaps put off one request after the other, and nobody moved the actor in a gap.
+A simulation of restarts showed a third: a handover that met a stopping node was repeated only after 800 ms.
+
+**Second fix** The owner keeps the request, and takes it up as soon as its tasks have ended or the 500 ms are over. A handover is repeated as soon as its shard has a new host.
+In 20 simulated runs with three regions and far more moves than the check makes, failed movers fell from 292 to 19 of about 1,500.
+
+**Test** `TaskReplayTest#andIfThoseLeaveGaps` was refused before, with the check's reason. `StoppingHostTest#soIsOneWhoseActorIsOnItsWayToTheNode` failed before too.
+
+**Limits** Most of those 19 were cut short by another region's move, and had no time to start again. A call is answered within 2 s, finished or not, and regions were up to 250 ms apart.
+To hold new tasks back while a move waits was tried, and gained next to nothing.

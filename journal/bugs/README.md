@@ -41,7 +41,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W2](W2-one-key-split-between-doors.md) | One idempotency key was two, over HTTP and over a socket. | fixed | |
 | [W3](W3-query-threw-on-an-older-view.md) | A query that threw was answered from a view older than its caller had seen. | fixed | |
 | [W6](W6-key-of-another-method.md) | A key that was used again for another method was sometimes confirmed, and nothing ran. | fixed | |
-| [E6](E6-a-long-cut-pays-twice.md) | A task that was retried all through a long cut paid twice, or could not be finished. | **partly fixed** | What is left is [E30](E30-an-unheard-update-strands-its-task.md). |
+| [E6](E6-a-long-cut-pays-twice.md) | A task that was retried all through a long cut paid twice, or could not be finished. | fixed | `LongWaitTest` |
 | [E7](E7-a-ban-rejects-a-half-done-task.md) | A ban, or a host that lacked a new type, had a half-done task rejected for good. | fixed | |
 | [E8](E8-a-cancelled-reminder-fires.md) | A cancelled reminder fired. | fixed | |
 | [E9](E9-a-deletion-is-forgotten.md) | A deletion that fell due during a ban was forgotten. | fixed | |
@@ -121,16 +121,16 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. A load that fails only at times can still cost it one. | **partly fixed** | `UnfitViewTest` |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
-| [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | **partly fixed** | What is left is [U40](U40-a-collection-that-changes-when-read.md). |
-| [U40](U40-a-collection-that-changes-when-read.md) | A proved query changes a collection that changes when it is read. | **partly fixed** | `UnprovedPurityTest` |
+| [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | `UnprovedPurityTest` |
+| [U40](U40-a-collection-that-changes-when-read.md) | A proved query changed a collection that changes when it is read. | fixed | `UnprovedPurityTest`, `QueryProofTest` |
 | [D6](D6-loading-changed-a-record.md) | A record whose constructor changed its components was changed again by every load. | fixed | |
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
-| [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | **partly fixed** | `NewComponentTest` |
+| [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. It still can by way of another actor. | **partly fixed** | `NewComponentTest`, `OlderCallTest` |
 | [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes is applied again. | **partly fixed** | `RepeatedKeyTest` |
 | [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
 | [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeated an update that its receiver had forgotten. | fixed | |
-| [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. That is still so if the update has a key of its own. | **partly fixed** | `UnheardUpdateTest` |
+| [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. | fixed | `UnheardUpdateTest` |
 | [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but is only cut off, goes on confirming. | **open, tried** | `SafeguardsTest` |
 | [G9](G9-an-unmodifiable-map-lost-its-order.md) | An unmodifiable view of an ordered map arrived in another order. | fixed | |
 | [W9](W9-values-changed-on-the-way.md) | Some values changed between the TypeScript client and an actor. | fixed | |
@@ -232,8 +232,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U10](U10-a-slow-name-lookup-stops-a-loop.md) | A slow name lookup stopped a loop for 5 s. | fixed | |
 | [D22](D22-rejections-of-a-large-actor-are-late.md) | A flood of rejections at a large shared actor is answered late. | **open, not tried** | `./tern bugs D22` |
 | [U43](U43-a-newer-caller-was-taken-for-an-older.md) | A caller that had dropped a component was rejected as too old. | fixed | |
-| [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asks for a move runs out of time if its actor is running other tasks. It still can while a node restarts. | **partly fixed** | `./tern promises upgrade`, in some runs |
-| [P-13](P-13-a-task-is-in-doubt-as-a-node-stops.md) | In a rolling upgrade, a task that asks for no move can be in doubt as a node stops. | **open, not tried** | `./tern promises upgrade`, seen once |
+| [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asked for a move ran out of time if its actor was running other tasks. | fixed | `TaskReplayTest`, `StoppingHostTest` |
+| [P-13](P-13-a-task-is-in-doubt-as-a-node-stops.md) | In a rolling upgrade, a task that asked for no move was in doubt as a node stopped. | fixed | `StoppingHostTest` |
 | [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | fixed | |
 | [L22](L22-a-slow-stint-starved-the-others.md) | One slow actor starved the other stints of its loop. | fixed | |
 | [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
@@ -254,8 +254,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E60](E60-a-clock-that-stays-wrong.md) | A clock that stays wrong moves reminders. | **open, not tried** | `SteppedClockTest` |
 | [K49](K49-ready-with-hung-disks.md) | `/readyz` passed a node whose store's disks all hung. | fixed | |
 | [M21](M21-staged-pieces-stay-on-disk.md) | The pieces of a staged state stayed on disk after a crash. | fixed | |
-| [U16](U16-the-test-kit-misses-randomness.md) | The test kit misses randomness in hooks and letters. | **open, not tried** | `UnseenChanceTest` |
-| [U17](U17-libraries-load-differently.md) | Libraries load in one way locally, and in another in production. | **open, not tried** | `./tern bugs U17` |
+| [U16](U16-the-test-kit-misses-randomness.md) | The test kit missed randomness in hooks and letters. | fixed | `UnseenChanceTest` |
+| [U17](U17-libraries-load-differently.md) | Libraries loaded in one way locally, and in another in production. | fixed | `WeavingLoaderTest` |
 | [S15](S15-marks-and-a-signal.md) | A failed write of the sync mark went unreported, and a flight recording flooded the log. | fixed | |
 | [U18](U18-untrue-statements.md) | Statements in the documents were not true. | fixed | |
 

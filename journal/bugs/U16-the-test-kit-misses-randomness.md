@@ -1,9 +1,11 @@
-# U16. The test kit misses randomness in hooks and letters
+# U16. The test kit missed randomness in hooks and letters
 
-**Shows** An actor draws a `UUID` in `@OnCreate`, and puts another into a letter. The test kit does not complain.
+**Showed** An actor drew a `UUID` in `@OnCreate`, and put another into a letter. The test kit did not complain.
 
-**Cause** `Replays` runs only methods again, and not hooks. It compares the names of the context's methods that were called, and not their arguments.
+**Cause** `Replays` ran only methods again, and not hooks. It compared the names of the context's methods that were called, and not their arguments.
 
-**Fix** Not tried yet. Run the hooks again too, and compare the arguments.
+**Fix** `@OnCreate` and `@OnDelete` are noted and run again as updates are. Letters, names and delays are compared by content.
 
-**Test** `UnseenChanceTest#chanceInOnCreateOrInALetterIsNamed` is expected to fail.
+**Test** `UnseenChanceTest`, whose case was marked as expected to fail. It is now two, so that neither cause hides the other.
+
+**Cost** None outside the test kit.

@@ -1,10 +1,13 @@
-# U17. Libraries load in one way locally, and in another in production
+# U17. Libraries loaded in one way locally, and in another in production
 
-**Shows** An application has its own version of a class that Tern's libraries have too. Its call is confirmed under `tern up`, and rejected with the same jars
-in `host.apps`. If a library is missing, `tern check` passes, and each update that needs it is rejected.
+**Showed** An application had its own version of a class that Tern's libraries have too. Its call was confirmed under `tern up`, and rejected with the same jars in `host.apps`.
 
-**Cause** `tern up` and `tern check` ask the application's jars first. `WeavingLoader` asks Tern's first.
+**Cause** `tern up` put the application's jars first on the class path, where they also replaced Tern's own libraries. `WeavingLoader` asked Tern's first.
 
-**Fix** Not tried yet. Have `WeavingLoader` ask the jars first, and `tern up` use `host.apps`.
+**Fix** `WeavingLoader` asks the jars first, except for the JDK, Tern's own packages and SLF4J. `tern up` names the jars in `host.apps`, so there is one way to load them.
 
-**Test** `./tern bugs U17`.
+**Test** `WeavingLoaderTest`. The script that first showed it passed with the fix, and has been deleted. The tests of real processes that name an app now all load it from `host.apps`.
+
+**Cost** Libraries get the watchdog's checks locally too. A program that embeds a node no longer shares a class with its actors if `host.apps` has it as well.
+
+**Limits** A library that is in no jar is missed only when an update first needs it, as in any Java program, locally and in production alike. `tern check` looks at what is stored, and does not see that.

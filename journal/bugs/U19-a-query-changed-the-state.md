@@ -15,7 +15,7 @@ It fails whatever it does not know, and nothing that an owner saves rests on it.
 **Cost** One decoding for each query of a small state, for each unproved query of any state, and for each turn from queries to updates. An unproved query of a tentative view also costs an encoding.
 For a megabyte that is milliseconds of a loop. The bench's `read` is not proved, so its figures for large states will be worse; they were not measured again. A `transient` cache does not outlive a query that uses it.
 
-**Limits** The proof goes by names. It takes `List`, `Math` and the like for the JDK's, and a `get` for harmless, which it is not in a map in order of access.
+**Limits** The proof goes by names. It takes `List`, `Math` and the like for the JDK's.
 
-**Attacked** That `get` did change an answer: [U40](U40-a-collection-that-changes-when-read.md). By reading, no other code that changes state passes the proof, short of a class that takes a JDK name, and no query's change can be saved.
+**Attacked** A `get` in a map in order of access did change an answer, and is now mended: [U40](U40-a-collection-that-changes-when-read.md). By reading, no other code that changes state passes the proof, short of a class that takes a JDK name, and no query's change can be saved.
 Also by reading, the decoding of an unproved query counts as its time, so a burst of them is paced as slow calls are. The changed cases are as strict.

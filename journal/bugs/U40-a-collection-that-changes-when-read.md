@@ -1,18 +1,16 @@
-# U40. A proved query changes a collection that changes when it is read
+# U40. A proved query changed a collection that changes when it is read
 
-Fixed in part.
+**Showed** An update of a large actor stored a `LinkedHashMap` in order of access. A query's `get` moved a key, and the next query saw another order at the same version. Nothing of that was saved.
 
-**Showed** An update of a large actor stored a `LinkedHashMap` in order of access. A query's `get` moved a key, and the next query saw another order at the same version. Nothing of that is saved.
+**Cause** [U19](U19-a-query-changed-the-state.md)'s proof trusted `get`. The compiler checks what a field starts as, but not what an update puts there.
 
-**Cause** [U19](U19-a-query-changed-the-state.md)'s proof trusts `get`. The compiler checks what a field starts as, but not what an update puts there.
+**Fix** At first, queries only ceased to share an object that an update had run on. That left tentative views, and a map that `@OnLoad` or a record's constructor makes.
+Now the proof trusts a lookup only in a map that cannot be in order of access: a sorted one, or one that a final field makes in plain sight (`StoredMaps`).
+If an actor stores any other, a query that may look into it, or compare it, is unproved, and gets an object of its own.
 
-**Fix** Queries no longer share an object that an update has run on. They share one that was decoded, whose collections are Tern's own.
+**Test** `UnprovedPurityTest#aLookIntoAMapInOrderOfAccessChangesNoOtherAnswer` failed before the first fix, and `#norThatOfATentativeView` before the second. `QueryProofTest` has the kinds of map.
 
-**Left** A tentative view with updates pending has no bytes to decode, and its proved queries still share its object. To end that, each would cost a save and a load of the whole state; that was not tried.
-By reading, an `@OnLoad` method or a record's constructor can also put such a map in a decoded object.
+**Cost** One more decoding of a large state, for the second query after an update. A query that looks into a map which is nested, in a record, or in a field that is not final costs a load, and in a tentative view a save too.
+So does one that calls `equals` or `contains` in such an actor. Actors must be compiled again to get the new proof.
 
-**Test** `UnprovedPurityTest#aLookIntoAMapInOrderOfAccessChangesNoOtherAnswer` failed before. `#norThatOfATentativeView` is expected to fail.
-
-**Cost** One more decoding of a large state, for the second query after an update.
-
-**Attacked** By reading only, which found nothing beyond what is left above.
+**Limits** The proof still takes a collection's other readers at their word. A class of the application's own whose `size()` changes what it holds would get past it; the JDK has none.

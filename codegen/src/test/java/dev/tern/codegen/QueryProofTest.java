@@ -99,7 +99,8 @@ class QueryProofTest {
       String state, String body, boolean proved) {
     ActorType<?> type =
         Compilation.ofHero(
-                "List<Long> ids = new ArrayList<>(); %s @Query long look() { %s }".formatted(state, body))
+                "List<Long> ids = new ArrayList<>(); %s @Query long look() { %s }"
+                    .formatted(state, body))
             .load()
             .type();
 

@@ -78,9 +78,7 @@ final class Launcher {
       FileTrees.copy(app, copy);
       copies.add(copy.toString());
     }
-    ledger.ternsCode().stream()
-        .filter(entry -> !holdsActors(Path.of(entry)))
-        .forEach(copies::add);
+    ledger.ternsCode().stream().filter(entry -> !holdsActors(Path.of(entry))).forEach(copies::add);
     ledger.classPath = copies;
     ledger.appEntries = apps.size();
     ledger.spec = ledger.spec.withApps(apps);

@@ -57,8 +57,8 @@ final class Releases {
               ? shard.site().cluster().topology().successor(exposures.regionOf(call))
               : shard.site().cluster().region();
       for (CallId id : it.ids()) {
-      Release release = new Release(it.actor(), id, atCopy, HOPS);
-      shard.site().links().sendToOwner(region, it.actor().shard(), release);
+        Release release = new Release(it.actor(), id, atCopy, HOPS);
+        shard.site().links().sendToOwner(region, it.actor().shard(), release);
       }
     }
   }

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Marks an update to which a task has given a key of its own. Others may use that key, so its
  * outcome has the usual term. The first attempt that arrives puts a {@linkplain OutcomeHolds hold}
- * on it, and while that is in force any repeat is safe. It also leaves a stamp, which is {@linkplain
- * CallId#awaited awaited}: a repeat that finds an old stamp and no hold is left in doubt.
+ * on it, and while that is in force any repeat is safe. It also leaves a stamp, which is
+ * {@linkplain CallId#awaited awaited}: a repeat that finds an old stamp and no hold is left in
+ * doubt.
  *
  * <p>It travels as the call's floor, for which a named id has no other use.
  *
@@ -76,7 +77,8 @@ public record Postmark(long number) {
         });
   }
 
-  private void stampAnew(Shard shard, Attempt attempt, TaskStorage records, @Nullable Memory stamp) {
+  private void stampAnew(
+      Shard shard, Attempt attempt, TaskStorage records, @Nullable Memory stamp) {
     boolean doubtful = (attempt.call().floor() & 1) != 0;
     if (doubtful && stamp != null && !good(shard, stamp)) {
       attempt.answer(Answers.OLD_POSTMARK);

@@ -38,7 +38,8 @@ record OlderCall(ActorType<Object> type, ActorMethod method, Update update, Omit
    */
   @Nullable Answer objection(byte[] state, boolean isLetter, TurnContext context) {
     if (!isLetter && omitted.heldIn(type.state(), new Input(state)) instanceof Field held) {
-      return rejection("%s.%s, of which this actor holds a value that the update could erase", held);
+      return rejection(
+          "%s.%s, of which this actor holds a value that the update could erase", held);
     }
     return erasedIn(state, context) instanceof Field erased
         ? rejection("a field of an argument, so the update would erase a value of %s.%s", erased)
@@ -69,7 +70,10 @@ record OlderCall(ActorType<Object> type, ActorMethod method, Update update, Omit
     byte[] filled = omitted.filledIn(method.parameters(), update.arguments());
     StoredValues otherwise = tryOn(state, new Input(filled), context);
     StoredValues fuller = otherwise != null ? otherwise : before;
-    return others.stream().filter(it -> fuller.count(it) > after.count(it)).findFirst().orElse(null);
+    return others.stream()
+        .filter(it -> fuller.count(it) > after.count(it))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Runs the update on an object of its own. Null if it fails. */

@@ -1,20 +1,14 @@
 package dev.tern.core.state;
 
 import dev.tern.api.Rejected;
-import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
-import dev.tern.api.spi.codec.Field;
-import dev.tern.api.spi.codec.OmittedFields;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
-import dev.tern.core.schema.SchemaHistory;
 import java.util.Arrays;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Why a call is declined that would lose some of its actor's state. */
 final class StateLoss {

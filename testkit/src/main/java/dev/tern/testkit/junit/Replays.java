@@ -24,9 +24,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Catches updates and hooks that are not deterministic. Each is noted as it runs, and run again at the end
- * from its saved state. By then the real clock has moved, and so has whatever is static. Also
- * catches queries that change the state.
+ * Catches updates and hooks that are not deterministic. Each is noted as it runs, and run again at
+ * the end from its saved state. By then the real clock has moved, and so has whatever is static.
+ * Also catches queries that change the state.
  */
 final class Replays {
   private static final long MOST_BYTES = 64 << 20;
@@ -78,7 +78,11 @@ final class Replays {
                 case "now" -> now;
                 case "random" -> random;
                 default -> {
-                  asked.add(called.getName() + Arrays.stream(with == null ? new Object[0] : with).map(Replays::describe).toList());
+                  asked.add(
+                      called.getName()
+                          + Arrays.stream(with == null ? new Object[0] : with)
+                              .map(Replays::describe)
+                              .toList());
                   try {
                     yield real == null ? null : forward(real, called, with);
                   } catch (IllegalArgumentException objection) {
@@ -140,11 +144,7 @@ final class Replays {
             Take the time and random numbers from a Context parameter, keep nothing that matters in \
             static or transient fields, and store LinkedHashMap and LinkedHashSet rather than \
             HashMap and HashSet."""
-                .formatted(
-                    it.turn().type().name(),
-                    it.turn().name(),
-                    it.turn().key(),
-                    difference));
+                .formatted(it.turn().type().name(), it.turn().name(), it.turn().key(), difference));
       }
     }
   }
@@ -178,7 +178,8 @@ final class Replays {
     @SuppressWarnings("unchecked") // A host passes a type only the actors that it made.
     private @Nullable Object pass(Object self, Method called, Object[] with) throws Throwable {
       if (called.getName().equals("invoke") && isNoted((int) with[1])) {
-        noteUpdate((A) with[0], (int) with[1], (Input) with[2], (Context) with[3], (Output) with[4]);
+        noteUpdate(
+            (A) with[0], (int) with[1], (Input) with[2], (Context) with[3], (Output) with[4]);
         return null;
       }
       if (hook(called.getName()) instanceof Code<A> hook && bytes < MOST_BYTES) {

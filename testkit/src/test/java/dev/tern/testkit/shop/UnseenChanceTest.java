@@ -22,6 +22,7 @@ final class UnseenChanceTest {
   void soIsChanceInALetter() {
     LotteryRef.of(tern.in("virginia"), "plain").drawAndPost().join();
 
-    assertThatThrownBy(tern::close).hasMessageContaining("Lottery.drawAndPost is not deterministic");
+    assertThatThrownBy(tern::close)
+        .hasMessageContaining("Lottery.drawAndPost is not deterministic");
   }
 }

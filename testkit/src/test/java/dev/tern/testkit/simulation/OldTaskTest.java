@@ -26,7 +26,9 @@ final class OldTaskTest {
   private static final ActorId CROWN = ActorId.of(TreasuryType.INSTANCE.id(), "crown");
   private static final CallId TASK = CallId.named("once");
 
-  /** What a step has gained since: two wall clocks, a generation, a count of amendments, and a flag. */
+  /**
+   * What a step has gained since: two wall clocks, a generation, a count of amendments, and a flag.
+   */
   private static final int NEWER_BYTES = 19;
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
@@ -71,7 +73,8 @@ final class OldTaskTest {
     scenario.west.nodes().forEach(SimNode::crash);
 
     makeOld(new Input(makeOld(0, 0, 1)).readLong(), 1, 1);
-    scenario.call(scenario.inEast, TreasuryRef.Requests.change("far", 90).withIdempotencyKey("pay-out"));
+    scenario.call(
+        scenario.inEast, TreasuryRef.Requests.change("far", 90).withIdempotencyKey("pay-out"));
     scenario.world.runForMs(5000);
     scenario.west.nodes().forEach(SimNode::start);
     scenario.heal();
@@ -89,7 +92,13 @@ final class OldTaskTest {
     Memory stored = Memory.read(scenario.west.store().peek(CROWN.shard(), key).orElseThrow());
     byte[] step = result(stored.answer());
     byte[] old = Arrays.copyOf(step, step.length - lessBytes);
-    Memory rewritten = new Memory(stored.keptAtS(), stored.method(), new Answer.Confirmed(0, old), 0, lessBytes == NEWER_BYTES ? Memory.Term.USUAL : stored.term());
+    Memory rewritten =
+        new Memory(
+            stored.keptAtS(),
+            stored.method(),
+            new Answer.Confirmed(0, old),
+            0,
+            lessBytes == NEWER_BYTES ? Memory.Term.USUAL : stored.term());
     scenario.west.store().poke(CROWN.shard(), key, rewritten.toBytes());
     return old;
   }

@@ -28,12 +28,15 @@ final class StoppingHostTest {
   private static final int CALLS = 60;
 
   /** The tasks take up to 540 ms, and what goes unanswered is repeated after 800. */
-  private static final CallerSettings NO_TIME_FOR_A_REPEAT = CallerSettings.withinHost().withDeadlineMs(1000);
+  private static final CallerSettings NO_TIME_FOR_A_REPEAT =
+      CallerSettings.withinHost().withDeadlineMs(1000);
 
   private final World world = new World(1);
   private final SimCluster cluster =
       new SimCluster(
-          world, new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE)), Wiring.DIRECT);
+          world,
+          new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE)),
+          Wiring.DIRECT);
   private final SimRegion west = cluster.start(new RegionShape("west", 3, 1, 1, 1 << 24));
   private final SimRegion east = cluster.start(new RegionShape("east", 1, 1, 1, 1 << 24));
 
@@ -62,14 +65,22 @@ final class StoppingHostTest {
   void aTaskWhoseUpdateIsOnItsWayToASequencerIsServed() {
     assertServedAsANodeStops(
         inEast,
-        i -> TreasuryRef.Requests.payInTurn("eastern" + i, "western" + i, "register" + i, "western" + i));
+        i ->
+            TreasuryRef.Requests.payInTurn(
+                "eastern" + i, "western" + i, "register" + i, "western" + i));
   }
 
   @Test
   void soIsOneWhoseActorIsOnItsWayToTheNode() {
     assertServedAsANodeStops(
         inWest,
-        i -> TreasuryRef.Requests.payInTurn("eastern" + i, "eastern" + (i + 1) % CALLS, "register" + i, "eastern" + (i + 2) % CALLS).withMoveHere());
+        i ->
+            TreasuryRef.Requests.payInTurn(
+                    "eastern" + i,
+                    "eastern" + (i + 1) % CALLS,
+                    "register" + i,
+                    "eastern" + (i + 2) % CALLS)
+                .withMoveHere());
   }
 
   private void assertServedAsANodeStops(SimClient client, IntFunction<Request> task) {
@@ -84,6 +95,9 @@ final class StoppingHostTest {
     }
     world.runForMs(2000);
 
-    assertThat(answers).hasSize(CALLS).filteredOn(it -> !(it instanceof Answer.Confirmed)).isEmpty();
+    assertThat(answers)
+        .hasSize(CALLS)
+        .filteredOn(it -> !(it instanceof Answer.Confirmed))
+        .isEmpty();
   }
 }

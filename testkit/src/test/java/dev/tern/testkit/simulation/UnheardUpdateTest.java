@@ -78,7 +78,8 @@ final class UnheardUpdateTest {
     confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
     Request payOut = UNDER_ITS_OWN_KEY.withIdempotencyKey("once");
     scenario.partition();
-    assertThat(scenario.call(scenario.inWest, payOut).getFirst()).isInstanceOf(Answer.InDoubt.class);
+    assertThat(scenario.call(scenario.inWest, payOut).getFirst())
+        .isInstanceOf(Answer.InDoubt.class);
     restartWest();
     scenario.heal();
     scenario.world.runForMs(35 * 60_000);

@@ -68,7 +68,8 @@ public final class OmittedFields {
 
   /**
    * Arguments that this build has written, less those of these fields that are still zero, or as
-   * their class made them. They are read the same, and their receiver can tell that nobody has given the fields a value.
+   * their class made them. They are read the same, and their receiver can tell that nobody has
+   * given the fields a value.
    */
   public byte[] leftOutOf(List<Parameter> parameters, byte[] arguments) {
     return copy(parameters, new Input(arguments), false);

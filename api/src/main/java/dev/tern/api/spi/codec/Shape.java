@@ -117,9 +117,15 @@ public sealed interface Shape {
    * @param isClass whether a field that is not in the bytes has its initial value, and not zero
    * @param codec null if the type is known only from a description
    */
-  record Struct(String name, Supplier<List<Field>> fields, List<String> dropped, boolean isClass, @Nullable Codec<?> codec)
+  record Struct(
+      String name,
+      Supplier<List<Field>> fields,
+      List<String> dropped,
+      boolean isClass,
+      @Nullable Codec<?> codec)
       implements Shape {
-    public Struct(String name, Supplier<List<Field>> fields, List<String> dropped, boolean isClass) {
+    public Struct(
+        String name, Supplier<List<Field>> fields, List<String> dropped, boolean isClass) {
       this(name, fields, dropped, isClass, null);
     }
 

@@ -48,10 +48,7 @@ public final class StoredValues {
 
   /** The fields of which a later state lacks some value. */
   public List<Field> missingFrom(StoredValues later) {
-    return tallies.values().stream()
-        .filter(it -> !later.hasAll(it))
-        .map(it -> it.field)
-        .toList();
+    return tallies.values().stream().filter(it -> !later.hasAll(it)).map(it -> it.field).toList();
   }
 
   private boolean hasAll(Tally wanted) {
