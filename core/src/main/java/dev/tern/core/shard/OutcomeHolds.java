@@ -37,11 +37,11 @@ public final class OutcomeHolds {
         || !(it.result() instanceof byte[] id && id.length == ID_BYTES)) {
       return;
     }
-    int idAt = Keys.startOfCall(key);
-    CallId own = CallId.read(new Input(key, idAt, key.length - idAt));
-    if (own.equals(idOf(own.sequence()))) {
+    byte[] scope = Arrays.copyOf(key, Keys.startOfCall(key));
+    byte[] holds = new Output().writeRaw(scope).writeBoolean(true).writeLong(0).toBytes();
+    if (Arrays.mismatch(holds, key) == holds.length) {
       Input in = new Input(id);
-      Output outcome = new Output().writeRaw(Arrays.copyOf(key, idAt));
+      Output outcome = new Output().writeRaw(scope);
       new CallId(true, in.readLong(), in.readLong()).write(outcome);
       held.add(ByteBuffer.wrap(outcome.toBytes()));
     }

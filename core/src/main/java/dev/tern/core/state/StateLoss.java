@@ -9,9 +9,13 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Why a call is declined that would lose some of its actor's state. */
 final class StateLoss {
+  private static final Logger LOG = LoggerFactory.getLogger(StateLoss.class);
+
   static final Answer TOO_LARGE =
       new Answer.Invalid(
           Answer.Flaw.TOO_LARGE,
@@ -43,6 +47,13 @@ final class StateLoss {
             .formatted(type.name(), id.key());
     failures.warn(type.name(), "unwritable", reason);
     return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, reason);
+  }
+
+  static void warnOfDivergence(ActorType<?> type, ActorId id) {
+    LOG.warn(
+        "an update of {} '{}' came out differently when run again; make it deterministic",
+        type.name(),
+        id.key());
   }
 
   /** Throws unless loading a state that was written, and saving it again, gives the same bytes. */
