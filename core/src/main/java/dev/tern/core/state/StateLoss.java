@@ -1,24 +1,22 @@
 package dev.tern.core.state;
 
 import dev.tern.api.Rejected;
-import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.RunStopped;
-import dev.tern.api.spi.codec.Field;
-import dev.tern.api.spi.codec.OmittedFields;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
-import dev.tern.core.schema.SchemaHistory;
 import java.util.Arrays;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Why a call is declined that would lose some of its actor's state. */
 final class StateLoss {
+  private static final Logger LOG = LoggerFactory.getLogger(StateLoss.class);
+
   static final Answer TOO_LARGE =
       new Answer.Invalid(
           Answer.Flaw.TOO_LARGE,
@@ -63,20 +61,11 @@ final class StateLoss {
     return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, reason);
   }
 
-  /** A caller that leaves out a field which has since been dropped is newer, and not older. */
-  static @Nullable OmittedFields omittedBy(
-      Update update, ActorType<?> type, Supplier<SchemaHistory> deployed) {
-    return type.method(update.method()) instanceof ActorMethod method
-            && OmittedFields.of(method.parameters(), update.arguments()) instanceof OmittedFields it
-        ? it.without(deployed.get().latest()::hasDropped)
-        : null;
-  }
-
-  static Answer erasing(Field field) {
-    return new Answer.Rejected(
-        "the caller's build lacks %s.%s, of which this actor holds a value that the update could erase; build the caller again"
-            .formatted(field.owner(), field.name()),
-        false);
+  static void warnOfDivergence(ActorType<?> type, ActorId id) {
+    LOG.warn(
+        "an update of {} '{}' came out differently when run again; make it deterministic",
+        type.name(),
+        id.key());
   }
 
   /** Throws unless loading a state that was written, and saving it again, gives the same bytes. */
