@@ -12,6 +12,7 @@ final class Chart {
   private Topology topology = Topology.EMPTY;
   private Assignment assignment = Assignment.NONE;
   private long numberKnownAbroad;
+  private boolean founder;
 
   /** The listener is told of each change, with what was known before it. */
   Chart(Consumer<Known> changed) {
@@ -42,6 +43,15 @@ final class Chart {
     if (theirs.region() == region()) {
       numberKnownAbroad = Math.max(numberKnownAbroad, theirs.assignment());
     }
+  }
+
+  /** Says that this host has found the store blank, and has made the region's token. */
+  void found() {
+    founder = region() == 0;
+  }
+
+  boolean founder() {
+    return founder;
   }
 
   Known known() {

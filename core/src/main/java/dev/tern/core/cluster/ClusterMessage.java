@@ -295,15 +295,16 @@ sealed interface ClusterMessage extends Message {
    * Between the hosts of a region: what the sender's {@link StoreTrust} knows. It is answered by a
    * host that knows more.
    *
-   * @param vouched the shards for which another region or an operator has spoken
+   * @param assignment the number of the latest that the sender has
+   * @param vouched the shards for which the other regions or an operator have spoken
    * @param evidence that the store has gone back, or empty
    */
-  record Trust(Address from, int region, BitSet vouched, String evidence)
+  record Trust(Address from, int region, long assignment, BitSet vouched, String evidence)
       implements ClusterMessage {
     static Trust read(Input in) {
       Trust trust =
           new Trust(
-              Address.read(in), in.readVarInt(), BitSet.valueOf(in.readBytes()), in.readString());
+              Address.read(in), in.readVarInt(), in.readVarLong(), BitSet.valueOf(in.readBytes()), in.readString());
       if (trust.vouched.length() > Limits.SHARDS) {
         throw new Malformed("there is no shard " + (trust.vouched.length() - 1));
       }
@@ -313,7 +314,8 @@ sealed interface ClusterMessage extends Message {
     @Override
     public void write(Output out) {
       from.write(out.writeByte(6));
-      out.writeVarLong(region).writeBytes(vouched.toByteArray()).writeString(evidence);
+      out.writeVarLong(region).writeVarLong(assignment);
+      out.writeBytes(vouched.toByteArray()).writeString(evidence);
     }
   }
 

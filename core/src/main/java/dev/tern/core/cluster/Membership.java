@@ -306,6 +306,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
 
   @Override
   void chartChanged(Known before) {
+    storeTrust.chartChanged(before);
     if (running instanceof Running(Holdings holdings, Attendance attendance, BuildGate gate)) {
       Report report = attendance.report(before);
       attendance.chartChanged(report);

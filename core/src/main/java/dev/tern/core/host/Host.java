@@ -90,7 +90,7 @@ public final class Host implements Tenant {
             directory,
             cluster,
             links,
-            new MarkExchange(loop, cluster),
+            new MarkExchange(loop, network, cluster),
             chores,
             new Reads(loop),
             new Silence(loop),

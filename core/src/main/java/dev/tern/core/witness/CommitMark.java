@@ -16,6 +16,10 @@ public record CommitMark(long epoch, long run, long sequence) {
     return epoch != other.epoch ? epoch > other.epoch : sequence > other.sequence;
   }
 
+  CommitMark orLater(CommitMark other) {
+    return other.isAfter(this) ? other : this;
+  }
+
   /** Whether the other is this batch, or an earlier one of the same run. */
   boolean covers(CommitMark other) {
     return epoch == other.epoch && run == other.run && sequence >= other.sequence;

@@ -6,7 +6,9 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 
 /**
- * What a shard tells the same shard of another region about the marks of both.
+ * What a shard tells the same shard of another region about the marks of both. A host of its own
+ * region answers with the {@code sender} that it was told, and as {@code receiver} with the mark
+ * that it held until then.
  *
  * @param sender has no mark until the sender knows that it reaches the one which the receiver holds
  * @param receiver the latest epoch and mark of the receiver's that the sender has heard of

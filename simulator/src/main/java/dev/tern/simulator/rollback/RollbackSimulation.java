@@ -38,8 +38,9 @@ public final class RollbackSimulation {
   private RollbackSimulation(World world) {
     this.world = world;
     cluster = new SimCluster(world, new Catalog(List.of(SingleProbeType.INSTANCE)), Wiring.DIRECT);
-    for (String name : NAMES.subList(0, world.random().nextInt(2, 4))) {
-      int nodes = world.random().nextInt(1, 4);
+    int regions = world.chance(0.15) ? 1 : world.random().nextInt(2, 4);
+    for (String name : NAMES.subList(0, regions)) {
+      int nodes = world.random().nextInt(regions == 1 ? 2 : 1, 4);
       int groups = world.random().nextInt(1, 3);
       cluster
           .start(new RegionShape(name, nodes, 1, groups, 1 << 20))
@@ -74,11 +75,16 @@ public final class RollbackSimulation {
       harmlessFault();
       world.runForMs(4000);
     }
+    Links.Cut unaware = between(victim, any(cluster.regions()));
+    if (cluster.regions().size() > 2 && world.chance(0.3)) {
+      cluster.links().add(unaware);
+    }
     world.runForMs(world.random().nextLong(world.chance(0.5) ? 400 : 4000));
     require(!stopped(), "a region stopped though its store had lost nothing");
 
     SimStore.Copy newest = victim.store().copy();
     actors.excuseLast(MARKED_WITHIN_MS);
+    cluster.links().remove(unaware);
     goBackTo(old);
     world.runForMs(8000);
     actors.check();
@@ -109,7 +115,7 @@ public final class RollbackSimulation {
       cluster.links().add(cut);
     }
     SimNode node = any(region.nodes());
-    switch (world.random().nextInt(3)) {
+    switch (world.random().nextInt(alone() ? 1 : 0, 3)) {
       case 0 -> region.nodes().forEach(SimNode::losePower);
       case 1 -> node.crash();
       default -> node.process().pause(world.random().nextLong(3000));
@@ -123,16 +129,15 @@ public final class RollbackSimulation {
 
   private void goBackTo(SimStore.Copy old) {
     world.trace(() -> "PHASE " + victim.name() + " goes back");
-    Links.Cut cut = cutOff(victim);
-    switch (world.random().nextInt(4)) {
+    Links.Cut cut = world.chance(0.5) ? cutOff(victim) : between(victim, any(cluster.regions()));
+    if (world.chance(0.5)) {
+      world.count("rollback: in a partition");
+      cluster.links().add(cut);
+    }
+    switch (world.random().nextInt(alone() ? 2 : 3)) {
       case 0 -> world.count("rollback: under running nodes");
       case 1 -> any(victim.nodes()).crash();
-      case 2 -> victim.nodes().forEach(SimNode::losePower);
-      default -> {
-        world.count("rollback: restarted while cut off");
-        victim.nodes().forEach(SimNode::losePower);
-        cluster.links().add(cut);
-      }
+      default -> victim.nodes().forEach(SimNode::losePower);
     }
     victim.store().putBack(old);
     world.runForMs(world.random().nextLong(3000));
@@ -141,12 +146,23 @@ public final class RollbackSimulation {
     cluster.links().remove(cut);
   }
 
+  /** The only region of a cluster has no witness but those of its own hosts that run on. */
+  private boolean alone() {
+    return cluster.regions().size() == 1;
+  }
+
   private boolean stopped() {
     return cluster.nodes().stream().anyMatch(SimNode::stoppedForItsStore);
   }
 
   private static Links.Cut cutOff(SimRegion region) {
     return (from, to) -> from.region().equals(region.name()) != to.region().equals(region.name());
+  }
+
+  private static Links.Cut between(SimRegion one, SimRegion other) {
+    Links.Cut fromOne = cutOff(one);
+    Links.Cut fromOther = cutOff(other);
+    return one == other ? (_, _) -> false : (from, to) -> fromOne.blocks(from, to) && fromOther.blocks(from, to);
   }
 
   private <T> T any(List<T> all) {

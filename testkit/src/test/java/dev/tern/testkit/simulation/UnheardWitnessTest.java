@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A purse moves east, the west's store forgets that, and the host that could tell is not heard. */
 final class UnheardWitnessTest {
@@ -57,7 +57,6 @@ final class UnheardWitnessTest {
   }
 
   @Test
-  @ExpectedToFail("S43")
   void aFailoverOntoAnOldStoreInAPartitionMakesNoSecondPurse() {
     SimStore.Copy old = moveThePurseEast(() -> {});
     sever("west", "east");
@@ -69,7 +68,6 @@ final class UnheardWitnessTest {
   }
 
   @Test
-  @ExpectedToFail("S43")
   void norDoesARestartThatOnlyARegionWhichMissedTheMoveAnswers() {
     cluster.start(new RegionShape("north", 1, 1, 1, 1 << 20));
     cluster.links().loseBehindCuts();
@@ -82,15 +80,70 @@ final class UnheardWitnessTest {
     assertThat(ask(inWest, append(3))).isNotInstanceOf(Answer.Confirmed.class);
   }
 
+  @Test
+  void thePurseLeavesOnlyOnceTheOtherHostsOfTheWestHoldItsMark() {
+    fillThePurse();
+    SimNode giver = hostOfPurse(west);
+    cluster.links().loseBehindCuts();
+    inEast.caller().call(append(2).withMoveHere(), _ -> {});
+    assertThat(world.runUntil(() -> cluster.count(Stats.Event.HANDOVER_STARTED) > 0, 2000)).isTrue();
+    cluster
+        .links()
+        .add(
+            (from, to) ->
+                from.equals(giver.process())
+                    && west.nodes().stream().anyMatch(it -> it != giver && it.process().equals(to)));
+    world.runForMs(400);
+
+    assertThat(cluster.count(Stats.Event.HANDOVER_TAKEN)).isZero();
+  }
+
+  @Test
+  void aHostThatSleptThroughTheMoveDoesNotVouchForTheOthersAsTheyRestart() {
+    SimStore.Copy old = fillThePurse();
+    cluster.links().loseBehindCuts();
+    SimNode sleeper = west.nodes().stream().filter(it -> it != hostOfPurse(west)).findAny().orElseThrow();
+    List<SimNode> others = west.nodes().stream().filter(it -> it != sleeper).toList();
+    sleeper.process().pause(7500);
+    world.runForMs(3000);
+    assertThat(ask(inEast, append(2).withMoveHere())).isInstanceOf(Answer.Confirmed.class);
+    sever("west", "east");
+    others.forEach(SimNode::losePower);
+    west.store().putBack(old);
+    others.forEach(SimNode::start);
+    world.runForMs(15_000);
+
+    assertThat(ask(inWest, append(3))).isNotInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aRegionThatHasJustJoinedNeedsNoWitness() {
+    fillThePurse();
+    cluster.start(new RegionShape("north", 1, 1, 1, 1 << 20));
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    sever("south", "east");
+    SimClient inSouth =
+        cluster.start(new RegionShape("south", 3, 1, 1, 1 << 20)).connect(CallerSettings.defaults());
+    world.runForMs(15_000);
+
+    Request first = SingleProbeRef.Requests.append(inSouth.caller().mintKey(), 1, 0);
+    assertThat(ask(inSouth, first)).isInstanceOf(Answer.Confirmed.class);
+  }
+
   /** Returns the west's store as it was just before. */
   private SimStore.Copy moveThePurseEast(Runnable first) {
-    assertThat(cluster.awaitReady(20_000)).isTrue();
-    world.runForMs(5000);
-    assertThat(ask(inWest, append(1))).isInstanceOf(Answer.Confirmed.class);
-    SimStore.Copy old = west.store().copy();
+    SimStore.Copy old = fillThePurse();
     first.run();
     assertThat(ask(inEast, append(2).withMoveHere())).isInstanceOf(Answer.Confirmed.class);
     return old;
+  }
+
+  /** Returns the west's store as it then is. */
+  private SimStore.Copy fillThePurse() {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    world.runForMs(5000);
+    assertThat(ask(inWest, append(1))).isInstanceOf(Answer.Confirmed.class);
+    return west.store().copy();
   }
 
   private void restartWestOn(SimStore.Copy copy) {
