@@ -259,6 +259,7 @@ final class Attendance {
         tenant.stalled(),
         deaf,
         tenant.headroom(),
+        gate.age(),
         loads,
         parts.abroad().wanted());
   }

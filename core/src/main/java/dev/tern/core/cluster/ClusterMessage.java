@@ -41,6 +41,7 @@ sealed interface ClusterMessage extends Message {
       boolean stalled,
       boolean deaf,
       Headroom headroom,
+      BuildAge build,
       List<Load> loads,
       List<Known> wanted)
       implements ClusterMessage {
@@ -64,6 +65,7 @@ sealed interface ClusterMessage extends Message {
           (flags & STALLED) != 0,
           (flags & DEAF) != 0,
           in.readEnum(Headroom.ALL),
+          in.readEnum(BuildAge.ALL),
           in.readList(Load::read),
           in.readList(Known::read));
     }
@@ -86,7 +88,7 @@ sealed interface ClusterMessage extends Message {
           .writeVarLong(formerLeasesMs);
       known.write(out);
       news.write(out);
-      out.writeByte(headroom.ordinal());
+      out.writeByte(headroom.ordinal()).writeByte(build.ordinal());
       out.writeList(loads, Load::write).writeList(wanted, Known::write);
     }
   }
@@ -304,7 +306,11 @@ sealed interface ClusterMessage extends Message {
     static Trust read(Input in) {
       Trust trust =
           new Trust(
-              Address.read(in), in.readVarInt(), in.readVarLong(), BitSet.valueOf(in.readBytes()), in.readString());
+              Address.read(in),
+              in.readVarInt(),
+              in.readVarLong(),
+              BitSet.valueOf(in.readBytes()),
+              in.readString());
       if (trust.vouched.length() > Limits.SHARDS) {
         throw new Malformed("there is no shard " + (trust.vouched.length() - 1));
       }

@@ -7,6 +7,7 @@ import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
+import dev.tern.core.schema.SchemaHistory;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -16,9 +17,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The coordinator's business with the directory: it joins the region, keeps its seeds fresh, ends
- * its leave, and polls for what others did. Each step is worked out afresh from the latest
- * topology, so any of them may be cut short and taken up by another coordinator.
+ * The coordinator's business with the directory: it joins the region, keeps its seeds fresh,
+ * records its rollouts, ends its leave, and polls for what others did. Each step is worked out
+ * afresh from the latest topology, so any of them may be cut short and taken up by another
+ * coordinator.
  */
 final class Registrar {
   private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
@@ -106,14 +108,31 @@ final class Registrar {
     Region own = entryOf(topology, token);
     Region wanted = own == null ? application(topology, token) : amendment(topology, own);
     // A region that could not serve must not join, or the directory would count on its vote.
-    if (wanted == null || gate.refused()) {
+    Topology next =
+        wanted != null && !gate.refused()
+            ? gate.recordedIn(topology.with(wanted))
+            : withRollout(topology, own);
+    if (next == null) {
       directory.topology(result -> answered(result, POLL_MS));
     } else {
       // Founding regions race for each version, and the losers should try again at once.
       directory.propose(
-          gate.recordedIn(topology.with(wanted)),
-          result -> answered(result, result instanceof Result.Ok ? 0 : RETRY_MS));
+          next, result -> answered(result, result instanceof Result.Ok ? 0 : RETRY_MS));
     }
+  }
+
+  /** The next topology, if this one is wrong about whether the region runs the last build. */
+  private @Nullable Topology withRollout(Topology topology, @Nullable Region own) {
+    if (own == null
+        || own.standing().gone()
+        || !topology.tracksRollouts()
+        || !roll.entries().stream().allMatch(it -> it.topology == topology.version())) {
+      return null;
+    }
+    boolean older = roll.entries().stream().anyMatch(it -> it.build == BuildAge.OLDER);
+    boolean last = roll.entries().stream().anyMatch(it -> it.build == BuildAge.LAST);
+    SchemaHistory next = topology.schemas().withRegion(own.id(), !older);
+    return (older || last) && !next.equals(topology.schemas()) ? topology.withSchemas(next) : null;
   }
 
   private void answered(Result<Topology> result, long pauseMs) {
@@ -157,7 +176,7 @@ final class Registrar {
   private @Nullable Region amendment(Topology topology, Region own) {
     if (own.standing().lost()) {
       report(
-          "This region has been declared lost, and will never serve again. Stop its nodes, and start new ones on empty disks.");
+          "This region has been declared lost, and will never serve again. What it confirmed after its last backup is on its disks alone, so stop its nodes and save those with 'tern backup --stopped'. Then start new ones on empty disks.");
     }
     if (own.standing() == Standing.LEAVING && topology.recovering()) {
       report(AWAITS_RESTORE);

@@ -60,6 +60,11 @@ final class Roll {
     boolean draining;
     long drainingSinceMs;
     boolean unadmitted;
+
+    /** By the topology of version {@link #topology}. */
+    BuildAge build = BuildAge.UNADMITTED;
+
+    long topology;
     Headroom headroom = Headroom.NONE;
     boolean stalled;
     long stalledAtMs;
@@ -174,6 +179,8 @@ final class Roll {
     entry.drainingSinceMs = entry.draining ? entry.drainingSinceMs : clock.nowMs();
     entry.draining |= heartbeat.draining();
     entry.unadmitted = heartbeat.unadmitted();
+    entry.build = heartbeat.build();
+    entry.topology = heartbeat.known().topology();
     entry.headroom = heartbeat.headroom();
     entry.stalled = heartbeat.stalled();
   }

@@ -18,11 +18,17 @@ import java.util.stream.Stream;
  * @param builds those that have been admitted, in the order in which each first was
  * @param secret goes into the random numbers of every update. It is drawn with the first build, and
  *     only nodes and backups hold it.
+ * @param upToDate the regions all of whose hosts were last known to run the last of the builds
  */
 public record SchemaHistory(
-    Schema latest, List<Long> deployed, boolean hadEffects, List<Build> builds, long secret) {
+    Schema latest,
+    List<Long> deployed,
+    boolean hadEffects,
+    List<Build> builds,
+    long secret,
+    List<Integer> upToDate) {
   public static final SchemaHistory NONE =
-      new SchemaHistory(Schema.EMPTY, List.of(), false, List.of(), 0);
+      new SchemaHistory(Schema.EMPTY, List.of(), false, List.of(), 0, List.of());
 
   /** One build: the fingerprint of its schema, and the digest of its code. */
   public record Build(long fingerprint, long digest) {}
@@ -31,6 +37,9 @@ public record SchemaHistory(
 
   /** Disks of format 3 and backups of format 2 have neither builds nor a secret. */
   private static final int HAS_BUILDS = 2;
+
+  /** Disks of format 4 and backups of format 3 have no region that is up to date. */
+  private static final int HAS_REGIONS = 4;
 
   /** How many changes of the schema a cluster can go back, and how many builds it remembers. */
   private static final int MOST_REMEMBERED = 256;
@@ -84,6 +93,29 @@ public record SchemaHistory(
         .orElse("");
   }
 
+  /** Whether this is the last build to have been recorded. */
+  public boolean isLast(Schema schema, long digest) {
+    return !builds.isEmpty() && builds.getLast().equals(new Build(schema.fingerprint(), digest));
+  }
+
+  /** Whether there is any earlier build that a host could still be running. */
+  public boolean upgraded() {
+    return builds.size() > 1;
+  }
+
+  /** Whether a build that there is no objection to would drop a field of the latest schema. */
+  public boolean losesFieldTo(Schema build) {
+    return with(build).conflicts(latest).anyMatch(Conflict::outdated);
+  }
+
+  /** This history, with a region among those that are up to date, or not. */
+  public SchemaHistory withRegion(int region, boolean runsLast) {
+    Stream<Integer> others = upToDate.stream().filter(it -> it != region);
+    List<Integer> next =
+        (runsLast ? Stream.concat(others, Stream.of(region)) : others).sorted().toList();
+    return new SchemaHistory(latest, deployed, hadEffects, builds, secret, next);
+  }
+
   /** What would lie unused under a build that there is no objection to. */
   public List<String> unusedBy(Schema build) {
     return conflicts(build).map(Conflict::problem).toList();
@@ -100,23 +132,26 @@ public record SchemaHistory(
         join(deployed, List.of(build.fingerprint())),
         hadEffects || build.hasEffects(),
         builds,
-        secret);
+        secret,
+        upToDate);
   }
 
   /** The same, with the build's code on record too, and with a secret if there was none. */
   public SchemaHistory with(Schema schema, long digest, RandomGenerator random) {
     SchemaHistory next = with(schema);
+    List<Build> all = join(builds, List.of(new Build(schema.fingerprint(), digest)));
     return new SchemaHistory(
         next.latest,
         next.deployed,
         next.hadEffects,
-        join(builds, List.of(new Build(schema.fingerprint(), digest))),
-        secret == 0 ? random.nextLong() : secret);
+        all,
+        secret == 0 ? random.nextLong() : secret,
+        all.equals(builds) ? upToDate : List.of());
   }
 
   /** What may be shown to a client or an observer. */
   public SchemaHistory withoutSecret() {
-    return new SchemaHistory(latest, deployed, hadEffects, builds, 0);
+    return new SchemaHistory(latest, deployed, hadEffects, builds, 0, upToDate);
   }
 
   /**
@@ -132,7 +167,8 @@ public record SchemaHistory(
         join(backup.deployed, deployed),
         hadEffects || backup.hadEffects,
         builds,
-        secret);
+        secret,
+        upToDate);
   }
 
   /** Whether the last build of this schema to have been recorded is another. */
@@ -169,17 +205,24 @@ public record SchemaHistory(
         deployed,
         (flags & HAD_EFFECTS) != 0,
         hasBuilds ? in.readList(_ -> new Build(in.readLong(), in.readLong())) : List.of(),
-        hasBuilds ? in.readLong() : 0);
+        hasBuilds ? in.readLong() : 0,
+        (flags & HAS_REGIONS) != 0 ? in.readList(Input::readVarInt) : List.of());
   }
 
   public void write(Output out) {
     latest.write(out);
     boolean hasBuilds = !builds.isEmpty();
     out.writeList(deployed, (fingerprint, _) -> out.writeLong(fingerprint))
-        .writeByte((hadEffects ? HAD_EFFECTS : 0) | (hasBuilds ? HAS_BUILDS : 0));
+        .writeByte(
+            (hadEffects ? HAD_EFFECTS : 0)
+                | (hasBuilds ? HAS_BUILDS : 0)
+                | (upToDate.isEmpty() ? 0 : HAS_REGIONS));
     if (hasBuilds) {
       out.writeList(builds, (it, _) -> out.writeLong(it.fingerprint()).writeLong(it.digest()))
           .writeLong(secret);
+    }
+    if (!upToDate.isEmpty()) {
+      out.writeList(upToDate, (region, _) -> out.writeVarLong(region));
     }
   }
 }

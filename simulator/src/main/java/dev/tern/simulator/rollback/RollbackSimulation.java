@@ -162,7 +162,9 @@ public final class RollbackSimulation {
   private static Links.Cut between(SimRegion one, SimRegion other) {
     Links.Cut fromOne = cutOff(one);
     Links.Cut fromOther = cutOff(other);
-    return one == other ? (_, _) -> false : (from, to) -> fromOne.blocks(from, to) && fromOther.blocks(from, to);
+    return one == other
+        ? (_, _) -> false
+        : (from, to) -> fromOne.blocks(from, to) && fromOther.blocks(from, to);
   }
 
   private <T> T any(List<T> all) {

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine that was down for two releases comes back as it was, with its old disk and jar. */
 final class LongAbsentBuildTest {
@@ -90,10 +89,8 @@ final class LongAbsentBuildTest {
     assertThat(absent.status().problem()).contains("Purse.gold", "latest build");
   }
 
-  /** To refuse the update would do, or to keep it. */
   @Test
-  @ExpectedToFail("U4")
-  void norOneWhoseWholeRegionIsCutOff() {
+  void aFieldIsNotDroppedWhileARegionThatIsCutOffMayStillConfirmIntoIt() {
     SimRegion north = cluster.start(new RegionShape("north", 1, 1, 1, 1 << 20));
     SimRegion east = cluster.start(new RegionShape("east", 1, 1, 1, 1 << 20));
     SimClient inEast = east.connect(CallerSettings.defaults());
@@ -106,12 +103,33 @@ final class LongAbsentBuildTest {
       restart(release, north.nodes());
     }
     String key = inEast.caller().mintKey();
-    Answer meanwhile = tryToEarn(inEast, key);
+    assertThat(tryToEarn(inEast, key)).isInstanceOf(Answer.Confirmed.class);
 
     cluster.links().remove(apart);
     restart(MOVED, east.nodes());
+    assertThat(tryToEarn(client, key)).isNotInstanceOf(Answer.Confirmed.class);
+    assertThat(cluster.nodes())
+        .allSatisfy(it -> assertThat(it.status().problem()).contains("drops a field", "of east."));
 
-    assertThat(earn(key)).isEqualTo(meanwhile instanceof Answer.Confirmed ? 200 : 100);
+    restart(MOVING, east.nodes());
+    assertThat(earn(key)).isEqualTo(200);
+    restart(MOVED, east.nodes());
+    assertThat(earn(key)).isEqualTo(300);
+    assertThat(cluster.nodes()).allMatch(SimNode::ready);
+  }
+
+  @Test
+  void norWhileOneHostOfAnotherRegionHasGoneBack() {
+    SimRegion east = cluster.start(new RegionShape("east", 2, 1, 1, 1 << 20));
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    restart(MOVING, cluster.nodes());
+    restart(FIRST, east.nodes().subList(0, 1));
+
+    restart(MOVED, west.nodes().subList(0, 1));
+    assertThat(west.nodes()).extracting(SimNode::ready).containsExactly(false, true, true);
+
+    restart(MOVING, east.nodes().subList(0, 1));
+    assertThat(cluster.nodes()).allMatch(SimNode::ready);
   }
 
   @Test

@@ -86,13 +86,15 @@ final class UnheardWitnessTest {
     SimNode giver = hostOfPurse(west);
     cluster.links().loseBehindCuts();
     inEast.caller().call(append(2).withMoveHere(), _ -> {});
-    assertThat(world.runUntil(() -> cluster.count(Stats.Event.HANDOVER_STARTED) > 0, 2000)).isTrue();
+    assertThat(world.runUntil(() -> cluster.count(Stats.Event.HANDOVER_STARTED) > 0, 2000))
+        .isTrue();
     cluster
         .links()
         .add(
             (from, to) ->
                 from.equals(giver.process())
-                    && west.nodes().stream().anyMatch(it -> it != giver && it.process().equals(to)));
+                    && west.nodes().stream()
+                        .anyMatch(it -> it != giver && it.process().equals(to)));
     world.runForMs(400);
 
     assertThat(cluster.count(Stats.Event.HANDOVER_TAKEN)).isZero();
@@ -102,7 +104,8 @@ final class UnheardWitnessTest {
   void aHostThatSleptThroughTheMoveDoesNotVouchForTheOthersAsTheyRestart() {
     SimStore.Copy old = fillThePurse();
     cluster.links().loseBehindCuts();
-    SimNode sleeper = west.nodes().stream().filter(it -> it != hostOfPurse(west)).findAny().orElseThrow();
+    SimNode sleeper =
+        west.nodes().stream().filter(it -> it != hostOfPurse(west)).findAny().orElseThrow();
     List<SimNode> others = west.nodes().stream().filter(it -> it != sleeper).toList();
     sleeper.process().pause(7500);
     world.runForMs(3000);
@@ -123,7 +126,9 @@ final class UnheardWitnessTest {
     assertThat(cluster.awaitReady(20_000)).isTrue();
     sever("south", "east");
     SimClient inSouth =
-        cluster.start(new RegionShape("south", 3, 1, 1, 1 << 20)).connect(CallerSettings.defaults());
+        cluster
+            .start(new RegionShape("south", 3, 1, 1, 1 << 20))
+            .connect(CallerSettings.defaults());
     world.runForMs(15_000);
 
     Request first = SingleProbeRef.Requests.append(inSouth.caller().mintKey(), 1, 0);
