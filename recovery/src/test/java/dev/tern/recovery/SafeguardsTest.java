@@ -77,7 +77,6 @@ final class SafeguardsTest {
     assertThat(drill.confirm("south", append("ana", 5))).containsExactly(3L, 5L);
   }
 
-  /** The south's survey takes a trip for each large actor, and the east's is over at once. */
   @Test
   @ExpectedToFail("K10")
   void aRegionThatIsOnlyCutOffConfirmsNothingOnceItsActorsLiveElsewhere() {
@@ -105,6 +104,22 @@ final class SafeguardsTest {
     assertThat(drill.confirm("west", append("ana", 3))).containsExactly(1L, 3L);
   }
 
+  @Test
+  void onceItHearsThatItIsLostItSaysHowToSaveWhatItConfirmed() {
+    List<Links.Cut> cuts =
+        List.of(
+            drill.silence("west", "east", "south"),
+            drill.silence("east", "west"),
+            drill.silence("south", "west"));
+    drill.declareLost("west");
+    cuts.forEach(drill.cluster.links()::remove);
+    drill.world.runForMs(10_000);
+
+    assertThat(drill.region("west").nodes())
+        .allSatisfy(it -> assertThat(it.status().problem()).contains("tern backup --stopped"));
+  }
+
+  /** The south's survey takes a trip for each large actor, and the east's is over at once. */
   @Test
   void anActorCannotSlipFromARegionNotYetSurveyedToOneThatHasBeen() {
     List<String> keys =

@@ -71,6 +71,15 @@ final class Chart {
         assignment.isAfter(known.region(), known.assignment()) ? assignment : null);
   }
 
+  /** Takes an assignment whatever its number. Only for routes, which may be wrong without harm. */
+  void replace(Assignment heard) {
+    if (heard.region() == region()) {
+      Known before = known();
+      assignment = heard;
+      changed.accept(before);
+    }
+  }
+
   void learn(Topology heard) {
     learn(new News(heard, null));
   }

@@ -31,6 +31,9 @@ public final class RemoteRoutes extends ChartedRoutes {
   private static final long SEARCH_MS = 200;
   private static final long DOUBT_GAP_MS = 100;
 
+  /** Five seconds of them, which is longer than any failover. */
+  private static final int DOUBTS_BEFORE_STARTING_OVER = 50;
+
   private final Loop loop;
   private final Network network;
   private final List<Address> seeds;
@@ -42,10 +45,16 @@ public final class RemoteRoutes extends ChartedRoutes {
 
   private int refreshes;
   private int doubts;
+  private int doubtsInARow;
   private int refreshesUnheard;
   private long doubtedAtMs = Pace.NEVER;
   private @Nullable Address unanswered;
   private boolean warnedOfStray;
+
+  /**
+   * A store that has gone back gives its numbers out again, so the number at hand proves nothing.
+   */
+  private boolean startingOver;
 
   public RemoteRoutes(Loop loop, Network network, List<Address> seeds) {
     if (seeds.isEmpty()) {
@@ -105,8 +114,10 @@ public final class RemoteRoutes extends ChartedRoutes {
     }
     if (loop.millis() - doubtedAtMs > REFRESH_MS) {
       doubts = 0;
+      doubtsInARow = 0;
     }
     doubtedAtMs = loop.millis();
+    startingOver |= ++doubtsInARow % DOUBTS_BEFORE_STARTING_OVER == 0;
     Address node = node(doubts++);
     ask(suspect != null && Member.sameProcess(node, suspect) ? node(doubts++) : node);
   }
@@ -138,7 +149,8 @@ public final class RemoteRoutes extends ChartedRoutes {
   }
 
   private void ask(Address node) {
-    network.peer(node).send(new Ask(watcher, chart.known()));
+    Known known = startingOver ? new Known(region(), 0, topology().version()) : chart.known();
+    network.peer(node).send(new Ask(watcher, known));
   }
 
   private void receive(Peer from, Input in) {
@@ -148,6 +160,12 @@ public final class RemoteRoutes extends ChartedRoutes {
         unanswered = null;
       }
       chart.learn(report.news());
+      if (startingOver && report.news().assignment() instanceof Assignment theirs) {
+        startingOver = false;
+        if (report.office() != null) {
+          chart.replace(theirs);
+        }
+      }
     }
   }
 

@@ -84,6 +84,27 @@ final class OnlyRegionGoesBackTest {
     assertStops();
   }
 
+  /** It knows of a later assignment than the store does, and so would heed none of the new ones. */
+  @Test
+  void aClientFindsTheShardsAgainOnceTheRegionHasBeenStartedOnTheOldStore() {
+    SimNode first = hostOfPurse();
+    for (int i = 0; i < 3; i++) {
+      first.start();
+      world.runForMs(2000);
+      first.crash();
+      world.runForMs(2000);
+    }
+    only.nodes().forEach(SimNode::crash);
+    only.store().putBack(standby);
+    only.nodes().forEach(SimNode::start);
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    for (int i = 0; i < 5; i++) {
+      ask(SingleProbeRef.Requests.look("purse"));
+    }
+
+    assertThat(ask(append(3))).isInstanceOf(Answer.Confirmed.class);
+  }
+
   private void assertStops() {
     world.runForMs(10_000);
     assertThat(ask(SingleProbeRef.Requests.look("purse"))).isInstanceOf(Answer.Refused.class);
