@@ -41,13 +41,10 @@ final class LocalWitnesses {
     this.history = history;
   }
 
-  boolean allAnswered() {
-    return current().stream().allMatch(it -> it.answered);
-  }
-
-  /** This host counts as one that has. */
+  /** Half of them have run since they were told any mark, or the store is no longer vouched for. */
   boolean mostAnswered() {
-    return 2 * (current().stream().filter(it -> it.answered).count() + 1) > current().size() + 1;
+    long silent = current().stream().filter(it -> !it.answered).count();
+    return silent == 0 || 2 * silent < shard.site().cluster().storeTrust().witnessCount();
   }
 
   /** Has {@link #attend} run a turn once they all hold the mark of what is confirmed by now. */
