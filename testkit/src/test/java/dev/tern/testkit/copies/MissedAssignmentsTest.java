@@ -42,9 +42,10 @@ final class MissedAssignmentsTest {
     it.world.runForMs(20);
     List<List<Answer>> news =
         keys.stream().map(key -> it.submit(TickerRef.Requests.publish(key, 2))).toList();
+    // The host must be back on the roll by the time that its successor is found dead.
+    it.cluster.links().remove(mute);
     it.world.runForMs(200);
     assertThat(news).allMatch(answers -> answers.getFirst() instanceof Answer.Tentative);
-    it.cluster.links().remove(mute);
     successor.crash();
     it.world.runForMs(400);
     assertThat(host.status().assignment()).isEqualTo(seen);
