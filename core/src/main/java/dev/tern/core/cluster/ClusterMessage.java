@@ -301,12 +301,13 @@ sealed interface ClusterMessage extends Message {
    * @param vouched the shards for which the other regions or an operator have spoken
    * @param evidence that the store has gone back, or empty
    */
-  record Trust(Address from, int region, long assignment, BitSet vouched, String evidence)
+  record Trust(Address from, long run, int region, long assignment, BitSet vouched, String evidence)
       implements ClusterMessage {
     static Trust read(Input in) {
       Trust trust =
           new Trust(
               Address.read(in),
+              in.readLong(),
               in.readVarInt(),
               in.readVarLong(),
               BitSet.valueOf(in.readBytes()),
@@ -320,7 +321,7 @@ sealed interface ClusterMessage extends Message {
     @Override
     public void write(Output out) {
       from.write(out.writeByte(6));
-      out.writeVarLong(region).writeVarLong(assignment);
+      out.writeLong(run).writeVarLong(region).writeVarLong(assignment);
       out.writeBytes(vouched.toByteArray()).writeString(evidence);
     }
   }

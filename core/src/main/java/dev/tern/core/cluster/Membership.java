@@ -50,13 +50,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
     this.watchers = new Watchers(loop);
     this.storeTrust =
         new StoreTrust(
-            loop,
-            network,
-            self.address(),
-            chart,
-            this::isolated,
-            this::tellListeners,
-            this::releaseAll);
+            loop, network, self, chart, this::isolated, this::tellListeners, this::releaseAll);
     this.parts = new Parts(loop, network, store, directory, settings, self, chart, abroad);
   }
 

@@ -214,7 +214,11 @@ public final class Departure {
           Estate.inheritedClock(shard, memory, beganS).ifPresent(clocks::add);
           return Optional.empty();
         };
-    Runnable last = () -> ownership.bequeath(shard.heir(), clocks, List.of(), () -> emptied = true);
+    Runnable last =
+        () -> {
+          clocks.add(shard.witnesses().othersMarks());
+          ownership.bequeath(shard.heir(), clocks, List.of(), () -> emptied = true);
+        };
     Runnable memories = () -> bequeathAll(Keys.memories(), exceptClocks, last);
     Runnable archives =
         () -> bequeathAll(Keys.archives(), page -> Estate.archived(shard, page), memories);

@@ -258,7 +258,9 @@ public final class Ownership {
     shard.meta().saveClockIfAheadS(ShardClock.SLACK_S);
     Bequeathed taken = new Bequeathed(bequest.ticket(), shard.clockS());
     Map<ActorId, List<Store.Entry>> outcomes = new LinkedHashMap<>();
-    for (Store.Entry entry : bequest.memories()) {
+    List<Store.Entry> memories = new ArrayList<>(bequest.memories());
+    memories.removeIf(shard.witnesses()::inherit);
+    for (Store.Entry entry : memories) {
       if (Keys.isOutcome(entry.key())) {
         outcomes.computeIfAbsent(Keys.actorOf(entry.key()), _ -> new ArrayList<>()).add(entry);
       } else {
@@ -272,7 +274,7 @@ public final class Ownership {
             shard.afterCommit(() -> shard.send(from, taken));
           }
         };
-    Estate.adoptKeys(shard, from, bequest.memories(), saved);
+    Estate.adoptKeys(shard, from, memories, saved);
     outcomes.forEach(
         (actor, entries) ->
             visitFor(

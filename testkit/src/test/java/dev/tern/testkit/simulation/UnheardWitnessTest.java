@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A purse moves east, the west's store forgets that, and the host that could tell is not heard. */
 final class UnheardWitnessTest {
@@ -81,6 +84,21 @@ final class UnheardWitnessTest {
   }
 
   @Test
+  void norOneAfterTheEastHasLeftThePurseToThatRegion() {
+    cluster.start(new RegionShape("north", 1, 1, 1, 1 << 20));
+    cluster.links().loseBehindCuts();
+    SimStore.Copy old = moveThePurseEast(() -> sever("west", "north"));
+    east.nodes().getFirst().requestLeave("north");
+    assertThat(world.runUntil(() -> east.is(Standing.LEFT), 60_000)).isTrue();
+    east.destroy();
+    west.nodes().forEach(SimNode::losePower);
+    cuts.forEach(cluster.links()::remove);
+    restartWestOn(old);
+
+    assertThat(ask(inWest, append(3))).isNotInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
   void thePurseLeavesOnlyOnceTheOtherHostsOfTheWestHoldItsMark() {
     fillThePurse();
     SimNode giver = hostOfPurse(west);
@@ -100,8 +118,9 @@ final class UnheardWitnessTest {
     assertThat(cluster.count(Stats.Event.HANDOVER_TAKEN)).isZero();
   }
 
-  @Test
-  void aHostThatSleptThroughTheMoveDoesNotVouchForTheOthersAsTheyRestart() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aHostThatSleptThroughTheMoveDoesNotVouchOnceTheOthersAreGone(int restarted) {
     SimStore.Copy old = fillThePurse();
     cluster.links().loseBehindCuts();
     SimNode sleeper =
@@ -111,12 +130,25 @@ final class UnheardWitnessTest {
     world.runForMs(3000);
     assertThat(ask(inEast, append(2).withMoveHere())).isInstanceOf(Answer.Confirmed.class);
     sever("west", "east");
-    others.forEach(SimNode::losePower);
+    others.getFirst().crash();
+    others.getLast().losePower();
     west.store().putBack(old);
-    others.forEach(SimNode::start);
+    others.subList(0, restarted).forEach(SimNode::start);
     world.runForMs(15_000);
 
     assertThat(ask(inWest, append(3))).isNotInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void hostsThatWereAllPausedInAPartitionNeedNoWitness() {
+    fillThePurse();
+    sever("west", "east");
+    west.nodes().forEach(it -> it.process().pause(5000));
+    world.runForMs(10_000);
+    hostOfPurse(west).crash();
+    world.runForMs(10_000);
+
+    assertThat(ask(inWest, append(2))).isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test
