@@ -1,4 +1,4 @@
-# The other regions as witnesses of a store
+# Witnesses of a store
 
 ## The problem
 
@@ -19,7 +19,12 @@ It is in `core.witness`, above the `Store` port, so it serves every kind of stor
    answered. From then on that region drops what earlier epochs still have in flight, since the new one did not have to reach their marks.
 4. A shard that lacks a mark checks its fence, because a successor's mark looks the same. If its epoch is current, the store has gone back, and the whole region stops.
    So it does if the store calls a commit too early though it had confirmed all before it, or grants a host an epoch in which that has written. Neither needs another region.
-5. A region most of whose hosts have restarted confirms nothing in a shard until one other region has answered for that shard, or an operator has given `tern vouch`. It serves tentative calls meanwhile, and calls no update lost.
+5. A region most of whose hosts have restarted confirms nothing in a shard until every other region has answered for that shard, or an operator has given `tern vouch`. It serves tentative calls meanwhile, and calls no update lost.
+   A host that founded the region has seen the store blank, and needs no such word.
+6. Up to five hosts of the region, its **local witnesses**, keep each shard's latest mark in memory. A shard tells them within 0.3 s, as it closes, and whenever they change. It confirms nothing until most of them have answered,
+   and hands an actor over only once they all hold the mark of that. So a region whose hosts run on needs no other. If most of the five go at once, rule 5 applies. So it does to a host
+   that was paused, until it has heard most of them, or a host that stayed awake.
+7. A region that leaves passes the marks that it holds to its heir.
 
 A group of the store that resumes beside an empty, damaged or absent disk needs no rule of its own. It elects its best log, and rules 3 to 5 judge that.
 
@@ -29,7 +34,7 @@ A group of the store that resumes beside an empty, damaged or absent disk needs 
 | Marks in the directory | Every handover would wait for a commit across regions, and two regions could not move actors without a third. |
 | Epoch and sequence alone | A store that has gone back grants its epochs again, and soon passes the mark. |
 | Asking only after a restart | A host and its database's primary can die together, and the standby be late. |
-| After a restart, waiting for every region | One region that is down would keep each other from surviving a power cut. Any one has the marks of all but the last second. |
+| After a restart, waiting for one region, or for most | The one that is silent may have been handed an actor. To tell the others of each handover first would stop all moves while one is down. |
 | Waiting at every failover while cut off | One crash in a partition would stop that host's actors until it heals. |
 
 A store that has lost only epochs, and no write, fences again until it is past them. Its coordinator likewise numbers its assignments above any that
@@ -40,16 +45,21 @@ another region knows, or that region would go on calling the old hosts. The `rol
 A write can be known to be missing only by a trace of it outside the store. If there is none, the run in which the store went back and the run in which the
 write was never made are the same to every process, and whatever serves in the second serves in the first. Only never serving after any restart would differ. So these remain:
 
-- **A cluster of one region,** unless a host that made the write still runs, and commits to that shard again or is granted its epoch again.
-- **Updates that had not been marked:** those of the last second, or since a partition began. Marking each before its answer would make every update wait for another
+- **A cluster of one region,** unless a host that made the write, or was told of it, still runs.
+- **Updates that had not been marked:** those of the last second, or since a partition began, if no host that knew of them runs. Marking each before its answer would make every update wait for another
   region, and stop at each partition. A handover is never among them.
 
-These could be narrowed, at the price in the table above:
+These could be narrowed:
 
-- **A shard that opens without hearing from the region which holds the telling mark** serves until it does, and then the region stops. That takes a store that goes back while most hosts run on,
-  or while one other region answers, together with a partition, or a witness that is over a second late. An actor can then live twice: [S43](bugs/S43-the-witness-is-not-heard.md).
 - **A copy from before any other region had joined** knows of nobody to ask, until one of them calls.
 - **A witness that is more than 64 writing epochs behind** is not checked against.
+
+## Why a region that restarts while cut off must wait
+
+Take two runs. In A the west restarts on its own disks, while cut off. In B it hands an actor east, and then restarts, cut off, on a copy of its disks from just before, which are A's disks to the bit.
+The west receives the same in both. If it confirms a call of that actor in A, it does so in B, and the actor lives twice. That holds for every actor that it has, since any can be moved.
+An actor with a newly minted key cannot fork. But in B the region will stop, and its operator must then choose between the newer disks and that actor's confirmed updates.
+So only a trace outside the disks can end the wait: a host that ran on, another region, or an operator. All three are used.
 
 ## What it costs
 
@@ -59,4 +69,6 @@ Not measured, since nothing was run on a quiet machine. By the design, in a clus
 - Each batch writes one more key of about 12 bytes, which in PostgreSQL is one more row. Each message between shards is about 12 bytes longer.
 - A shard that is written to costs each other region one small write a second.
 
-A cluster of one region pays nothing.
+- A region that restarts confirms nothing while any other is down.
+
+In any cluster, the one more key is written, each opening and each handover takes a round trip within the region, and a host that writes sends each local witness up to ten messages a second.

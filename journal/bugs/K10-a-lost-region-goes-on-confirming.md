@@ -9,14 +9,27 @@ It takes an operator who runs `tern lose --accept-data-loss` without the runbook
 But a region that was merely cut off stopped confirming after 10 minutes, or at once if it restarted (`aRegionThatIsOnlyCutOffGoesOnConfirming` failed, and so did `SilentDirectoryTest`).
 By the same rule, 10 minutes without the directory's majority would stop every region. The lease was taken out: it made an ordinary partition break a promise, to guard against one mistake of an operator's.
 
-**Why no fix keeps the promises** Take three runs. In A the west is cut off and nothing more happens. In B it is cut off, declared lost and restored. In C it is destroyed, declared lost and restored.
-The west receives the same in A and B, and the other regions the same in B and C. A destroyed region can be restored, so in C, and therefore in B, the restored actors serve from some time on.
-A cut-off region serves the actors that it owns however long the cut lasts, so in A, and therefore in B, the west confirms after that time. Only something outside Tern, such as stopping its machines, tells B from C.
+**Why no fix keeps the promises** Tern promises these three things, besides the one that is broken:
 
-**What helps** `tern lose` refuses a region that answers. What the cut-off side confirmed is no longer out of reach: `tern backup --stopped` [reads its disks](S9-the-third-disk-is-useless.md). Before the restore,
-that backup saves it all. Afterwards it can be restored into a cluster of its own, and looked at.
+1. A region that is cut off serves the actors that it owns, and their updates wait for no other region.
+2. A region that is destroyed can be declared lost, and its actors restored.
+3. Nothing that is confirmed depends on any clock.
 
-**Test** `SafeguardsTest#aRegionThatIsOnlyCutOffConfirmsNothingOnceItsActorsLiveElsewhere` is expected to fail.
+Take three runs, which are the same until the west falls silent. In A it is cut off, and nothing more happens. In B it is cut off, declared lost and restored. In C it is destroyed, declared lost and restored.
+The other regions and the operator's commands receive the same in B and C. By 2 they confirm an update of a restored actor in C, at some time, and so they do in B.
+The west receives the same in A and B. By 1 it confirms an update of that actor after that time in A, and so it does in B. Then B has two activations that both commit.
 
-**Attacked** By reading. The three runs show that no fix lets a cut-off region confirm for ever. But none of the five promises asks for that: the fifth is about tentative calls, and a region
-that [restarts while cut off](K7-disks-that-go-back-together.md) already confirms nothing. So a fix exists, and its price is availability: a lease that stops only confirmations, and that an operator may extend as with `tern vouch`. That form has not been tried.
+So a fix must give up 1 or 2, wherever it is put: a check in `tern lose` or `tern restore` that stops B stops C as well, for good.
+A lease gives up 1 for long cuts only, and gives up 3 besides. Nor does it end the bug. Let the west's machines be suspended in B, with their clocks, until the restore is over: they wake with time left on the lease, and confirm.
+Without a clock, the west must hear from the majority of the directory between each call and its answer. Every update would then cross an ocean, and any partition would stop a region's own actors.
+Only something outside Tern, such as stopping the west's machines, tells B from C.
+
+**What helps** `tern lose` refuses a region that answers. What the cut-off side confirmed is not out of reach: `tern backup --stopped` [reads its disks](S9-the-third-disk-is-useless.md). Before the restore,
+that backup saves it all. Afterwards it can be restored into a cluster of its own, and looked at. A region that heard of its loss used to tell its operator only to start again on empty disks,
+which would have destroyed the one copy. It now says to save them first.
+
+**Test** `SafeguardsTest#aRegionThatIsOnlyCutOffConfirmsNothingOnceItsActorsLiveElsewhere` is run B, and is expected to fail. `aRegionThatIsOnlyCutOffGoesOnConfirming` is run A.
+`onceItHearsThatItIsLostItSaysHowToSaveWhatItConfirmed` checks the advice.
+
+**Attacked** By reading. None of the five promises asks a cut-off region to confirm, so they alone would allow a fix; it is 1 and 3 that forbid it. A region that
+[restarts while cut off](K7-disks-that-go-back-together.md) does confirm nothing, but a restart is an event that it can see, and there is none in B.

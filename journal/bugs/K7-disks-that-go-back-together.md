@@ -8,16 +8,18 @@ updates, of an actor that had since moved to another region. So it was too with 
 **Fix** Each shard [leaves marks with the other regions](../witnesses.md), every second and with each message, and asks for them before it opens. A region that is behind one stops, and
 `tern status` says [what to do](../../docs/operating/runbooks.md#a-regions-store-has-gone-back). One that has restarted and can ask nobody confirms nothing.
 
-**What no design can mend:** a cluster of one region, and updates of the last second or of a partition. No trace of those is left; [the proof](../witnesses.md#what-is-left) is short. That page also
-has what was left by choice: a store that goes back under running hosts, while the region that could tell is out of reach, is stopped only when that is heard again.
+The region's own running hosts hold marks too, which [also serves a cluster of one region](K8-postgres-goes-back.md).
+
+**What no design can mend:** a region all of whose hosts restart with its disks, if there is no other region, or for the updates of the last second or of a partition. No trace of those is left; [the proof](../witnesses.md#what-is-left) is short.
+The same proof shows that the wait after a restart [cannot be narrowed](../witnesses.md#why-a-region-that-restarts-while-cut-off-must-wait).
 
 **Test** `StoreGoesBackTest`, `OldStoreIT`, and the seeds of `./tern sim --kind rollbacks`. With the checks switched off, 7 of the first's 8 cases fail, and 61 of 100 seeds. In the first case, on real processes, the read is now refused, with the reason.
 `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState` is expected to fail. It shows the cluster of one region, whose read lacks a confirmed update.
 
-**Cost** [A round trip at each failover, and a small key in each batch](../witnesses.md#what-it-costs). **A region that restarts while it can reach no other now refuses its single-instance actors, and gives no verdicts,** until it hears from one, or
+**Cost** [A round trip at each failover, and a small key in each batch](../witnesses.md#what-it-costs). **A region that restarts while another is out of reach now refuses its single-instance actors, and gives no verdicts,** until it has heard from all, or
 is given `tern vouch`. It still serves tentative calls. Two cases of `BuildAdmissionTest`, one of `SealTest`, and the audit's `combined`, now give that word. Wire format 4 and disk format 4 changed; a shard of an older disk has no marks until it next writes.
 
-**Attacked** Tests found three wrong answers, which are mended: [S40](S40-an-epoch-granted-again.md), [S41](S41-one-answer-vouched-for-every-shard.md) and [S42](S42-an-old-store-calls-an-update-lost.md). What was left by choice is now [S43](S43-the-witness-is-not-heard.md).
+**Attacked** Tests found three wrong answers, which are mended: [S40](S40-an-epoch-granted-again.md), [S41](S41-one-answer-vouched-for-every-shard.md) and [S42](S42-an-old-store-calls-an-update-lost.md). So is [S43](S43-the-witness-is-not-heard.md), which had been left by choice.
 By reading, no sound region is stopped: only confirmed batches are marked, a deposed host's fence check fails first, backups hold no marks, a region that joins again has a new id, and clients cannot send marks.
 `tern vouch` takes an admin, and lapses with most of the hosts. Reminders still ring in a store that nobody has vouched for, but their tasks and their letters to single-instance actors are refused.
 The longer wait that the fix had given a case of `MissedAssignmentsTest` let its planted bug pass. The case has its old timing again, with the far region cut off, and catches that bug.

@@ -23,7 +23,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O2](O2-a-leave-strands-tasks.md) | A leave or a move left tasks half done for good. | fixed | |
 | [U2](U2-restore-from-a-backup-without-the-region.md) | A restore from a backup that lacked the lost region gave all its actors up. | fixed | |
 | [O1](O1-letters-of-a-fresh-name-were-dropped.md) | After a restore into a new cluster, the letters of a name that the backup lacked were dropped. | fixed | |
-| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar confirmed updates that were then dropped. A region that is cut off through both releases still can. | **partly fixed** | `LongAbsentBuildTest` |
+| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar, or a region that was cut off through two releases, confirmed updates that were then dropped. | fixed | |
 | [U6](U6-a-new-build-merged-a-set.md) | A change that the schema check admitted merged the elements of a set. | fixed | |
 | [U9](U9-half-an-emoji-was-stored-as-a-question-mark.md) | A string that ended in half an emoji was stored with a `?` in its place. | fixed | |
 | [W7](W7-half-an-emoji-in-a-key.md) | Half an emoji in a key named another actor or another call. | fixed | |
@@ -83,15 +83,16 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | **partly fixed** | `SilentLossesTest` |
-| [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | **partly fixed** | What is left is [S43](S43-the-witness-is-not-heard.md). |
+| [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | fixed | |
 | [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **partly fixed** | `SilentLossesTest` |
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
-| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`. What can be mended is [S43](S43-the-witness-is-not-heard.md). |
-| [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. With one region it may still not be. | **partly fixed** | What can be mended is [S43](S43-the-witness-is-not-heard.md). |
+| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`. No fix of that is possible. |
+| [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. It still is not if it lacks only the last updates of a host that died with it. | **partly fixed** | `OnlyRegionGoesBackTest` |
 | [S40](S40-an-epoch-granted-again.md) | A running host took an epoch again from a store that had gone back, and served its old state. | fixed | |
 | [S41](S41-one-answer-vouched-for-every-shard.md) | After a restart, one shard's answer vouched for all, and an actor lived twice. | fixed | |
 | [S42](S42-an-old-store-calls-an-update-lost.md) | A region that had restarted on an old store called a confirmed update lost. | fixed | |
-| [S43](S43-the-witness-is-not-heard.md) | A store that goes back while its witness is not heard serves, and an actor can live twice. | **open, tried** | `UnheardWitnessTest` |
+| [S43](S43-the-witness-is-not-heard.md) | A store that went back while its witness was not heard served, and an actor lived twice. | fixed | |
+| [S70](S70-a-client-outlives-an-old-store.md) | A Java client never found some shards again after its region's store had been put back. | fixed | |
 | [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. It still does if both other members restart together. | **partly fixed** | `TwoNodesOneAddressTest.theTwoDoNotBothCountAfterTheOtherMembersRestartTogether` |
 | [S50](S50-a-late-acknowledgement-under-a-new-number.md) | A replaced node's late acknowledgement was counted under its new number. | fixed | |
 | [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that is put back after an unnoticed loss is overwritten, or serves another history. | **partly fixed** | What is left is [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md). |

@@ -1,19 +1,24 @@
-# S43. A store that goes back while its witness is not heard serves, and an actor can live twice
+# S43. A store that went back while its witness was not heard served, and an actor lived twice
 
-**Showed** An actor moves east, and the west's store goes back to before that while the east is out of reach, or over a second late. The west then confirms updates of its old copy in two cases:
+**Showed** An actor moved east, and the west's store went back to before that while the east was out of reach, or over a second late. The west then confirmed updates of its old copy in two cases:
 
-1. Most of its hosts run on, but not the one that made the handover. A PostgreSQL primary that dies together with a host, in a partition, would do it.
-2. It restarts, and is answered by a third region which had not yet been told of the handover.
+1. Most of its hosts ran on, but not the one that made the handover. A PostgreSQL primary that dies together with a host, in a partition, would do it.
+2. It restarted, and was answered by a third region which had not yet been told of the handover.
 
-The west stops once it hears the east, and what it confirmed meanwhile is lost.
+**Cause** The only trace of the handover was in the region that was not heard.
 
-**Cause** The only trace of the handover is in the region that is not heard, and a shard [does not wait for every region](../witnesses.md).
+**Fix** Whoever may speak for a store now [holds the mark of every handover](../witnesses.md).
 
-**Fix** In part: [S40](S40-an-epoch-granted-again.md) closed it for a host that runs on, and [S41](S41-one-answer-vouched-for-every-shard.md) for a restart beside one other region. **Both cases above are open.**
+- For case 1, up to five hosts of the region keep its marks in memory. An actor leaves only once they all hold the mark of its giving up, and a shard confirms only once most of them have answered it.
+  The region counts as restarted if most of them are gone at once. A host that was paused may have missed a mark, so its word counts again only once it has heard most of them still running.
+- For case 2, a region that has restarted waits for every other region, and not for one. A majority would not do, unless moves stopped whenever a region is down.
+- A region that leaves gives its heir the marks that it holds. Without that, case 2 came back after a leave.
 
-- Waiting for every region at each opening was tried. It mends both, and makes one crash in a partition stop that host's actors until it heals, against promise 5: `aFailoverInAPartitionNeedsNoWitness…` fails.
-- A majority of regions does not help. The store's own copy is what is in doubt, so among the two others either each handover or each restart must reach both.
-  The first stops moves between two regions while a third is down. The second, which mends case 2, has a region that restarts wait for an operator whenever any other is down.
-- **Left to try,** for case 1: a handover leaves only once most of its own region's hosts hold its mark in memory, and an opening asks most of them. That needs no other region, and costs two local round trips.
+**Test** `UnheardWitnessTest`. The two first cases pass as they were. They failed without the fix, and so did those of the leave, of the wait for the other hosts, and of the host that slept.
+The `rollbacks` seeds now also put a store back under running hosts in a partition, and beside a region that has missed marks.
 
-**Test** The two marked cases of `UnheardWitnessTest`.
+**Cost** **A region that restarts while any other is down or out of reach confirms nothing,** until that is back or declared lost, or it is given `tern vouch`. Before, one other region was enough.
+Tentative calls are served, and a region that has just been founded waits for nobody. A handover and an opening each take one more round trip within the region. A handover waits for as long as one of the five
+is a member and cannot be reached, and an opening up to a second if most cannot. The wire's `Trust` message has two more fields.
+
+**Not shown by a test** By reading, the mark can still be missed if a host that was dropped for under 1.5 s returns just as the hosts that hold the mark all die, and the store goes back, in a partition.

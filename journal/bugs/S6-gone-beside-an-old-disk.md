@@ -5,7 +5,7 @@
 **Cause** The guard goes past a possible loss on the word `gone` alone, and nothing checked what was left.
 
 **Fix** If the disk is shown to be old, `gone` is not enough ([S7](S7-old-disk-beside-a-bad-one.md)). Otherwise the group goes on, and its shards are [checked against the marks](../witnesses.md) that came with
-their handovers. Virginia lacks one, and stops. A cluster of one region cannot fork, and what it can still lose is under S7.
+their handovers. Virginia lacks one, and stops. Since [S43](S43-the-witness-is-not-heard.md) it confirms nothing while oregon is out of reach, unless its own hosts hold that mark. A cluster of one region cannot fork, and what it can still lose is under S7.
 
 **Test** `StoreGoesBackTest.anActorThatLeftAnInstantBeforeDoesNotLiveTwice`, which fails without the marks; `SilentLossesTest.aLaggardStopsADiskThatIsOlderThanItselfThoughTheThirdMemberIsDeclaredGone`; and
 `GuardTest.aDiskThatIsShownToBeOldCountsAsAnEmptyOne`. In the first case, on real processes, virginia now refuses the append and says that its store has gone back, while oregon confirms its own.

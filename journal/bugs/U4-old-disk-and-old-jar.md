@@ -8,11 +8,16 @@
 just before the latest, it gives up its shards for good and says why. The note stays. Without it, a power cut in the middle of an upgrade that has no way back would keep
 every old node down, and a host already refuses each actor for which the other conflicts matter.
 
+A region that is cut off hears of no release, so the drop waits for it instead. Each coordinator records in the topology whether all its hosts run the last build.
+A build that drops a field is not recorded, and so does not serve, until every region has said that they do.
+
 **Test** `LongAbsentBuildTest`: a node that restarts, one that was only cut off, and a rollout that must go on. The first two failed without the fix. The first case, on real nodes, now passes.
-`LongAbsentBuildTest#norOneWhoseWholeRegionIsCutOff` shows what is left, and is expected to fail: an earning that the region confirmed is gone once it has the latest build.
+`aFieldIsNotDroppedWhileARegionThatIsCutOffMayStillConfirmIntoIt` and `norWhileOneHostOfAnotherRegionHasGoneBack` failed without the wait. The first is the former marked case: it now goes on
+through the release that the east had skipped, and the earning is kept.
 
 **Cost** Tern cannot see whether a value really moved. Nodes that are two schemas behind stop hosting even if the dropped field and the new one are unrelated.
-A region that is cut off during both releases serves on until it hears of them.
+With several regions, a node on a build that drops a field waits, and says for which regions, until the last rollout is finished everywhere. Each rollout changes the topology once more for each region.
+Disk format 5 and backup format 4 hold the list of those regions, and a heartbeat has one more byte. Tern still cannot see whether the release before has visited every actor.
 
 **Attacked** A build was stopped only if it also lacked a field of the same class, so one whose value had moved to another actor served on. Now it is enough that it uses a dropped field and is two schemas behind, and going back to such a build is refused.
 `LongAbsentBuildTest#norOneWhoseValueHasLeftItsActor` and a case of `SchemaHistoryTest` failed before that. It costs more hosts their shards when rollouts overlap, or when a drop follows a going back. [D21](D21-old-build-with-the-same-schema.md) was left, and has been mended since.

@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "vouch",
     description =
-        "Have a region that has restarted, and can reach no other, confirm again. Give this only if you know that none of its disks, nor its database, was put back to an earlier time.",
+        "Have a region that has restarted, and cannot reach every other, confirm again. Give this only if you know that none of its disks, nor its database, was put back to an earlier time.",
     sortOptions = false)
 final class VouchCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")

@@ -1,7 +1,8 @@
 /**
  * Notices that a region's store has gone back in time, which nothing inside it can show. Each shard
- * leaves a {@link dev.tern.core.witness.CommitMark} with the same shard of every other region, and
- * asks for it back before it opens. journal/witnesses.md has the argument.
+ * leaves a {@link dev.tern.core.witness.CommitMark} with the same shard of every other region and a
+ * few hosts of its own, and asks for it back before it opens. journal/witnesses.md has the
+ * argument.
  *
  * <p>A shard exchanges nothing else with a region until it has seen that it reaches the mark which
  * that region holds. So a mark is only ever replaced by one that contains it.
