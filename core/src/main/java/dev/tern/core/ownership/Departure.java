@@ -216,7 +216,10 @@ public final class Departure {
         };
     Runnable last =
         () -> {
-          clocks.add(shard.witnesses().othersMarks());
+          // The heir has no use for its own mark.
+          if (shard.site().links().others().size() > 1) {
+            clocks.add(shard.witnesses().othersMarks());
+          }
           ownership.bequeath(shard.heir(), clocks, List.of(), () -> emptied = true);
         };
     Runnable memories = () -> bequeathAll(Keys.memories(), exceptClocks, last);
