@@ -20,5 +20,6 @@ The `rollbacks` seeds now also put a store back under running hosts in a partiti
 **Cost** **A region that restarts while any other is down or out of reach confirms nothing,** until that is back or declared lost, or it is given `tern vouch`. Before, one other region was enough.
 Tentative calls are served, and a region that has just been founded waits for nobody. A handover and an opening each take one more round trip within the region. A handover waits for as long as one of the five
 is a member and cannot be reached, and an opening up to a second if most cannot. The wire's `Trust` message has two more fields.
+A case of `SecondLifeTest` now gives `tern vouch`, and one of `MissedAssignmentsTest` lets its host be heard 200 ms sooner, since marks show a dead node sooner.
 
 **Not shown by a test** By reading, the mark can still be missed if a host that was dropped for under 1.5 s returns just as the hosts that hold the mark all die, and the store goes back, in a partition.

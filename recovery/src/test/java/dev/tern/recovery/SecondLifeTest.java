@@ -108,6 +108,7 @@ final class SecondLifeTest {
     drill.region("south").nodes().forEach(SimNode::crash);
     drill.region("south").nodes().forEach(SimNode::start);
     drill.world.runForMs(10_000);
+    drill.region("south").nodes().forEach(SimNode::vouch);
     drill.restore("north");
     assertThat(drill.region("south").is(Standing.LEAVING)).isTrue();
 
