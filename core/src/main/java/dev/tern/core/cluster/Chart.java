@@ -12,6 +12,7 @@ final class Chart {
   private Topology topology = Topology.EMPTY;
   private Assignment assignment = Assignment.NONE;
   private long numberKnownAbroad;
+  private boolean founder;
 
   /** The listener is told of each change, with what was known before it. */
   Chart(Consumer<Known> changed) {
@@ -44,6 +45,15 @@ final class Chart {
     }
   }
 
+  /** Says that this host has found the store blank, and has made the region's token. */
+  void found() {
+    founder = region() == 0;
+  }
+
+  boolean founder() {
+    return founder;
+  }
+
   Known known() {
     return new Known(region(), assignment.number(), topology.version());
   }
@@ -59,6 +69,15 @@ final class Chart {
     return new News(
         topology.version() > known.topology() ? topology : null,
         assignment.isAfter(known.region(), known.assignment()) ? assignment : null);
+  }
+
+  /** Takes an assignment whatever its number. Only for routes, which may be wrong without harm. */
+  void replace(Assignment heard) {
+    if (heard.region() == region()) {
+      Known before = known();
+      assignment = heard;
+      changed.accept(before);
+    }
   }
 
   void learn(Topology heard) {

@@ -214,7 +214,14 @@ public final class Departure {
           Estate.inheritedClock(shard, memory, beganS).ifPresent(clocks::add);
           return Optional.empty();
         };
-    Runnable last = () -> ownership.bequeath(shard.heir(), clocks, List.of(), () -> emptied = true);
+    Runnable last =
+        () -> {
+          // The heir has no use for its own mark.
+          if (shard.site().links().others().size() > 1) {
+            clocks.add(shard.witnesses().othersMarks());
+          }
+          ownership.bequeath(shard.heir(), clocks, List.of(), () -> emptied = true);
+        };
     Runnable memories = () -> bequeathAll(Keys.memories(), exceptClocks, last);
     Runnable archives =
         () -> bequeathAll(Keys.archives(), page -> Estate.archived(shard, page), memories);
