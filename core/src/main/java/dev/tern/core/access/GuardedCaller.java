@@ -57,9 +57,7 @@ public final class GuardedCaller implements Tern {
   /** See {@link Caller#call(Request, UpdateStream, long, Consumer)}. */
   public void call(
       Request request, UpdateStream stream, long leastVersion, Consumer<Answer> given) {
-    boolean toCopy =
-        request.method().kind() == ActorMethod.Kind.UPDATE
-            && request.method().type().instances() == Instances.MULTI;
+    boolean toCopy = isForCopy(request.method());
     if (admits(request, given) && (!toCopy || admitsNumber(stream.id(), given))) {
       start(request, stream, leastVersion, given);
     }
@@ -235,7 +233,11 @@ public final class GuardedCaller implements Tern {
     ActorMethod method = request.method();
     return !scope.isShared()
         && method.kind() != ActorMethod.Kind.QUERY
-        && (request.idempotencyKey() != null || method.type().instances() == Instances.MULTI);
+        && (request.idempotencyKey() != null || isForCopy(method));
+  }
+
+  private static boolean isForCopy(ActorMethod method) {
+    return method.kind() == ActorMethod.Kind.UPDATE && method.type().instances() == Instances.MULTI;
   }
 
   private Request named(Request request) {

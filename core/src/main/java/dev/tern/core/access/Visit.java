@@ -125,8 +125,9 @@ public final class Visit implements Peer {
     }
     Answer objection = objectionOfRules(ask);
     if (objection == null && !Role.SERVICE.isHeldBy(pass.identity())) {
-      ask = ask instanceof Call call ? withFloorOfTask(call) : ask;
       objection = objectionOfLimits(ask);
+      // He may use a number again, or out of order, so his tasks lend none to their updates.
+      ask = ask instanceof Call call && isTask(call) ? call.withFloor(0) : ask;
     }
     if (objection != null) {
       ask.decline(client, objection);
@@ -200,21 +201,9 @@ public final class Visit implements Peer {
     return charged ? null : Allowances.USED_UP;
   }
 
-  /**
-   * A task passes its floor on to the actors that it updates. On a multi-instance actor, a
-   * tentative update may rightly hold that floor down for hours, so it is raised, not refused. A
-   * repeat of a task from below it is then in doubt.
-   */
-  private Call withFloorOfTask(Call call) {
-    long least = call.id().sequence() - (MOST_ABOVE_FLOOR - 1);
-    return !call.id().named()
-            && call.floor() >= 0
-            && call.floor() < least
-            && policy.catalog().method(call.actor(), call.method()) instanceof ActorMethod method
-            && method.kind() == ActorMethod.Kind.TASK
-            && method.type().instances() == Instances.MULTI
-        ? call.withFloor(least)
-        : call;
+  private boolean isTask(Call call) {
+    return policy.catalog().method(call.actor(), call.method()) instanceof ActorMethod method
+        && method.kind() == ActorMethod.Kind.TASK;
   }
 
   private boolean numbersFit(Ask ask) {

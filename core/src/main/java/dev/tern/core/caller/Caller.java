@@ -121,7 +121,7 @@ public final class Caller implements Tern {
     if (request.idempotencyKey() != null) {
       call(request, CallId.named(request.idempotencyKey()), stream, listener);
     } else if (!mayBeTentative(request)) {
-      callNumbered(request, null, listener);
+      callNumbered(request, null, observing(request, stream, listener));
     } else if (settings.resubmitsLost()) {
       // It keeps its position, so it is lost again if a later update has been accepted meanwhile.
       StreamPosition position = stream.positionOf(request);
@@ -140,7 +140,7 @@ public final class Caller implements Tern {
       Place place = new Place(stream, stream.positionOf(request));
       callAs(request, id, 0, place, Interest.BOTH, observing(request, stream, listener));
     } else {
-      call(request, id, 0, listener);
+      call(request, id, 0, observing(request, stream, listener));
     }
   }
 
@@ -282,9 +282,13 @@ public final class Caller implements Tern {
   }
 
   private Consumer<Answer> observing(
-      Request update, UpdateStream stream, Consumer<Answer> listener) {
-    SeenVersions.Seen seen = stream.seen.of(update, routes.topology());
-    return stream.observing(update, seen.observing(update, listener));
+      Request request, UpdateStream stream, Consumer<Answer> listener) {
+    if (request.method().type().instances() != Instances.MULTI) {
+      return listener;
+    }
+    // A task tells a version too, but has no place in the stream's order.
+    Consumer<Answer> noting = stream.seen.of(request, routes.topology()).observing(request, listener);
+    return mayBeTentative(request) ? stream.observing(request, noting) : noting;
   }
 
   private void callNumbered(Request request, @Nullable Place place, Consumer<Answer> listener) {

@@ -74,6 +74,8 @@ final class TaskCalls implements TaskContext {
     this.callerName = attempt.caller();
     this.omitted = OmittedFields.of(attempt.method().parameters(), new Input(call.arguments()));
     this.onCall = onCall;
+    // A run whose updates would have other ids must not go on from this one's log.
+    this.fingerprint = log.hasDoubtfulNumber() ? 2 : 0;
   }
 
   /** A hash of the calls so far and their order. It is odd once there is any. */

@@ -174,19 +174,27 @@ final class TaskLog {
   }
 
   /**
-   * The id of the task's {@code ordinal}th update of one callee. An idempotency key that has been
-   * forgotten may be used again, and that task must not meet the outcomes of this one's updates. A
+   * Whether the task is numbered by a caller that gives no floor, and so does not answer for its
+   * numbers. Otherwise the updates of one client's tasks share its numbers, and a callee's record.
+   */
+  boolean hasDoubtfulNumber() {
+    return !call.id().named() && call.floor() == 0;
+  }
+
+  /**
+   * The id of the task's {@code ordinal}th update of one callee. An idempotency key or a doubtful
+   * number may be used again, and that task must not meet the outcomes of this one's updates. A
    * task with no key is retried for minutes at most, so its updates need not be awaited.
    */
   CallId childId(int ordinal) {
     CallId id = call.id();
-    if (!id.named()) {
+    if (!id.named() && !hasDoubtfulNumber()) {
       return id.child(call.actor(), ordinal);
     }
     CallId child = id.withClient(id.client() ^ origin.seed()).child(call.actor(), ordinal);
     // A task that began under disk format 3 goes on under the ids that it had there.
     boolean old = !earlier.isEmpty() && earlier.getFirst().sent().generation() == 0;
-    return old ? child : child.asAwaited();
+    return old || !id.named() ? child : child.asAwaited();
   }
 
   private void loadStep(Consumer<@Nullable Answer> then) {

@@ -60,7 +60,6 @@ final class EndlessGrowthTest {
         .isLessThanOrEqualTo(headerBytes[1]);
   }
 
-  /** A task passes its caller's floor on to the actors that it updates. */
   @Test
   void aPlayerCannotGrowAHeaderThroughTheTasksOfASharedActorEither() {
     Rule rule = new Rule(Rule.ANY, "Till", KeyPattern.parse("shop"), Set.of(Rule.ANY));

@@ -2,6 +2,15 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.Services;
+import dev.tern.core.Catalog;
+import java.util.List;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.tasks.Job;
+import dev.tern.testkit.tasks.OutsideWorld;
+import dev.tern.testkit.tasks.SharedWalletRef;
+import dev.tern.testkit.tasks.SharedWalletType;
+import dev.tern.testkit.tasks.WalletType;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -64,6 +73,27 @@ final class MonotonicReadTest {
     assertThat(version(latest)).isEqualTo(2);
     assertThat(version(scenario.settled(scenario.inWest, CONFIRMED.withView(View.TENTATIVE))))
         .isEqualTo(2);
+  }
+
+  @Test
+  void andForWhatATaskHasTold() {
+    scenario.deploy(
+        new Catalog(
+            List.of(MultiProbeType.INSTANCE, WalletType.INSTANCE, SharedWalletType.INSTANCE),
+            List.of(),
+            Services.NONE.with(OutsideWorld.class, new OutsideWorld(world.random()))));
+    Request look = SharedWalletRef.Requests.postings("pool").withView(View.CONFIRMED);
+    Request task =
+        SharedWalletRef.Requests.work(
+            "pool", new Job(1, "", List.of(new Job.Branch(Job.Kind.POOL, "", ""))));
+    scenario.settled(scenario.inEast, task.withIdempotencyKey("first"));
+    scenario.settled(scenario.inWest, task.withIdempotencyKey("second"));
+    scenario.settled(scenario.inWest, look);
+    scenario.west.store().slowDown(800);
+
+    assertThat(version(scenario.call(scenario.inWest, task.withIdempotencyKey("last")).getFirst()))
+        .isEqualTo(3);
+    assertThat(version(scenario.call(scenario.inWest, look).getFirst())).isEqualTo(3);
   }
 
   @Test
