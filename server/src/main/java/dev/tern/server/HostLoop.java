@@ -59,6 +59,7 @@ record HostLoop(
         new MembershipSettings(
             loop.address(), config.name(), config.zone(), config.seeds(), config.formerRegions());
     Membership membership = new Membership(loop, loop, store, stores.directory(), place);
+    stores.expectRegions(() -> membership.topology().regions().size());
     HostSettings settings =
         HostSettings.defaults(config.host().memoryBytes() / config.host().loops())
             .withCommitIntervalNanos(config.host().commitIntervalNanos())

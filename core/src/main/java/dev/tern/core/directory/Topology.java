@@ -232,6 +232,12 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
         in.readVarLong(), in.readList(Topology::readRegion), SchemaHistory.read(in));
   }
 
+  /** How many regions a written topology has. It reads no further. */
+  public static int countRegions(Input in) {
+    in.readVarLong();
+    return in.readCount();
+  }
+
   private static Region readRegion(Input in) {
     return new Region(
         in.readVarInt(),

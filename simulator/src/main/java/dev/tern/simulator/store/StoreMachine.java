@@ -19,6 +19,7 @@ import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -52,6 +53,9 @@ final class StoreMachine {
 
   /** Whether its configuration names the nodes that came after the founders. */
   boolean knowsSeeds = true;
+
+  /** Its {@code store.directory}, if it joins a directory that was founded without it. */
+  List<Address> directorySeeds = List.of();
 
   /** The longest that a write or a job takes. */
   long diskNanos = SYNC_NANOS;

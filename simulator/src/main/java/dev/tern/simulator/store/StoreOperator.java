@@ -94,7 +94,7 @@ final class StoreOperator {
     cluster.machines.forEach(machine -> machine.halt(false));
   }
 
-  private void setStanding(String region, Topology.Standing standing) {
+  void setStanding(String region, Topology.Standing standing) {
     boolean[] set = {false};
     Consumer<StoreAdapters> attempt =
         adapters ->

@@ -44,11 +44,15 @@ final class ScriptedStore {
   }
 
   static List<String> failuresOf(BiConsumer<StoreCluster, StoreEpisodes> script) {
+    return failuresOf(TIMINGS, script);
+  }
+
+  static List<String> failuresOf(int timings, BiConsumer<StoreCluster, StoreEpisodes> script) {
     long scrubMs = ScrubSettings.DEFAULT.intervalMs();
     StoreShape shape =
         new StoreShape(3, 1, false, List.of(0, 1), 12_000, 1 << 20, scrubMs, Mishaps.NONE);
     List<String> failures = new ArrayList<>();
-    for (long seed = 1; seed <= TIMINGS; seed++) {
+    for (long seed = 1; seed <= timings; seed++) {
       Report report =
           StoreSimulation.run(
               seed,

@@ -19,6 +19,7 @@ import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.store.raft.wire.StoreMessage.ToCaller;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,6 +81,11 @@ public final class StoreAdapters {
 
   public Directory directory() {
     return directory;
+  }
+
+  /** No answer is then taken from a directory that knows fewer regions than this count. */
+  public void expectRegions(IntSupplier count) {
+    directory.expectRegions(count);
   }
 
   /** The store nodes of this region that this loop has heard of. Nothing is sent. */

@@ -79,7 +79,7 @@ public final class StoreNode {
       return;
     }
     Holdings holdings = new Holdings(folder, loop, network, settings, platform, identity);
-    Steward steward = new Steward(loop, network, settings, holdings);
+    Steward steward = new Steward(loop, network, settings, holdings, platform.workers());
     ReplicaService service =
         new ReplicaService(loop, settings.self().address(), holdings, platform.workers());
     identity.describeWith(holdings::summary);

@@ -12,23 +12,37 @@ import dev.tern.store.raft.machine.DirectoryRequests;
 import dev.tern.store.raft.wire.StoreMessage.Action;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+
 
 /** The {@link Directory} port, over the group that is replicated across regions. */
 public final class RaftDirectory implements Directory {
   /** Little beside a trip between regions, and it bounds how many entries a loop proposes. */
   private static final long LINGER_MS = 2;
 
+  private static final String GONE_BACK =
+      "the directory that answered lacks a region which has joined, so it runs on old disks; stop the region whose store has gone back";
+
+  /** What stands in the directory, and how many regions that knew of. */
+  private record Standing<T>(T value, int regions) {}
+
   private final GroupClient group;
   private final PackedEntry changes;
+  private IntSupplier knownRegions = () -> 0;
 
   public RaftDirectory(Loop loop, GroupClient group) {
     this.group = group;
     changes = new PackedEntry(loop, group, LINGER_MS, Output::new);
   }
 
+  /** Says where to learn how many regions have surely joined. */
+  public void expectRegions(IntSupplier count) {
+    knownRegions = count;
+  }
+
   @Override
   public void claim(ActorId actor, int region, Consumer<Result<Location>> done) {
-    changes.add(entry -> DirectoryRequests.addClaim(entry, actor, region), Location::read, done);
+    changes.add(entry -> DirectoryRequests.addClaim(entry, actor, region), in -> new Standing<>(Location.read(in), in.readVarInt()), unlessGoneBack(done));
   }
 
   @Override
@@ -50,7 +64,31 @@ public final class RaftDirectory implements Directory {
 
   @Override
   public void propose(Topology next, Consumer<Result<Topology>> done) {
-    changes.add(entry -> DirectoryRequests.addTopology(entry, next), Topology::read, done);
+    changes.add(entry -> DirectoryRequests.addTopology(entry, next),
+        in -> {
+          Topology topology = Topology.read(in);
+          return new Standing<>(topology, topology.regions().size());
+        },
+        unlessGoneBack(done));
+  }
+
+  /**
+   * A region that once had all the members may come back on disks of that time, and run a second
+   * directory. Its members cannot tell, but it lacks the regions that have joined since. A lone
+   * region takes the directory as it is, since it may have accepted a loss.
+   */
+  private <T> Consumer<Result<Standing<T>>> unlessGoneBack(Consumer<Result<T>> done) {
+    int known = knownRegions.getAsInt();
+    return result ->
+        done.accept(
+            switch (result) {
+              case Result.Ok<Standing<T>>(Standing<T> it) ->
+                  known > 1 && it.regions() < known
+                      ? new Result.Failed<>(GONE_BACK)
+                      : new Result.Ok<>(it.value());
+              case Result.Failed<Standing<T>>(String reason, boolean forGood) ->
+                  new Result.Failed<>(reason, forGood);
+            });
   }
 
   /** The members, from the leader. It fails while they are being changed. */

@@ -48,9 +48,14 @@ public record DirectoryRules() implements Rules {
   public byte[] apply(long term, Input entry, Tables tables, Tables.Writer writer)
       throws IOException {
     Output answer = new Output();
+    int regions = -1;
     while (entry.remaining() > 0) {
       switch (entry.readEnum(KINDS)) {
-        case CLAIM -> raise(ActorId.read(entry), claimed(entry), tables, writer).write(answer);
+        case CLAIM -> {
+          raise(ActorId.read(entry), claimed(entry), tables, writer).write(answer);
+          regions = regions < 0 ? countRegions(tables) : regions;
+          answer.writeVarLong(regions);
+        }
         case FOLLOW -> raise(ActorId.read(entry), Location.read(entry), tables, writer);
         case TOPOLOGY -> install(Topology.read(entry), tables, writer).write(answer);
       }
@@ -107,6 +112,11 @@ public record DirectoryRules() implements Rules {
   private static Topology topology(Tables tables) throws IOException {
     byte[] value = tables.get(Store.SYSTEM_SHARD, TOPOLOGY_KEY);
     return value == null ? Topology.EMPTY : Topology.read(new Input(value));
+  }
+
+  private static int countRegions(Tables tables) throws IOException {
+    byte[] value = tables.get(Store.SYSTEM_SHARD, TOPOLOGY_KEY);
+    return value == null ? 0 : Topology.countRegions(new Input(value));
   }
 
   private static void put(

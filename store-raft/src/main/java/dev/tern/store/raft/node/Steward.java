@@ -8,10 +8,15 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
-import dev.tern.core.port.Result;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.adapter.GroupClient;
-import dev.tern.store.raft.adapter.RaftDirectory;
+import dev.tern.store.raft.machine.DirectoryRequests;
+import dev.tern.api.spi.Input;
+import dev.tern.store.raft.wire.Reply;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.tern.store.raft.wire.StoreMessage.Answers;
+import dev.tern.store.raft.wire.StoreMessage.Question;
+import dev.tern.store.raft.wire.StoreMessage.Questions;
 import dev.tern.store.raft.placement.DirectoryPlanner;
 import dev.tern.store.raft.placement.RegionPlanner;
 import dev.tern.store.raft.wire.GroupView;
@@ -40,9 +45,9 @@ public final class Steward {
   private final Loop loop;
   private final StoreSettings settings;
   private final Holdings holdings;
+  private final Workers workers;
   private final GroupClient firstGroup;
   private final GroupClient directoryGroup;
-  private final RaftDirectory directory;
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
 
   private volatile boolean draining;
@@ -57,7 +62,8 @@ public final class Steward {
   private @Nullable DirectoryPlanner directoryPlanner;
   private @Nullable Plan directoryPlan;
 
-  public Steward(Loop loop, Network network, StoreSettings settings, Holdings holdings) {
+  public Steward(Loop loop, Network network, StoreSettings settings, Holdings holdings, Workers workers) {
+    this.workers = workers;
     this.loop = loop;
     this.settings = settings;
     this.holdings = holdings;
@@ -74,7 +80,6 @@ public final class Steward {
         Stream.concat(region.stream(), settings.directoryFounders().stream()).distinct().toList();
     firstGroup = new GroupClient(loop, network, self, 0, region);
     directoryGroup = new GroupClient(loop, network, self, DIRECTORY, world);
-    directory = new RaftDirectory(loop, directoryGroup);
     network.onDisconnect(firstGroup::disconnected);
     network.onDisconnect(directoryGroup::disconnected);
     round = loop.scheduleMs(0, this::round);
@@ -120,7 +125,7 @@ public final class Steward {
   public void consider(Peer from, Offer offer) {
     if (directoryPlanner != null) {
       directoryPlanner.heard(offer, loop.millis());
-      if (directoryPlan != null) {
+      if (directoryPlan != null && directoryPlanner.plansFor(offer.region())) {
         from.send(new DirectoryPlan(directoryPlan));
       }
     }
@@ -184,15 +189,25 @@ public final class Steward {
     if (directoryPlanner == null) {
       directoryPlanner = new DirectoryPlanner(loop.millis());
     }
-    directory.topology(result -> asLeaderOf(DIRECTORY, () -> planDirectory(result)));
+    // From this very replica. If it runs on old disks, another's topology would have it take the
+    // true directory's members for its own, and replace what they hold.
+    Questions topology =
+        new Questions(DIRECTORY, List.of(new Question(0, DirectoryRequests.topology())));
+    Peer self =
+        answers -> {
+          asLeaderOf(DIRECTORY, () -> planDirectory(((Answers) answers).replies().getFirst()));
+          return true;
+        };
+    new Reading(loop, workers, holdings.get(DIRECTORY), self, new AtomicLong(), topology).start();
   }
 
-  private void planDirectory(Result<Topology> result) {
+  private void planDirectory(Reply reply) {
     HeldGroup group = holdings.get(DIRECTORY);
-    if (result instanceof Result.Ok<Topology>(Topology topology)
+    if (reply.verdict() == Reply.Verdict.DONE
         && group != null
         && group.replica().leads() // If it has closed since it asked, it names no members.
         && directoryPlanner != null) {
+      Topology topology = Topology.read(new Input(reply.body()));
       GroupView view = group.view();
       Plan plan =
           new Plan(

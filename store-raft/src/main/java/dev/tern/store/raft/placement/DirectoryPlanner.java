@@ -38,6 +38,14 @@ public final class DirectoryPlanner {
     offers.put(offer.region(), new Heard(offer, nowMs));
   }
 
+  /**
+   * Whether a region may be told the plan. One that the topology lacks needs none yet, unless this
+   * directory runs on old disks. Its plan would then retire that region's replica of the true one.
+   */
+  public boolean plansFor(String region) {
+    return standings.containsKey(region) || standings.isEmpty();
+  }
+
   /** The members that the directory should have next. */
   public List<Address> plan(List<Address> members, Topology topology, long nowMs) {
     Check.that(!members.isEmpty(), "a plan is made for a directory with no members");

@@ -1,0 +1,112 @@
+package dev.tern.simulator.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Result;
+import dev.tern.simulator.disk.SimDisk;
+import dev.tern.store.raft.StoreSettings;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.tern.testkit.world.Links;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The founding region comes back on disks from when it held all of the directory. */
+final class OldDirectoryTest {
+  private static final ActorId ANA = ActorId.of(1, "ana");
+  private static final int ASIA = 2;
+  private static final int AMERICA = 3;
+  private static final int CLAIMS = 40;
+  private static final int TIMINGS = 40;
+
+  @Test
+  void noOtherRegionIsGivenANameThatIsTakenAndTheTrueDirectoryLastsUntilItIsStopped() {
+    List<String> failures =
+        ScriptedStore.failuresOf(TIMINGS,
+            (cluster, episodes) -> {
+              StoreMachine asia = goBack(cluster, episodes);
+              assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
+
+              cluster.machines.forEach(machine -> machine.halt(false));
+              cluster.world.runForMs(20_000);
+              assertThat(claims(cluster, asia, ASIA)).as(cluster.status()).containsOnly(new Location(AMERICA, 1));
+            });
+
+    // The two directories may reach the same term, at which the simulator ends that timing.
+    assertThat(failures).hasSizeLessThan(TIMINGS * 2 / 3).allMatch(it -> it.contains("OneLeaderPerTerm"));
+  }
+
+  @Test
+  @ExpectedToFail("G61")
+  void theOthersCanClaimNamesWhileThatRegionRuns() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          StoreMachine asia = goBack(cluster, episodes);
+          cluster.world.runForMs(20_000);
+          assertThat(claims(cluster, asia, ASIA)).hasSize(CLAIMS);
+        });
+  }
+
+  /** Two regions join, and one claims the name. Returns the node of the other. */
+  private static StoreMachine goBack(StoreCluster cluster, StoreEpisodes episodes) {
+    cluster.quiet = true;
+    cluster.world.runForMs(3_000);
+    List<SimDisk> copies = cluster.machines.stream().map(it -> it.disk.copy()).toList();
+    StoreMachine asia = join(cluster, episodes, "as");
+    StoreMachine america = join(cluster, episodes, "us");
+    cluster.world.runForMs(20_000);
+    assertThat(claims(cluster, america, AMERICA)).containsOnly(new Location(AMERICA, 1));
+    asia.askAdapters(it -> it.expectRegions(() -> AMERICA));
+
+    Links.Cut apart = (from, to) -> !from.region().equals(to.region());
+    cluster.links.add(apart);
+    for (int i = 0; i < copies.size(); i++) {
+      cluster.machines.get(i).halt(false);
+      cluster.machines.get(i).disk = copies.get(i);
+    }
+    cluster.machines.forEach(StoreMachine::start);
+    cluster.world.runForMs(20_000);
+    cluster.links.remove(apart);
+    return asia;
+  }
+
+  private static StoreMachine join(StoreCluster cluster, StoreEpisodes episodes, String region) {
+    Address address = new Address(region, region + "-1", 7000, 0);
+    StoreMachine machine =
+        new StoreMachine(cluster, new StoreSettings.Node(region + "-1", "zone-1", address), 1);
+    cluster.foreign.add(machine);
+    machine.directorySeeds = cluster.machines.stream().map(it -> it.self.address()).toList();
+    machine.start();
+    episodes.operator.require(
+        region + " was not founded",
+        () -> machine.ask(node -> node.identity().found()),
+        machine::isReady);
+    episodes.operator.setStanding(region, Topology.Standing.ACTIVE);
+    return machine;
+  }
+
+  /** What a region is told as it claims the name again and again. */
+  private static List<Location> claims(StoreCluster cluster, StoreMachine machine, int region) {
+    List<Location> told = new ArrayList<>();
+    for (int i = 0; i < CLAIMS; i++) {
+      machine.askAdapters(
+          adapters ->
+              adapters
+                  .directory()
+                  .claim(
+                      ANA,
+                      region,
+                      result -> {
+                        if (result instanceof Result.Ok<Location>(Location owner)) {
+                          told.add(owner);
+                        }
+                      }));
+      cluster.world.runForMs(500);
+    }
+    return told;
+  }
+}
