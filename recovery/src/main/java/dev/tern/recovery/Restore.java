@@ -162,8 +162,7 @@ public final class Restore {
     SchemaHistory history = topology.schemas();
     for (Source source : newestFirst) {
       SchemaHistory backedUp = source.manifest().topology().schemas();
-      String objection =
-          history.includes(backedUp.latest()) ? "" : backedUp.objection(history.latest());
+      String objection = history.objectionToRestoring(backedUp);
       if (!objection.isEmpty()) {
         throw new RecoveryFailed(
             "%s was written by another build. Found the cluster again with that build, or with one that keeps its data. %s"

@@ -119,19 +119,30 @@ public record SchemaHistory(
     return new SchemaHistory(latest, deployed, hadEffects, builds, 0);
   }
 
+  /** Why the last build of this cluster must not serve a backup's data, or nothing. */
+  public String objectionToRestoring(SchemaHistory backup) {
+    if (includes(backup.latest)) {
+      return "";
+    }
+    String toSchema = backup.objection(latest);
+    return toSchema.isEmpty() && !builds.isEmpty()
+        ? backup.objectionToServingOn(latest, builds.getLast().digest())
+        : toSchema;
+  }
+
   /**
    * The history of a cluster that takes in the data of a backup, whose own history has no objection
    * to this one's latest build.
    */
   public SchemaHistory afterRestoring(SchemaHistory backup) {
-    if (deployed.containsAll(backup.deployed)) {
+    if (deployed.containsAll(backup.deployed) && builds.containsAll(backup.builds)) {
       return this;
     }
     return new SchemaHistory(
         backup.includes(latest) ? backup.latest : latest,
         join(backup.deployed, deployed),
         hadEffects || backup.hadEffects,
-        builds,
+        join(backup.builds, builds),
         secret);
   }
 

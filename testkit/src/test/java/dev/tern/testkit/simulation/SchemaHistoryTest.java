@@ -9,12 +9,15 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which builds may follow which. Text before {@code ::} annotates the actor's class. */
 final class SchemaHistoryTest {
+  private static final RandomGenerator RANDOM = () -> 1;
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -160,6 +163,26 @@ final class SchemaHistoryTest {
     SchemaHistory history = after(recorded, "static class Pet { int age; } Pet pet;");
 
     assertThat(history.objection(hero(recorded))).contains("Keep Pet a class");
+  }
+
+  /** The first two builds share a schema. The second moves the gold, and the third drops it. */
+  @Test
+  void aRestoredClusterKnowsWhichBuildMovedAValue() {
+    Schema both = hero("int gold; long coins;");
+    Schema dropped = hero("@Dropped(\"gold\") :: long coins;");
+    SchemaHistory backup = first(both, 1).with(both, 2, RANDOM).with(dropped, 3, RANDOM);
+
+    SchemaHistory restored = first(dropped, 3).afterRestoring(backup);
+
+    assertThat(restored.objectionToServingOn(both, 1)).contains("Hero.gold");
+    assertThat(restored.objectionToServingOn(both, 2)).isEmpty();
+    assertThat(first(both, 1).objectionToRestoring(backup)).contains("Hero.gold");
+    assertThat(first(both, 4).objectionToRestoring(backup)).contains("Hero.gold");
+    assertThat(first(both, 2).objectionToRestoring(backup)).isEmpty();
+  }
+
+  private static SchemaHistory first(Schema schema, long digest) {
+    return SchemaHistory.NONE.with(schema, digest, RANDOM);
   }
 
   /** By way of its bytes, as a node gets it. */
