@@ -232,7 +232,7 @@ public final class TernClient implements Tern, AutoCloseable {
     private String cluster = "tern";
     private CallerSettings settings = CallerSettings.defaults();
     private Duration linger = Duration.ZERO;
-    private @Nullable Tls tls;
+    private @Nullable Supplier<Tls> tls;
     private String token = "";
     private UnaryOperator<Routes> routing = UnaryOperator.identity();
     private Supplier<@Nullable String> traceparent = () -> null;
@@ -276,10 +276,11 @@ public final class TernClient implements Tern, AutoCloseable {
     /**
      * Connects by TLS, as whoever the token names.
      *
-     * @param authority the PEM file of the authority that signed the nodes' certificates
+     * @param authority the PEM file of the authority that signed the nodes' certificates. Each new
+     *     connection goes by what it holds then.
      */
     public Builder credentials(Path authority, String signedToken) {
-      tls = Tls.ofClient(authority);
+      tls = Tls.ofClientFollowing(authority);
       token = signedToken;
       return this;
     }
@@ -321,12 +322,9 @@ public final class TernClient implements Tern, AutoCloseable {
       if (seeds.isEmpty()) {
         throw new IllegalStateException("give at least one seed, as host:port");
       }
-      Tls trust = tls;
       Transport transport =
           Transport.client(
-              TransportSettings.of(cluster, seeds.getFirst().region())
-                  .asClient()
-                  .withTls(trust == null ? null : () -> trust));
+              TransportSettings.of(cluster, seeds.getFirst().region()).asClient().withTls(tls));
       transport.present(token);
       CompletableFuture<String> refused = refusalByAll(transport);
       try {

@@ -48,13 +48,17 @@ public record Credentials(Path folder, String cluster) {
     return trusting(authority());
   }
 
-  /** Trusts the authority whose certificate is in this file, and no one else. */
+  /** Trusts the authorities whose certificates are in this file, and no one else. */
   public static SSLContext trusting(Path authority) {
     try (InputStream in = Files.newInputStream(authority)) {
       KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
       trusted.load(null, null);
-      trusted.setCertificateEntry(
-          "authority", CertificateFactory.getInstance("X.509").generateCertificate(in));
+      for (var each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+        trusted.setCertificateEntry("authority " + trusted.size(), each);
+      }
+      if (trusted.size() == 0) {
+        throw new IOException("the file holds none");
+      }
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(trusted);
       SSLContext context = SSLContext.getInstance("TLS");

@@ -95,6 +95,11 @@ public final class Crowd {
     return displaced;
   }
 
+  /** How many more it can take before one is displaced. */
+  public synchronized int room() {
+    return most - clients.size();
+  }
+
   /** Says whose a channel turned out to be. */
   public synchronized void identify(Channel channel, Client client) {
     if (clients.containsKey(channel)) {

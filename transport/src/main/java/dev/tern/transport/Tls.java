@@ -9,9 +9,11 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLException;
@@ -42,6 +44,15 @@ public final class Tls {
     return new Tls(
         build(SslContextBuilder.forClient().trustManager(authority.toFile()).protocols(VERSION)),
         null);
+  }
+
+  /** As {@link #ofClient}, with what the file holds whenever it is asked. */
+  public static Supplier<Tls> ofClientFollowing(Path authority) {
+    Reloaded<Tls> trust = new Reloaded<>(List.of(authority), () -> ofClient(authority));
+    return () -> {
+      trust.refresh();
+      return trust.get();
+    };
   }
 
   /** For a node's own port, to which clients come too, so a certificate is only asked for. */

@@ -287,7 +287,8 @@ public final class Caller implements Tern {
       return listener;
     }
     // A task tells a version too, but has no place in the stream's order.
-    Consumer<Answer> noting = stream.seen.of(request, routes.topology()).observing(request, listener);
+    Consumer<Answer> noting =
+        stream.seen.of(request, routes.topology()).observing(request, listener);
     return mayBeTentative(request) ? stream.observing(request, noting) : noting;
   }
 

@@ -32,6 +32,7 @@ final class AcceptQueue {
   private static final byte[] NOTHING = {};
 
   private final Loop loop;
+  private final Runnable onRefusal;
   private final Taker taker;
   private final Deque<Waiting> waiting = new ConcurrentLinkedDeque<>();
   private final AtomicBoolean taking = new AtomicBoolean();
@@ -42,7 +43,8 @@ final class AcceptQueue {
   private final ByteBuffer refusal = closing(Punctuality.BEHIND);
   private boolean looking;
 
-  AcceptQueue(Loop loop, Taker taker) {
+  AcceptQueue(Loop loop, Runnable onRefusal, Taker taker) {
+    this.onRefusal = onRefusal;
     this.loop = loop;
     this.taker = taker;
   }
@@ -117,6 +119,7 @@ final class AcceptQueue {
       // The client has gone.
     }
     late.channel().unsafe().closeForcibly();
+    onRefusal.run();
   }
 
   private static boolean isCall(String request) {

@@ -6,11 +6,14 @@ import dev.tern.core.Catalog;
 import dev.tern.core.access.Pass;
 import dev.tern.core.access.Policy;
 import dev.tern.core.access.Rule;
+import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SecurityConfig;
 import dev.tern.transport.Doorman;
 import dev.tern.transport.Rates;
+import dev.tern.transport.Reloaded;
 import dev.tern.transport.Tls;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -32,7 +35,7 @@ public final class Access implements Doorman, AutoCloseable {
   private final Rates rates;
   private final @Nullable Secured secured;
 
-  /** Throws {@link dev.tern.server.config.BadConfig} if a certificate or a key is not usable. */
+  /** Throws {@link BadConfig} if a certificate or a key is not usable. */
   public Access(NodeConfig config, Catalog catalog) {
     SecurityConfig security = config.security();
     policy = new Policy(catalog, security == null ? List.of() : security.rules());
@@ -43,21 +46,22 @@ public final class Access implements Doorman, AutoCloseable {
 
   private static Secured secure(String cluster, SecurityConfig it) {
     Reloaded<Tls> node =
-        new Reloaded<>(
+        follow(
             List.of(it.authority(), it.certificate(), it.key()),
             () -> {
               Pem.checkPair(cluster, it.certificate(), it.key());
+              Pem.checkTrusted(it.authority(), it.certificate());
               return Tls.ofNode(it.authority(), it.certificate(), it.key());
             });
     Reloaded<Tls> web =
-        new Reloaded<>(
+        follow(
             List.of(it.httpCertificate(), it.httpKey()),
             () -> {
               Pem.checkPair(null, it.httpCertificate(), it.httpKey());
               return Tls.ofWeb(it.httpCertificate(), it.httpKey());
             });
     Reloaded<TokenKeys> keys =
-        new Reloaded<>(List.of(it.tokenKeys()), () -> TokenKeys.read(it.tokenKeys()));
+        follow(List.of(it.tokenKeys()), () -> TokenKeys.read(it.tokenKeys()));
     ScheduledExecutorService reloader =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tern-reload").daemon().factory());
@@ -68,6 +72,14 @@ public final class Access implements Doorman, AutoCloseable {
             RELOAD_EVERY_MS,
             TimeUnit.MILLISECONDS);
     return new Secured(node, web, new Tokens(keys, it.issuer(), it.audience()), reloader);
+  }
+
+  private static <T> Reloaded<T> follow(List<Path> files, Supplier<T> reader) {
+    try {
+      return new Reloaded<>(files, reader);
+    } catch (IllegalArgumentException e) {
+      throw new BadConfig("cannot use " + files + ": " + e.getMessage());
+    }
   }
 
   /** Not an error, because in a rolling upgrade the rules may be ahead of this node's jar. */

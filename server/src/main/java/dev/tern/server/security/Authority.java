@@ -69,10 +69,11 @@ public final class Authority {
    */
   public void issue(String node, List<String> hosts, Duration life) {
     try {
-      if (!Files.exists(certificate())) {
+      if (!Files.exists(certificate()) && !Files.exists(key())) {
         found();
       }
-      X509Certificate own = Pem.certificate(certificate());
+      PrivateKey signer = Pem.key(key());
+      X509Certificate own = ownCertificate(signer);
       if (!Tls.isOf(cluster, own)) {
         throw new IllegalArgumentException(
             certificate() + " is another cluster's; give each cluster a folder of its own");
@@ -90,10 +91,21 @@ public final class Authority {
                   Extension.authorityKeyIdentifier,
                   false,
                   new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(own.getPublicKey()));
-      save(draft, Pem.key(key()), pair, certificateOf(node), keyOf(node));
+      save(draft, signer, pair, certificateOf(node), keyOf(node));
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("cannot make a certificate in " + folder + ": " + e, e);
     }
+  }
+
+  /** While an authority is being replaced, the file holds both. */
+  private X509Certificate ownCertificate(PrivateKey signer) {
+    return Pem.certificates(certificate()).stream()
+        .filter(it -> Pem.belongTogether(it, signer))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    certificate() + " lacks the certificate of " + key() + "; put it back"));
   }
 
   private void found() throws IOException, GeneralSecurityException, OperatorCreationException {

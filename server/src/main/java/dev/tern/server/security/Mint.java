@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Signs tokens with a key kept in a folder, for development and for operators. Players of a real
@@ -34,7 +35,7 @@ public final class Mint {
     this.folder = folder.toAbsolutePath();
   }
 
-  /** The JWKS that nodes trust. It is no secret. */
+  /** The JWKS that nodes trust. It is no secret, unless somebody has added a shared one. */
   public Path publicKeys() {
     return folder.resolve("token-keys.json");
   }
@@ -58,7 +59,10 @@ public final class Mint {
               .generate();
       List<JWK> trusted = new ArrayList<>(List.of(key.toPublicJWK()));
       if (Files.exists(publicKeys())) {
-        trusted.addAll(JWKSet.parse(Files.readString(publicKeys())).getKeys());
+        for (JWK older : JWKSet.parse(Files.readString(publicKeys())).getKeys()) {
+          // A shared secret has no public half.
+          trusted.add(Objects.requireNonNullElse(older.toPublicJWK(), older));
+        }
       }
       publish(trusted);
       SecretFiles.writePrivate(signingKey(), key.toJSONString());
@@ -93,7 +97,12 @@ public final class Mint {
   }
 
   private void publish(List<JWK> trusted) {
-    SecretFiles.writePublic(publicKeys(), new JWKSet(trusted) + "\n");
+    String text = new JWKSet(trusted).toString(false) + "\n";
+    if (trusted.stream().anyMatch(JWK::isPrivate)) {
+      SecretFiles.writePrivate(publicKeys(), text);
+    } else {
+      SecretFiles.writePublic(publicKeys(), text);
+    }
   }
 
   private RSAKey key() {

@@ -7,6 +7,7 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
@@ -14,6 +15,9 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.List;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
@@ -29,9 +33,14 @@ final class Pem {
     return "-----BEGIN " + label + "-----\n" + lines + "\n-----END " + label + "-----\n";
   }
 
-  static X509Certificate certificate(Path file) {
+  /** All that a file holds, of which there is at least one. */
+  static List<X509Certificate> certificates(Path file) {
     try (InputStream in = Files.newInputStream(file)) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+      var all = CertificateFactory.getInstance("X.509").generateCertificates(in);
+      if (all.isEmpty()) {
+        throw new CertificateException("none");
+      }
+      return all.stream().map(X509Certificate.class::cast).toList();
     } catch (IOException | CertificateException e) {
       throw new IllegalArgumentException(file + " is not a readable PEM certificate");
     }
@@ -58,7 +67,7 @@ final class Pem {
    * @param cluster that the certificate must name, or null if it need name none
    */
   static void checkPair(@Nullable String cluster, Path certificateFile, Path keyFile) {
-    X509Certificate certificate = certificate(certificateFile);
+    X509Certificate certificate = certificates(certificateFile).getFirst();
     if (cluster != null && !Tls.isOf(cluster, certificate)) {
       throw new IllegalArgumentException(
           "the certificate is for %s, and needs O=%s; make one with `tern certs --cluster %s`"
@@ -72,7 +81,27 @@ final class Pem {
     }
   }
 
-  private static boolean belongTogether(X509Certificate certificate, PrivateKey key) {
+  /** Judges a node's certificate as another node with the same authorities would. */
+  static void checkTrusted(Path authorityFile, Path certificateFile) {
+    try {
+      KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
+      anchors.load(null, null);
+      for (X509Certificate authority : certificates(authorityFile)) {
+        anchors.setCertificateEntry("authority " + anchors.size(), authority);
+      }
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(anchors);
+      ((X509TrustManager) trust.getTrustManagers()[0])
+          .checkServerTrusted(
+              certificates(certificateFile).toArray(X509Certificate[]::new), "UNKNOWN");
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException(
+          "the certificate is not valid yet, or no authority in %s vouches for it; add its authority there, on every node, before you use it"
+              .formatted(authorityFile));
+    }
+  }
+
+  static boolean belongTogether(X509Certificate certificate, PrivateKey key) {
     try {
       Signature signature =
           Signature.getInstance(

@@ -3,9 +3,12 @@ package dev.tern.server.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.transport.OpenFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,6 +35,35 @@ class AcceptQueueTest {
         assertThat(responseOn(probe)).startsWith("HTTP/1.1 200 ");
         assertThat(node.calls).noneMatch(it -> it.actor().key().equals(key));
       } finally {
+        released.complete(null);
+      }
+    }
+  }
+
+  @Test
+  void thoseThatWaitForItLeaveTheStoreItsFiles() throws IOException {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    List<Socket> idlers = new ArrayList<>();
+    OpenFiles files = new OpenFiles(0, 20, 0, 5);
+    try (ScriptedNode node = new ScriptedNode(files)) {
+      CompletableFuture<Void> held = new CompletableFuture<>();
+      node.loop.execute(
+          () -> {
+            held.complete(null);
+            released.join();
+          });
+      held.join();
+      try {
+        while (idlers.size() <= files.http() + files.waiting()) {
+          idlers.add(new Socket(InetAddress.getLoopbackAddress(), node.port));
+        }
+        idlers.getLast().setSoTimeout(30_000);
+
+        assertThat(idlers.getLast().getInputStream().read()).isEqualTo(-1);
+      } finally {
+        for (Socket idler : idlers) {
+          idler.close();
+        }
         released.complete(null);
       }
     }

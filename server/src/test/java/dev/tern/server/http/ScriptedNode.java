@@ -19,6 +19,7 @@ import dev.tern.server.config.NodeConfig;
 import dev.tern.server.json.EchoType;
 import dev.tern.server.security.Access;
 import dev.tern.transport.Endpoint;
+import dev.tern.transport.OpenFiles;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
 import java.util.List;
@@ -49,14 +50,18 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
   }
 
   ScriptedNode(CallerSettings patience) {
-    this(patience, 8192);
+    this(patience, 8192, OpenFiles.HERE);
   }
 
   ScriptedNode(int maxSockets) {
-    this(CallerSettings.withinHost(), maxSockets);
+    this(CallerSettings.withinHost(), maxSockets, OpenFiles.HERE);
   }
 
-  private ScriptedNode(CallerSettings patience, int maxSockets) {
+  ScriptedNode(OpenFiles files) {
+    this(CallerSettings.withinHost(), 8192, files);
+  }
+
+  private ScriptedNode(CallerSettings patience, int maxSockets, OpenFiles files) {
     transport.endpoint(0).listen(Protocol.CALL, (from, in) -> host(from, CallMessage.read(in)));
     loop = transport.endpoint(1);
     Caller caller = loop.submit(() -> new Caller(loop, loop, this, patience)).join();
@@ -85,7 +90,8 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
                 config,
                 new Catalog(
                     List.of(SingleLogType.INSTANCE, MultiLogType.INSTANCE, EchoType.INSTANCE))),
-            this);
+            this,
+            files);
   }
 
   private void host(Peer from, CallMessage message) {

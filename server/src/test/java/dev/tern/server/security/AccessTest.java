@@ -63,7 +63,7 @@ class AccessTest {
   }
 
   /** Has a node send one Raft message to another, and says what came of it. */
-  private static String send(String cluster, Tls from, Access to) throws Exception {
+  static String send(String cluster, Tls from, Access to) throws Exception {
     record Vote(Protocol protocol) implements Message {
       @Override
       public void write(Output out) {}

@@ -21,6 +21,7 @@ import com.nimbusds.jwt.SignedJWT;
 import dev.tern.api.Identity;
 import dev.tern.api.Invalid;
 import dev.tern.core.access.Pass;
+import dev.tern.transport.Reloaded;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

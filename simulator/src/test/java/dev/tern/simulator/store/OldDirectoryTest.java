@@ -9,11 +9,11 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreSettings;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.tern.testkit.world.Links;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founding region comes back on disks from when it held all of the directory. */
 final class OldDirectoryTest {
@@ -26,18 +26,23 @@ final class OldDirectoryTest {
   @Test
   void noOtherRegionIsGivenANameThatIsTakenAndTheTrueDirectoryLastsUntilItIsStopped() {
     List<String> failures =
-        ScriptedStore.failuresOf(TIMINGS,
+        ScriptedStore.failuresOf(
+            TIMINGS,
             (cluster, episodes) -> {
               StoreMachine asia = goBack(cluster, episodes);
               assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
 
               cluster.machines.forEach(machine -> machine.halt(false));
               cluster.world.runForMs(20_000);
-              assertThat(claims(cluster, asia, ASIA)).as(cluster.status()).containsOnly(new Location(AMERICA, 1));
+              assertThat(claims(cluster, asia, ASIA))
+                  .as(cluster.status())
+                  .containsOnly(new Location(AMERICA, 1));
             });
 
     // The two directories may reach the same term, at which the simulator ends that timing.
-    assertThat(failures).hasSizeLessThan(TIMINGS * 2 / 3).allMatch(it -> it.contains("OneLeaderPerTerm"));
+    assertThat(failures)
+        .hasSizeLessThan(TIMINGS * 2 / 3)
+        .allMatch(it -> it.contains("OneLeaderPerTerm"));
   }
 
   @Test

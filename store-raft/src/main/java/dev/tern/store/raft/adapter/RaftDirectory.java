@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
-
 /** The {@link Directory} port, over the group that is replicated across regions. */
 public final class RaftDirectory implements Directory {
   /** Little beside a trip between regions, and it bounds how many entries a loop proposes. */
@@ -42,7 +41,10 @@ public final class RaftDirectory implements Directory {
 
   @Override
   public void claim(ActorId actor, int region, Consumer<Result<Location>> done) {
-    changes.add(entry -> DirectoryRequests.addClaim(entry, actor, region), in -> new Standing<>(Location.read(in), in.readVarInt()), unlessGoneBack(done));
+    changes.add(
+        entry -> DirectoryRequests.addClaim(entry, actor, region),
+        in -> new Standing<>(Location.read(in), in.readVarInt()),
+        unlessGoneBack(done));
   }
 
   @Override
@@ -64,7 +66,8 @@ public final class RaftDirectory implements Directory {
 
   @Override
   public void propose(Topology next, Consumer<Result<Topology>> done) {
-    changes.add(entry -> DirectoryRequests.addTopology(entry, next),
+    changes.add(
+        entry -> DirectoryRequests.addTopology(entry, next),
         in -> {
           Topology topology = Topology.read(in);
           return new Standing<>(topology, topology.regions().size());

@@ -7,7 +7,8 @@ import dev.tern.core.directory.Topology;
 
 /**
  * The caller's half of the format that {@link DirectoryRules} reads. An entry is a run of changes,
- * and is answered with what then stands for each claim and each topology, in order. A claim is also told how many regions the directory knows.
+ * and is answered with what then stands for each claim and each topology, in order. A claim is also
+ * told how many regions the directory knows.
  */
 public final class DirectoryRequests {
   /** A change's first byte. Ordinals are on disk. */

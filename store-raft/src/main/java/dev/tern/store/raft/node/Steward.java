@@ -2,6 +2,7 @@ package dev.tern.store.raft.node;
 
 import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
 
+import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -11,24 +12,23 @@ import dev.tern.core.port.Peer;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.adapter.GroupClient;
 import dev.tern.store.raft.machine.DirectoryRequests;
-import dev.tern.api.spi.Input;
-import dev.tern.store.raft.wire.Reply;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.tern.store.raft.wire.StoreMessage.Answers;
-import dev.tern.store.raft.wire.StoreMessage.Question;
-import dev.tern.store.raft.wire.StoreMessage.Questions;
 import dev.tern.store.raft.placement.DirectoryPlanner;
 import dev.tern.store.raft.placement.RegionPlanner;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.Reply;
+import dev.tern.store.raft.wire.StoreMessage.Answers;
 import dev.tern.store.raft.wire.StoreMessage.DirectoryPlan;
 import dev.tern.store.raft.wire.StoreMessage.Layout;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
+import dev.tern.store.raft.wire.StoreMessage.Question;
+import dev.tern.store.raft.wire.StoreMessage.Questions;
 import dev.tern.store.raft.wire.StoreMessage.Report;
 import dev.tern.store.raft.wire.StoreMessage.ToCaller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,8 @@ public final class Steward {
   private @Nullable DirectoryPlanner directoryPlanner;
   private @Nullable Plan directoryPlan;
 
-  public Steward(Loop loop, Network network, StoreSettings settings, Holdings holdings, Workers workers) {
+  public Steward(
+      Loop loop, Network network, StoreSettings settings, Holdings holdings, Workers workers) {
     this.workers = workers;
     this.loop = loop;
     this.settings = settings;

@@ -1,6 +1,5 @@
-package dev.tern.server.security;
+package dev.tern.transport;
 
-import dev.tern.server.config.BadConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,26 +11,24 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What some files hold, read again when they change. If the new files are not usable, perhaps
- * because only one of them has been replaced so far, the last good value stays.
+ * because only one of them has been replaced so far, the last good value stays, and they are tried
+ * again at each refresh.
  */
-final class Reloaded<T> implements Supplier<T> {
+public final class Reloaded<T> implements Supplier<T> {
   private static final Logger LOG = LoggerFactory.getLogger(Reloaded.class);
 
   private final List<Path> files;
   private final Supplier<T> reader;
   private List<String> stamps;
+  private List<String> reportedStamps = List.of();
   private volatile T value;
 
-  /** The reader throws {@link IllegalArgumentException} with what is wrong. */
-  Reloaded(List<Path> files, Supplier<T> reader) {
+  /** The reader throws {@link IllegalArgumentException} with what is wrong, and so does this. */
+  public Reloaded(List<Path> files, Supplier<T> reader) {
     this.files = files;
     this.reader = reader;
     this.stamps = stamps();
-    try {
-      this.value = reader.get();
-    } catch (IllegalArgumentException e) {
-      throw new BadConfig("cannot use " + files + ": " + e.getMessage());
-    }
+    this.value = reader.get();
   }
 
   @Override
@@ -39,18 +36,20 @@ final class Reloaded<T> implements Supplier<T> {
     return value;
   }
 
-  /** Only one thread may call this. */
-  void refresh() {
+  public synchronized void refresh() {
     List<String> now = stamps();
     if (now.equals(stamps)) {
       return;
     }
-    stamps = now;
     try {
       value = reader.get();
+      stamps = now;
       LOG.info("Now using the new {}", files);
     } catch (RuntimeException e) {
-      LOG.warn("Keeping what {} held before, because: {}", files, e.getMessage());
+      if (!now.equals(reportedStamps)) {
+        reportedStamps = now;
+        LOG.warn("Keeping what {} held before, because: {}", files, e.getMessage());
+      }
     }
   }
 
