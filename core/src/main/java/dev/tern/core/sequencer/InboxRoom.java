@@ -16,6 +16,9 @@ final class InboxRoom {
   /** Enough for the everyday updates that come between two saves. */
   private static final int ASSURED_BYTES = 64 << 10;
 
+  /** Only a large update fills a batch beyond this. */
+  private static final int LARGE_BATCH_BYTES = 128 << 10;
+
   private final Shard shard;
   private final Budget budget;
   private final BudgetShare held;
@@ -29,21 +32,22 @@ final class InboxRoom {
   /**
    * A queue grows only into the first half, and the rest is for short ones that move. Those that
    * wait for a build, a ban or a receiver may still fill both, and for good. So while the store
-   * takes what is ordered, each sequencer is assured of a little more.
+   * takes what is ordered, each sequencer is assured of a little more. A large batch counts as that only up to twice the budget.
    */
   boolean admits(Follower from, Batch batch) {
-    if (budget.halfUsed() && !hasRoomBeyondHalf(from)) {
+    if (budget.halfUsed() && !hasRoomBeyondHalf(from, batch)) {
       return false;
     }
     held.take(weightBytes(batch));
     return true;
   }
 
-  private boolean hasRoomBeyondHalf(Follower from) {
+  private boolean hasRoomBeyondHalf(Follower from, Batch batch) {
     if (!budget.exceeded()) {
       return isShort(from, MODEST_BYTES);
     }
     return isShort(from, ASSURED_BYTES)
+        && (weightBytes(batch) <= LARGE_BATCH_BYTES || budget.excessBytes() < budget.limitBytes())
         && !shard.site().unconfirmed().halfUsed()
         && shard.storeTrouble() == null;
   }

@@ -62,22 +62,41 @@ final class HostMemoryTest {
 
   @Test
   void queuesThatWaitForAnUpgradeKeepNoOtherActorFromBeingConfirmed() {
+    assertConfirmedBesideQueuesThatWait(40);
+  }
+
+  @Test
+  void norDoTheyTakeMuchMoreThanTwiceTheirBudgetHoweverManyTheyAre() {
+    List<List<Answer>> waiting = assertConfirmedBesideQueuesThatWait(100);
+    assertThat(west.queuedBytes() >> 20).as("MiB that wait").isLessThan(70);
+
+    west.crash();
+    west.start();
+    scenario.world.runForMs(60_000);
+    assertThat(waiting).allMatch(it -> it.getLast() instanceof Answer.Confirmed);
+  }
+
+  /** Returns the answers to the update of a megabyte that each of the halls waits with. */
+  private List<List<Answer>> assertConfirmedBesideQueuesThatWait(int halls) {
     String open = "long n; @Update void open() { n++; }";
     ActorType<?> older = CompiledActors.type("Hall", Instances.MULTI, open);
     ActorType<?> newer =
         CompiledActors.type("Hall", Instances.MULTI, open + "@Update void hang(byte[] art) {}");
     scenario.deploy(new Catalog(List.of(older)));
-    for (int i = 0; i <= 40; i++) {
+    for (int i = 0; i <= halls; i++) {
       scenario.call(scenario.inWest, CompiledActors.request(older, "h" + i, "open", new Output()));
     }
     scenario.cluster.deployUnchecked(new Catalog(List.of(newer)));
     east.crash();
     east.start();
     scenario.world.runForMs(15_000);
-    for (int i = 1; i <= 40; i++) {
+    List<List<Answer>> waiting = new ArrayList<>();
+    for (int i = 1; i <= halls; i++) {
       Output art = new Output().writeVarLong(1_000_001).writeRaw(new byte[1_000_000]);
       Request hang = CompiledActors.request(newer, "h" + i, "hang", art);
-      assertThat(scenario.settled(scenario.inEast, hang)).isInstanceOf(Answer.Tentative.class);
+      waiting.add(scenario.call(scenario.inEast, hang));
+      scenario.world.runForMs(2000);
+      assertThat(waiting.getLast().getLast()).isInstanceOf(Answer.Tentative.class);
     }
     assertThat(west.queuedBytes() >> 20).as("MiB that wait").isGreaterThanOrEqualTo(32);
 
@@ -89,6 +108,7 @@ final class HostMemoryTest {
     scenario.world.runForMs(1000);
 
     assertThat(answers).filteredOn(Answer.Confirmed.class::isInstance).hasSize(200);
+    return waiting;
   }
 
   @Test
