@@ -50,23 +50,29 @@ public record Credentials(Path folder, String cluster) {
 
   /** Trusts the authorities whose certificates are in this file, and no one else. */
   public static SSLContext trusting(Path authority) {
-    try (InputStream in = Files.newInputStream(authority)) {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (var each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
-        trusted.setCertificateEntry("authority " + trusted.size(), each);
-      }
-      if (trusted.size() == 0) {
-        throw new IOException("the file holds none");
-      }
+    try {
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(trusted);
+      trust.init(authoritiesIn(authority));
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
       return context;
     } catch (IOException | GeneralSecurityException e) {
       throw new LocalClusterException("Cannot read a certificate from " + authority + ".", e);
     }
+  }
+
+  static KeyStore authoritiesIn(Path file) throws IOException, GeneralSecurityException {
+    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+    trusted.load(null, null);
+    try (InputStream in = Files.newInputStream(file)) {
+      for (var each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+        trusted.setCertificateEntry("authority " + trusted.size(), each);
+      }
+    }
+    if (trusted.size() == 0) {
+      throw new IOException("the file holds none");
+    }
+    return trusted;
   }
 
   /** Gives a node that is about to start a fresh certificate, and returns its settings. */

@@ -121,6 +121,20 @@ final class Registrar {
     nextAtMs = clock.nowMs() + pauseMs;
     if (result instanceof Result.Ok<Topology>(Topology topology)) {
       chart.learn(topology);
+      bringUpToDate(topology);
+    }
+  }
+
+  /**
+   * The only region may have accepted a loss that took topologies which it knows. No later one
+   * could then be installed. A directory that merely answered late has that version, and ignores
+   * this.
+   */
+  private void bringUpToDate(Topology standing) {
+    Topology known = chart.topology();
+    if (standing.version() < known.version() && known.othersThan(chart.region()).length == 0) {
+      directory.propose(
+          new Topology(standing.version() + 1, known.regions(), known.schemas()), _ -> {});
     }
   }
 

@@ -32,7 +32,8 @@ final class InboxRoom {
   /**
    * A queue grows only into the first half, and the rest is for short ones that move. Those that
    * wait for a build, a ban or a receiver may still fill both, and for good. So while the store
-   * takes what is ordered, each sequencer is assured of a little more. A large batch counts as that only up to twice the budget.
+   * takes what is ordered, each sequencer is assured of a little more. A large batch counts as that
+   * only up to twice the budget.
    */
   boolean admits(Follower from, Batch batch) {
     if (budget.halfUsed() && !hasRoomBeyondHalf(from, batch)) {

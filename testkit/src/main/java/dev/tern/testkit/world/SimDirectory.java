@@ -41,6 +41,11 @@ public final class SimDirectory {
     return asOf(topologies, Long.MAX_VALUE, Topology.EMPTY);
   }
 
+  /** As when an operator accepts the loss of the directory's last entries. */
+  public void loseTopologiesAfter(long version) {
+    topologies.removeIf(it -> it.value().version() > version);
+  }
+
   /** The directory as one loop of the process sees it, through its region's store. */
   public Directory connect(SimProcess caller, SimStore replica) {
     syncedNanos.putIfAbsent(replica, 0L);
