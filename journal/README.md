@@ -85,6 +85,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [The simulator](simulator.md)
 - [The store in the simulator](store-simulator.md)
 - [What the seeds did not see, and checks in the code](blind-spots.md)
+- [A second look: the directory, shared actors' tasks, rotation and the doors](second-look.md)
 - [Testing the tests with planted bugs](planted-bugs.md)
 - [The local cluster: faults that are real enough to trust](local-cluster.md)
 - [Checking every answer at two million calls a second](checker.md)

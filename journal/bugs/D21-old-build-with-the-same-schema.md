@@ -16,4 +16,5 @@ A drop stops the hosts whose jars are not the last recorded: after a going back,
 The topology has a new part, behind a flag, so older disks and backups are still read.
 
 **Attacked** Old code in jars that were built again got round the check: [U42](U42-old-code-built-again-passed-for-new.md). Three regions on disks of format 3 started on this release, and kept their data.
-By reading, a restore does not take over the backup's list of builds, so it cannot tell the release that moved a value from the one before.
+A restore into a new cluster did not take over the backup's list of builds, so it admitted the release from before the move. Now it takes the list, and is refused under such a build.
+`SchemaHistoryTest.aRestoredClusterKnowsWhichBuildMovedAValue` failed before that.

@@ -13,4 +13,5 @@ By reading, the last could also wait for a receiver whose own batches were dropp
 **Cost** While the store is well, the budget may be passed by 64 KiB for each sequencer, and by one batch for each of its regions. That is taken from the idle actors.
 Beside such queues, another actor's backlog drains slowly: about that much for each time that it is sent again.
 
-**Attacked** By reading only. Nothing but the number of waiting sequencers bounds what they hold past the budget, and a first batch may be large.
+**Attacked** A first batch may be large, and 100 waiting sequencers held 95 MiB against a budget of 32. Past twice the budget, a batch of over 128 KiB is now dropped, and they hold 64.
+`HostMemoryTest.norDoTheyTakeMuchMoreThanTwiceTheirBudget…` failed before that. Such a batch, which only a large update fills, then waits until some of those queues move. Smaller ones are still bounded only by the number of sequencers.

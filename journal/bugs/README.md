@@ -46,6 +46,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E8](E8-a-cancelled-reminder-fires.md) | A cancelled reminder fired. | fixed | |
 | [E9](E9-a-deletion-is-forgotten.md) | A deletion that fell due during a ban was forgotten. | fixed | |
 | [X10](X10-a-player-uses-up-a-tasks-key.md) | A player could use up a task's idempotency key, and skip its charge. | fixed | |
+| [X60](X60-a-player-skips-a-tasks-charge.md) | A player could have a task run without one of its updates, and so skip its charge. | fixed | |
 | [U5](U5-typescript-client-changed-region.md) | The TypeScript client changed region by itself, and an update was applied twice. | fixed | |
 | [W5](W5-java-client-changed-region.md) | A Java client moved to the region of a stray seed. | fixed | |
 | [W11](W11-patient-client-applied-twice.md) | A patient client retried an update after its outcome was forgotten. | fixed | |
@@ -119,6 +120,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M40](M40-a-moved-sequencer-ends-staleness.md) | A copy that had been cut off called itself current on hearing that its sequencer had moved. | fixed | |
 | [M51](M51-a-late-state-is-called-current.md) | A stand-in called a state current that had been seconds on its way. | fixed | |
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
+| [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
+| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | fixed, but for [G61](G61-a-second-directory-runs-on.md) | |
+| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks runs until its region is stopped. | **open, not tried** | `OldDirectoryTest` |
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. A load that fails only at times can still cost it one. | **partly fixed** | `UnfitViewTest` |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | **partly fixed** | What is left is [U40](U40-a-collection-that-changes-when-read.md). |
@@ -210,6 +214,11 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U15](U15-region-founded-again-on-its-old-schema.md) | A region that joined again took over its old PostgreSQL schema. | fixed | |
 | [X15](X15-connections-fail-replicas.md) | With few file descriptors, a stranger's connections made replicas fail. | fixed | |
 | [X12](X12-observer-reads-an-admins-path.md) | An observer could list the senders of dead letters. | fixed | |
+| [X61](X61-a-retired-key-stayed-trusted.md) | A retired token key stayed trusted, if the new file could not be read at first. | fixed | |
+| [X62](X62-replacing-the-authority-cut-nodes-off.md) | Replacing the authority as the documents say cut off clients, commands and nodes. | fixed | |
+| [X63](X63-tern-certs-destroyed-keys.md) | `tern certs` destroyed keys without a word. | fixed | |
+| [G62](G62-a-lost-topology-stops-all-deployments.md) | After an accepted loss that took a topology, no new build could ever start. | fixed | |
+| [W61](W61-a-secured-gateway-sent-tasks-abroad.md) | In a secured cluster, a shared actor's task with no key ran in its sequencer's region. | fixed | |
 | [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | none |
 | [K47](K47-an-unknown-type-blocks-a-leave.md) | A region could not finish leaving while it stored a type that a build lacked. | fixed | |
 | [O41](O41-a-dead-letter-of-an-unknown-type.md) | A dead letter of a type that the build lacked crashed its shard. | fixed | |

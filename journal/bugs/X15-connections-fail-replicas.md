@@ -15,4 +15,5 @@ The first case, rerun: after 224,400 connections no replica had failed, and no u
 A `NoteFile` or an identity file that cannot be opened still counts as missing.
 
 **Attacked** The first case was run again with 1,024 files: after 192,600 connections no replica had failed, and no update was missing. `OpenFilesTest` fails with the old fixed rooms, and `SyncMarkTest` without the look at the folder.
-By reading, connections that wait in an `AcceptQueue` count in no room, so a flood at a stalled loop is bounded only by the limits on its rate. That was not tried.
+Connections that waited for a stalled loop counted in no room, and a test left over 5,000 of them open. Now they have what the HTTP port's room leaves, and as many more as may wait for their turn. One beyond that is closed unanswered.
+`AcceptQueueTest.thoseThatWaitForItLeaveTheStoreItsFiles` failed before that, with the real rooms; it now uses small ones. In a secured cluster, those extra ones come out of the store's quarter.

@@ -10,4 +10,4 @@
 
 **Cost.** If a player repeats such a task after one that is 512 numbers later, its updates may be answered as in doubt. None is applied twice.
 
-**Attacked** Only by reading the change, which found nothing.
+**Attacked** A player could still misuse his floor. Since [X60](X60-a-player-skips-a-tasks-charge.md) his tasks pass on none, which replaces this fix and its cost.

@@ -1,0 +1,11 @@
+# W60. After a task of a shared actor, its caller was shown an older view
+
+**Showed** A keyed task updated its own multi-instance actor in the sequencer's region, and was confirmed at version 3. The same client's `confirmed` view then showed version 2.
+
+**Cause** Only updates and queries raised the version that a client or a socket remembers.
+
+**Fix** A task's answer raises it too, in `Caller` and in the TypeScript client.
+
+**Test** `MonotonicReadTest.andForWhatATaskHasTold` failed before. The TypeScript client's line has no case of its own.
+
+**Cost** Such a query may wait for its copy. A task tells only the version of its own actor, so a view of another actor that it updated may still be behind.
