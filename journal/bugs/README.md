@@ -121,7 +121,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M51](M51-a-late-state-is-called-current.md) | A stand-in called a state current that had been seconds on its way. | fixed | |
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
 | [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
-| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | fixed, but for [G61](G61-a-second-directory-runs-on.md) | |
+| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | **partly fixed** | What is left is [G61](G61-a-second-directory-runs-on.md). |
 | [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks runs until its region is stopped. | **open, not tried** | `OldDirectoryTest` |
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. A load that fails only at times can still cost it one. | **partly fixed** | `UnfitViewTest` |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
