@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is left of a group is read while none of it runs. */
 class StoppedReplicaTest {
@@ -60,7 +59,6 @@ class StoppedReplicaTest {
 
   /** Each replica's tables still have that entry, and its log has those that follow. */
   @Test
-  @ExpectedToFail("O40")
   void logsThatAreAllDamagedAtOneEntryStillGiveAllThatWasConfirmed() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
       Node reader = group.start();
@@ -75,6 +73,21 @@ class StoppedReplicaTest {
 
       List<Path> all = group.nodes.stream().map(it -> it.folder.path()).toList();
       assertThat(historiesIn(root, reader, all).getFirst()).containsAll(group.confirmed);
+    }
+  }
+
+  @Test
+  void anEntryThatIsDamagedInTheTablesTooEndsTheHistoryBeforeIt() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node survivor = group.start();
+      group.write(20);
+      group.assertNothingLost(group.nodes);
+      List<Long> history = survivor.ledger.numbers();
+      group.cutPower();
+      survivor.folder.flipBitIn(Ledger.entry(history.get(5), 100));
+      Folder.flipBit(survivor.folder.path().resolve("machine/ledger"), 20);
+
+      assertThat(read(survivor)).isEqualTo(history.subList(0, 5));
     }
   }
 
