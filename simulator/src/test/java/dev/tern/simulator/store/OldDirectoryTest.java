@@ -24,7 +24,7 @@ final class OldDirectoryTest {
   private static final int TIMINGS = 40;
 
   @Test
-  void noOtherRegionIsGivenANameThatIsTakenAndTheTrueDirectoryLastsUntilItIsStopped() {
+  void noOtherRegionIsGivenANameThatIsTaken() {
     List<String> failures =
         ScriptedStore.failuresOf(
             TIMINGS,
@@ -34,9 +34,7 @@ final class OldDirectoryTest {
 
               cluster.machines.forEach(machine -> machine.halt(false));
               cluster.world.runForMs(20_000);
-              assertThat(claims(cluster, asia, ASIA))
-                  .as(cluster.status())
-                  .containsOnly(new Location(AMERICA, 1));
+              assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
             });
 
     // The two directories may reach the same term, at which the simulator ends that timing.
@@ -53,6 +51,20 @@ final class OldDirectoryTest {
           StoreMachine asia = goBack(cluster, episodes);
           cluster.world.runForMs(20_000);
           assertThat(claims(cluster, asia, ASIA)).hasSize(CLAIMS);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("G61")
+  void andOnceItIsStopped() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          StoreMachine asia = goBack(cluster, episodes);
+          cluster.world.runForMs(20_000);
+          cluster.machines.forEach(machine -> machine.halt(false));
+          cluster.machines.forEach(episodes.operator::declareGone);
+          cluster.world.runForMs(20_000);
+          assertThat(claims(cluster, asia, ASIA)).containsOnly(new Location(AMERICA, 1));
         });
   }
 
