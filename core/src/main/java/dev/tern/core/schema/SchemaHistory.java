@@ -154,21 +154,33 @@ public record SchemaHistory(
     return new SchemaHistory(latest, deployed, hadEffects, builds, 0, upToDate);
   }
 
+  /** Why the last build of this cluster must not serve a backup's data, or nothing. */
+  public String objectionToRestoring(SchemaHistory backup) {
+    if (includes(backup.latest)) {
+      return "";
+    }
+    String toSchema = backup.objection(latest);
+    return toSchema.isEmpty() && !builds.isEmpty()
+        ? backup.objectionToServingOn(latest, builds.getLast().digest())
+        : toSchema;
+  }
+
   /**
    * The history of a cluster that takes in the data of a backup, whose own history has no objection
    * to this one's latest build.
    */
   public SchemaHistory afterRestoring(SchemaHistory backup) {
-    if (deployed.containsAll(backup.deployed)) {
+    if (deployed.containsAll(backup.deployed) && builds.containsAll(backup.builds)) {
       return this;
     }
+    List<Build> joined = join(backup.builds, builds);
     return new SchemaHistory(
         backup.includes(latest) ? backup.latest : latest,
         join(backup.deployed, deployed),
         hadEffects || backup.hadEffects,
-        builds,
+        joined,
         secret,
-        upToDate);
+        joined.equals(builds) ? upToDate : List.of());
   }
 
   /** Whether the last build of this schema to have been recorded is another. */
