@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * A copy's standing with its sequencer. Both sides keep it durably, so pushes go on through
  * failovers with no traffic, and a copy loaded from the store can serve at once.
  *
- * <p>After a failover or an outage, some may have been missed. The copy is then in doubt, and says
- * that it is stale. When it is next called it asks again under a higher number, and the push that
- * bears that number ends the doubt.
+ * <p>After an outage, or a failover at which it was owed one, some may have been missed. The copy
+ * is then in doubt, and says that it is stale. When it is next called it asks again under a higher
+ * number, and the push that bears that number ends the doubt.
  */
 final class Subscription {
   /** How long a cold copy's callers wait for the sequencer before they get the cached prefix. */
@@ -126,7 +126,9 @@ final class Subscription {
       renewing = true;
       // An earlier host may have shown a state that it had not saved.
       mayHaveGoneBack =
-          number < shard.ticketBeforeEpoch() && shard.site().cluster().heardFrom(region());
+          number < shard.ticketBeforeEpoch()
+              && mayHaveBeenOwed()
+              && shard.site().cluster().heardFrom(region());
       askedAtMs = shard.site().loop().millis();
       retry.restart(askedAtMs);
       ask(version);
@@ -223,7 +225,14 @@ final class Subscription {
   }
 
   private boolean inDoubt() {
-    return number < lastLapse();
+    long lapse = lastLapse();
+    return number < lapse && (lapse > shard.ticketBeforeEpoch() || mayHaveBeenOwed());
+  }
+
+  /** Whether a push may have been due as the epoch began. A restore may have forgotten the copy. */
+  private boolean mayHaveBeenOwed() {
+    return sequencer.era() < shard.site().cluster().topology().era()
+        || !shard.lapses().owed().none(id);
   }
 
   private long lastLapse() {

@@ -129,7 +129,7 @@ public record Envelope(int from, int to, int shard, Postmark postmark, ShardMess
         out.writeVarLong(it.subscription()).writeVarLong(it.version()).writeInt(it.checksum());
         out.writeList(it.steps(), Envelope::writeStep).writeVarLong(it.position());
         out.writeList(it.verdicts(), Envelope::writePage).writeVarLong(it.creditBytes());
-        out.writeBoolean(it.heavy());
+        out.writeBoolean(it.heavy()).writeVarLong(it.storeLagMs());
       }
       case ShardMessage.Glance it ->
           begin(50, it, out)
@@ -204,7 +204,8 @@ public record Envelope(int from, int to, int shard, Postmark postmark, ShardMess
               in.readVarLong(),
               in.readList(Input::readBytes),
               in.readVarInt(),
-              in.readBoolean());
+              in.readBoolean(),
+              in.readVarLong());
       case 13 -> new Unborn(ActorId.read(in));
       case 14 -> new Ahead(ActorId.read(in), in.readList(Input::readBytes));
       case 15 -> new FetchEstate(in.readLong(), in.readVarInt(), in.readBytes());

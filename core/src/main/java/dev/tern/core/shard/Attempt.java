@@ -142,11 +142,6 @@ public final class Attempt implements Runnable, Origin {
     return list == null;
   }
 
-  /** Whether so many attempts are open that to keep this one waiting could have others refused. */
-  public boolean crowded() {
-    return list != null && list.halfFull();
-  }
-
   /** Ties the attempt to an epoch, with whose end it is cut short. */
   public void enter(Shard owner) {
     shard = owner;

@@ -45,10 +45,6 @@ public final class Attempts {
     return held.exceeded();
   }
 
-  boolean halfFull() {
-    return held.halfUsed();
-  }
-
   /** Answers every attempt whose shard has been lost, so that its caller can try the next owner. */
   public void cutOrphans() {
     for (Attempt attempt = oldest; attempt != null; ) {

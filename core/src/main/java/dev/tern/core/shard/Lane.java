@@ -22,11 +22,14 @@ import org.jspecify.annotations.Nullable;
  * through. A struggling store therefore sees fewer requests, never more.
  */
 public final class Lane {
+  /** A store whose commits take longer is slow. */
+  public static final int SLOW_MS = 100;
+
   private static final int MAX_IN_FLIGHT = 8;
   private static final int MAX_SCANS_IN_TURN = 8;
 
   private static final long STALLED_AFTER_NANOS = 2_500_000_000L;
-  private static final long SLOW_NANOS = 100_000_000;
+  private static final long SLOW_NANOS = SLOW_MS * 1_000_000L;
   private static final int FIRST_RESEND_MS = 10;
   private static final int LONGEST_RESEND_MS = 100;
 
@@ -47,6 +50,7 @@ public final class Lane {
   private long sealed;
   private long lastSealNanos;
   private long typicalNanos;
+  private long lastTookNanos;
   private long sealAtNanos;
   private boolean sealScheduled;
   private boolean resendScheduled;
@@ -75,10 +79,17 @@ public final class Lane {
   }
 
   /** Whether a commit that starts now is likely to keep a player waiting. */
-  boolean slow() {
+  public boolean slow() {
     Flight oldest = flights.peek();
     return typicalNanos > SLOW_NANOS
         || (oldest != null && site.loop().nanos() - oldest.sealedNanos > 10 * SLOW_NANOS);
+  }
+
+  /** How long the last commit took, or the oldest has taken so far if that is longer. */
+  public long lagMs() {
+    Flight oldest = flights.peek();
+    long soFarNanos = oldest == null ? 0 : site.loop().nanos() - oldest.sealedNanos;
+    return Math.max(lastTookNanos, soFarNanos) / 1_000_000;
   }
 
   /** Counts the commits sealed so far, and so names the one now open. */
@@ -258,6 +269,7 @@ public final class Lane {
     giveBack(flight.commit.bytes().length, flight.shards);
     long tookNanos = site.loop().nanos() - flight.sealedNanos;
     if (flight.writes) {
+      lastTookNanos = tookNanos;
       site.stats().commits().record(tookNanos / 1000, 1);
     }
     if (flight.writes && !flight.resent) {

@@ -12,11 +12,17 @@ public final class Lapses {
   private final Shard shard;
   private final long openedAtMs;
   private final Int2ObjectOpenHashMap<Outage> outages = new Int2ObjectOpenHashMap<>(0);
+  private final OwedPushes owed;
   private long droppedPush;
 
   Lapses(Shard shard) {
     this.shard = shard;
     this.openedAtMs = shard.site().loop().millis();
+    this.owed = new OwedPushes(shard);
+  }
+
+  public OwedPushes owed() {
+    return owed;
   }
 
   /** A ticket above all those of earlier epochs, and of before a region was last out of reach. */

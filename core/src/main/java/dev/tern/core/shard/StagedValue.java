@@ -32,7 +32,7 @@ public final class StagedValue {
     return bytes > 2L * shard.site().thresholds().stagedPieceBytes()
         && !inUse
         && !shard.tapped()
-        && !shard.storeSlow()
+        && !shard.lane().slow()
         && shard.site().store().takesStagedValues();
   }
 

@@ -12,19 +12,22 @@ import dev.tern.core.Limits;
  * @param receiver the latest epoch and mark of the receiver's that the sender has heard of
  * @param question the sender's run if it wants an answer, or else 0
  * @param answers the question that this follows, or 0
+ * @param owedPushes for a shard that is opening; see {@link dev.tern.core.shard.OwedPushes}
  */
-public record MarkNote(int shard, Postmark sender, Postmark receiver, long question, long answers) {
+public record MarkNote(
+    int shard, Postmark sender, Postmark receiver, long question, long answers, long owedPushes) {
   public static MarkNote read(Input in) {
     int shard = in.readVarInt();
     if (shard >= Limits.SHARDS) {
       throw new Malformed("there is no shard " + shard);
     }
-    return new MarkNote(shard, Postmark.read(in), Postmark.read(in), in.readLong(), in.readLong());
+    return new MarkNote(
+        shard, Postmark.read(in), Postmark.read(in), in.readLong(), in.readLong(), in.readLong());
   }
 
   public void write(Output out) {
     sender.write(out.writeVarLong(shard));
     receiver.write(out);
-    out.writeLong(question).writeLong(answers);
+    out.writeLong(question).writeLong(answers).writeLong(owedPushes);
   }
 }

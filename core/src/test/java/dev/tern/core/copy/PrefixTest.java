@@ -40,7 +40,8 @@ final class PrefixTest {
             0,
             List.of(),
             0,
-            false));
+            false,
+            0));
 
     byte[] change = Objects.requireNonNull(prefix.takeChange(saved));
     assertThat(Delta.apply(saved, new Input(change))).isEqualTo(pushed);

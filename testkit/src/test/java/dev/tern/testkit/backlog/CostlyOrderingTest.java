@@ -135,6 +135,27 @@ final class CostlyOrderingTest {
     assertThat(accepted).isEqualTo(9 * 200);
   }
 
+  /** Verdicts keep coming, each of them seconds late. */
+  @Test
+  void aRegionRefusesNothingWhileItsSequencersStoreIsSlow() {
+    offerCheaply(3);
+    home.store().slowDown(2200);
+    offerCheaply(20);
+    home.store().slowDown(-2200);
+    offerCheaply(5);
+
+    assertThat(accepted).isEqualTo(28 * 200);
+  }
+
+  @Test
+  void aBacklogStaysBoundedThoughItsSequencersStoreStaysSlow() {
+    home.store().slowDown(700);
+
+    offer(90);
+
+    assertThat(accepted - decided).as("seven seconds' worth at most").isLessThanOrEqualTo(1400);
+  }
+
   private void offerCheaply(int seconds) {
     for (int i = 0; i < seconds * 200; i++) {
       submit(ponder(0));

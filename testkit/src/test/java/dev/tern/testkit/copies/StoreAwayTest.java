@@ -81,6 +81,19 @@ final class StoreAwayTest {
     assertThat(msOfFreshLookingViewsBelow(30)).as("ms for which it was shown").isZero();
   }
 
+  @Test
+  void aSuccessorServesACopyThatMissedNothingWithoutAskingItsSequencer() {
+    owner().crash();
+    world.runForMs(5000);
+    long beganMs = world.millis();
+
+    Answer view = ticker.call(ticker.client, TickerRef.Requests.headline(KEY)).getFirst();
+
+    assertThat(world.millis() - beganMs).isLessThan(20);
+    assertThat(view)
+        .isInstanceOfSatisfying(Answer.Confirmed.class, it -> assertThat(it.staleMs()).isZero());
+  }
+
   /** The store is well here. A copy that has been cut off says so only until the link is back. */
   @Test
   void copiesDoNotClaimToBeCurrentBeforeTheyHaveCaughtUp() {

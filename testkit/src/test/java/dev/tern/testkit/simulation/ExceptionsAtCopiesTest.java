@@ -133,9 +133,21 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
         .isEmpty();
   }
 
-  /** Past half of the host's room for open calls, answers do not wait for the journal. */
   @Test
-  @ExpectedToFail("M15")
+  void aTentativeAnswerDoesNotWaitForADiskThatHasJustBecomeSlow() {
+    scenario.east.store().slowDown(900);
+
+    for (int tag = 1; tag <= 20; tag++) {
+      long beganMs = world.millis();
+      assertThat(scenario.call(scenario.inEast, append(tag)))
+          .first()
+          .isInstanceOf(Answer.Tentative.class);
+      assertThat(world.millis() - beganMs).isLessThan(150);
+    }
+  }
+
+  /** The calls take most of the host's room for open ones. */
+  @Test
   void anUpdateThatWasAnsweredInABurstOutlivesItsHost() {
     String key = "k".repeat(Limits.KEY_BYTES);
     SimClient other = scenario.east.connect(CallerSettings.defaults());

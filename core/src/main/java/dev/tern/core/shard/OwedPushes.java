@@ -1,0 +1,53 @@
+package dev.tern.core.shard;
+
+import dev.tern.core.ActorId;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of a shard's copies may lack a push from before this epoch. A sequencer stays active until
+ * every copy has saved what it pushed. So as a shard opens, each region names its active ones, and
+ * the copies of all other actors are known to be current.
+ *
+ * <p>A set of actors is a word of bits, and may seem to have more than were put in it.
+ */
+public final class OwedPushes {
+  public static final long ANY_ACTOR = -1;
+
+  private final Shard shard;
+  private @Nullable Collection<ActorId> active;
+  private long owed;
+  private boolean allHeard;
+
+  OwedPushes(Shard shard) {
+    this.shard = shard;
+  }
+
+  /** Call this once the sequencers in the outbox are active, with a view of the active homes. */
+  public void open(Collection<ActorId> activeHomes) {
+    active = activeHomes;
+    add(owedFromHere());
+  }
+
+  /** The actors of which this shard may owe some copy a push. */
+  public long owedFromHere() {
+    return active == null
+        ? ANY_ACTOR
+        : active.stream().mapToLong(OwedPushes::bitOf).reduce(0, (all, bit) -> all | bit);
+  }
+
+  /** Takes a region's {@link #owedFromHere}, from its first answer to this epoch. */
+  public void add(long actors) {
+    owed |= actors;
+  }
+
+  /** Whether no region owed this actor's copy anything. A sequencer may have moved to any. */
+  public boolean none(ActorId actor) {
+    allHeard = allHeard || shard.witnesses().allAnswered();
+    return allHeard && (owed & bitOf(actor)) == 0;
+  }
+
+  private static long bitOf(ActorId actor) {
+    return 1L << Math.floorMod(actor.hashCode(), Long.SIZE);
+  }
+}
