@@ -33,6 +33,8 @@ final class Exchange {
           "in_doubt",
           "the call has run, but this node holds too many large responses that are not being read; retry with the same Idempotency-Key");
 
+  long openedAtMs;
+
   private final HttpRequest request;
   private final Budget budget;
 
