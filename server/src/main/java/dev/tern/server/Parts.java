@@ -42,15 +42,20 @@ import org.jspecify.annotations.Nullable;
  * What runs on a node, by its roles.
  *
  * @param gateways the host loops, or on a node with none, one loop that only passes calls on
+ * @param httpLoops one beside each host loop, or that same lone one. They run no actor, so they can
+ *     refuse in time what a host is too busy to answer.
  */
 record Parts(
     List<HostLoop> hosts,
     IdentityAgent identity,
     @Nullable StoreNode store,
     List<Gateway> gateways,
+    List<Gateway> httpLoops,
     Endpoint storeLoop) {
   /** Not 0, or the region's hosts would take this node's gateway for one of them. */
   private static final int GATEWAY_ENDPOINT = 1001;
+
+  private static final int FIRST_HTTP_ENDPOINT = 2000;
 
   private static final long CATCH_UP_POLL_MS = 200;
 
@@ -103,15 +108,19 @@ record Parts(
     List<HostLoop> hosts = starting.stream().map(CompletableFuture::join).toList();
     List<Gateway> gateways =
         hosts.isEmpty()
-            ? List.of(startGateway(config, transport).join())
+            ? List.of(startGateway(config, transport))
             : hosts.stream().map(HostLoop::gateway).toList();
+    List<Gateway> httpLoops =
+        hosts.isEmpty()
+            ? gateways
+            : hosts.stream().map(it -> startHttpLoop(it, transport)).toList();
     loop.execute(() -> stalls.watchLoop("store", loop::schedule));
     for (HostLoop host : hosts) {
       Endpoint own = host.endpoint();
       own.execute(() -> stalls.watchLoop("host " + own.id(), own::schedule));
       stalls.watchHost(host.host().stats());
     }
-    return new Parts(hosts, identity, store, gateways, loop);
+    return new Parts(hosts, identity, store, gateways, httpLoops, loop);
   }
 
   private static void noteCatchUp(Endpoint loop, @Nullable StoreNode store, AtomicBoolean done) {
@@ -144,16 +153,22 @@ record Parts(
     }
   }
 
-  private static CompletableFuture<Gateway> startGateway(NodeConfig config, Transport transport) {
+  private static Gateway startGateway(NodeConfig config, Transport transport) {
     Endpoint loop = transport.endpoint(GATEWAY_ENDPOINT);
-    return loop.submit(
-        () -> {
-          Routes routes = new RemoteRoutes(loop, loop, config.seeds());
-          Caller caller =
-              new Caller(loop, loop, routes, CallerSettings.withinHost(), new Slumber(loop));
-          loop.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
-          return new Gateway(loop, caller, routes);
-        });
+    return loop.submit(() -> gateway(loop, new RemoteRoutes(loop, loop, config.seeds()))).join();
+  }
+
+  private static Gateway startHttpLoop(HostLoop host, Transport transport) {
+    Endpoint beside = host.endpoint();
+    Endpoint loop = transport.endpoint(FIRST_HTTP_ENDPOINT + beside.id());
+    Routes routes = beside.submit(() -> new MirroredRoutes(host.membership(), beside, loop)).join();
+    return loop.submit(() -> gateway(loop, routes)).join();
+  }
+
+  private static Gateway gateway(Endpoint loop, Routes routes) {
+    Caller caller = new Caller(loop, loop, routes, CallerSettings.withinHost(), new Slumber(loop));
+    loop.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
+    return new Gateway(loop, caller, routes);
   }
 
   /** Asks every host a question, each on its own loop. */

@@ -100,7 +100,7 @@ public final class TernNode implements AutoCloseable {
       stops.push(reporter::close);
       identity = parts.identity();
       operations = new NodeOperations(config, parts, catalog, reporter, transport);
-      HttpServer http = new HttpServer(config, transport, parts.gateways(), access, operations);
+      HttpServer http = new HttpServer(config, transport, parts.httpLoops(), access, operations);
       stops.push(() -> await("finish the HTTP requests", http.finish(), 3));
       stops.push(() -> await("hand over the shards", operations.drainHosts(), 12));
       refusal =
