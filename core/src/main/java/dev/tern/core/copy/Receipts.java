@@ -31,7 +31,7 @@ final class Receipts {
     this.copy = copy;
     this.numbered = numbered;
     this.deliveries = deliveries;
-    this.answers = new TentativeAnswers(shard);
+    this.answers = new TentativeAnswers(shard, id);
   }
 
   /** Where a named update's outcome is remembered. */

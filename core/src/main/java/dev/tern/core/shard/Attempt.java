@@ -2,6 +2,7 @@ package dev.tern.core.shard;
 
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
 import dev.tern.core.access.Visit;
 import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
@@ -12,6 +13,7 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
 import dev.tern.core.quarantine.Callers;
 import dev.tern.core.sight.Meters;
+import dev.tern.core.state.Image;
 import dev.tern.core.state.Origin;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -28,7 +30,7 @@ public final class Attempt implements Runnable, Origin {
   private static final int OVERHEAD_BYTES = 300;
   private static final int LARGE_RESULT_BYTES = 1024;
 
-  private final CallMessage.Call call;
+  private CallMessage.Call call;
   private final ActorMethod method;
   private final Peer from;
 
@@ -40,6 +42,7 @@ public final class Attempt implements Runnable, Origin {
   private Meters.@Nullable Probe probe;
   private int place = NO_PLACE;
   private boolean behindGate;
+  private boolean stripped;
   private boolean exposed;
   private boolean exposedForGood;
 
@@ -218,6 +221,37 @@ public final class Attempt implements Runnable, Origin {
     return true;
   }
 
+  /**
+   * Lets go of the call's arguments and its own copy of the key, since the update has run and only
+   * its answer waits. So a burst of such answers takes little room.
+   */
+  public void keepOnly(Answer answer, ActorId sameActor) {
+    if (list == null) {
+      return;
+    }
+    int bytesBefore = weightBytes();
+    call =
+        new CallMessage.Call(
+            call.ticket(),
+            sameActor,
+            call.method(),
+            call.id(),
+            call.floor(),
+            call.view(),
+            call.ifVersion(),
+            call.moveHere(),
+            Image.NO_BYTES,
+            call.trace(),
+            call.region(),
+            call.position(),
+            call.repeated(),
+            call.era(),
+            call.caller());
+    stripped = true;
+    staged = answer;
+    list.hold(weightBytes() - bytesBefore);
+  }
+
   /** Tells the region that forwarded the call to try elsewhere. */
   public void redirect(Location location) {
     Envelope in = Objects.requireNonNull(forwardedIn);
@@ -256,7 +290,7 @@ public final class Attempt implements Runnable, Origin {
 
   int weightBytes() {
     return OVERHEAD_BYTES
-        + call.weightBytes()
+        + (stripped ? call.caller().length() : call.weightBytes())
         + (staged == null ? 0 : Answers.payloadBytes(staged));
   }
 
