@@ -1,12 +1,14 @@
-# D22. A flood of rejections at a large shared actor is answered late
+# D22. A flood of rejections at a large shared actor was answered late
 
-Open. It came with the fix of [U1](U1-rejected-update-kept-its-change.md), which stays, since that bug lost data.
+It came to light with the fix of [U1](U1-rejected-update-kept-its-change.md), which made rejections slow.
 
-**Showed** A multi-instance actor holds a map of 40,000 entries. With 256 calls open on two connections, and every second one rejected, dozens of answers took up to 2.5 s (promise 2).
-Before that fix the slowest took 0.65 s. No count was wrong in the runs that could be compared, and with 100 entries nothing was late.
+**Showed** A multi-instance actor holds a map of 40,000 entries. With 256 calls open on two connections, and every second one rejected, hundreds of answers took up to 3.2 s (promise 2).
 
-**Cause** Each rejection that follows a good update costs an encoding and two decodings, at the copy and again at the sequencer. Why those calls wait, and are not refused, was not established.
+**Cause** A connection with 64 open requests was not read, and a call's deadline starts when it is read. So half of the calls lay in the socket for one deadline, and then had another.
 
-**Fix** Not tried. The fixes that bound a turn by time did not end it: with them, on busy cores, 388 of 1,783 answers were late, the slowest after 2.8 s.
+**Fix** `Pipelining`. Once a connection's oldest request has been open for 150 ms, it is read on, up to 1,024 requests. A loop that is itself behind does not do so, and refuses as before.
 
-**Test** `./tern bugs D22`.
+**Test** `LateCallsTest#requestsThatArePipelinedBehindSlowOnesAreStartedAllTheSame`, which fails without the fix. The script that first showed it had 457 late answers before. With this fix and
+[L9](L9-late-answers-at-a-restart-and-in-a-flood.md)'s it had none in 1,834, and the slowest took 1.7 s.
+
+**Cost** One connection can have 1,024 calls under way, where it had about 130. Rejections at a large actor are still slow, so more of such a flood is refused.

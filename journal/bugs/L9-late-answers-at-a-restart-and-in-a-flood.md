@@ -11,18 +11,21 @@ And calls over a WebSocket took no account of the time that they had lain unread
 **Fix** Socket calls pass `Punctuality`, as others do. `WarmUp` refuses calls and hellos until the node is ready, or has kept up for 3 s, or 20 s have passed since it learned its region.
 A loop takes 16 new connections a turn from its `AcceptQueue`, and the accepting thread refuses a call that has waited there for 750 ms.
 A loop that is behind writes a lone answer at once, and ends connections that have eight requests open.
+HTTP and WebSockets are now served by a loop of their own beside each host loop, with `MirroredRoutes`. It runs no actor and opens no shard, so it can refuse what its host is too busy to answer.
 
-**Test** `LateCallsTest` and `AcceptQueueTest`, which fail without the fix. The rules by which a warm-up ends, and those of a loop that is behind, have no test of their own. The reruns were all on a busy machine.
+**Test** `LateCallsTest`, `AcceptQueueTest` and `TernNodeTest#aCallIsAnsweredThoughNoHostLoopGetsATurn`, which fail without the fix. The rules by which a warm-up ends, and those of a loop that is behind, have no test of their own. The reruns were all on a busy machine.
 
 - The flood: 3 late answers before the last rule, and none in one run with it. Its flooder does not reconnect.
 - The restart under 4,000 players: none in 7 of 9 restarts. The others had 108, up to 2.1 s, and 1,390, up to 2.4 s.
 - The check's `restarts`: none in one run. In another, whose cores were saturated even before any fault, 401 were late, and R6.b broke too. Before the fix it had 641, 3,410 and 1,052,
   which followed the time that the nodes took to become ready, and so show no regression.
+- With loops for HTTP alone, `restarts` had none in one run, where the last two had 151 and 40. The restart under 4,000 players is **not mended**: L9RUNS
 
-**Left** A request on a connection that a loop has taken is late if that loop gets no turn for 2 s. `LateCallsTest.aCallOnAnOpenConnectionIsAnsweredInTimeThoughItsLoopGetsNoTurn` is expected to fail, and does so every time. `./tern bugs L9` shows it with real nodes in about one restart in five.
-Answering from another thread is not safe, since the loop may close the descriptor meanwhile. A loop for HTTP alone has not been tried. Under TLS the accepting thread refuses nothing.
+**Left** A request on an open connection is late if the HTTP loop itself is starved, as when thousands of connections share a part of one core with cold code. `LateCallsTest.aCallOnAnOpenConnectionIsAnsweredInTimeThoughItsLoopGetsNoTurn` is expected to fail, and does so every time. `./tern bugs L9` shows it with real nodes in some restarts.
+Answering from another thread is not safe, since the loop may close the descriptor meanwhile. Under TLS the accepting thread refuses nothing.
 
 **Cost** A restarted node passes on no calls over HTTP for its first seconds. Socket calls are refused or given up by a node that is behind. A proxy that pipelines loses its connections to such a node.
+Each host loop has a second thread, and every call over HTTP crosses threads; what that costs in speed was not measured. That thread has its own allowance for slow clients. `tern_host_open_calls` no longer counts calls over HTTP.
 
 **Attacked** A flooder that opens each closed connection again made no answer late in one run: the slowest of about 1,000 took 1.7 s. A node that was restarted in a cut-off region took tentative updates 3 s later,
 and `./tern audit --quick` passed. By reading, each new refusal is given before its call is passed on, a call that is given up is in doubt, and a warm-up holds back no operator's request.

@@ -231,14 +231,17 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L9](L9-late-answers-at-a-restart-and-in-a-flood.md) | Answers take over 2 s at a restarted node, and in a flood. | **partly fixed** | `LateCallsTest`, `./tern bugs L9` |
 | [U10](U10-a-slow-name-lookup-stops-a-loop.md) | A slow name lookup stopped a loop for 5 s. | fixed | |
 | [P-15](P-15-a-half-closed-client-loses-responses.md) | An HTTP client that shuts down its sending side loses its large responses. | **open, not tried** | `HalfClosedClientTest` |
-| [D22](D22-rejections-of-a-large-actor-are-late.md) | A flood of rejections at a large shared actor is answered late. | **open, not tried** | `./tern bugs D22` |
+| [D22](D22-rejections-of-a-large-actor-are-late.md) | A flood of rejections at a large shared actor was answered late. | fixed | |
 | [U43](U43-a-newer-caller-was-taken-for-an-older.md) | A caller that had dropped a component was rejected as too old. | fixed | |
 | [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asks for a move runs out of time if its actor is running other tasks. It still can while a node restarts. | **partly fixed** | `./tern promises upgrade`, in some runs |
 | [P-13](P-13-a-task-is-in-doubt-as-a-node-stops.md) | In a rolling upgrade, a task that asks for no move can be in doubt as a node stops. | **open, not tried** | `./tern promises upgrade`, seen once |
 | [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | fixed | |
 | [L22](L22-a-slow-stint-starved-the-others.md) | One slow actor starved the other stints of its loop. | fixed | |
 | [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
-| [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. On a crowded host it still can. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. | fixed | |
+| [L60](L60-a-slow-store-was-taken-for-overload.md) | A sequencer's slow store was taken for overload, and updates were refused. | fixed | |
+| [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. | fixed | |
+| [L62](L62-each-copy-waits-after-a-move.md) | After a shard had moved, the first call to each copy waited for another region. | fixed | |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. | **open, no fix is possible** | `RepeatedKeyTest` |

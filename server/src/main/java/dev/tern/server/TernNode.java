@@ -207,6 +207,10 @@ public final class TernNode implements AutoCloseable {
     return parts.blameLeak();
   }
 
+  Parts parts() {
+    return parts;
+  }
+
   public NodeConfig config() {
     return config;
   }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -111,6 +112,32 @@ class TernNodeTest {
 
   private String entries(int node, String key) throws Exception {
     return call(node, "SingleLog/" + key + "/entries", "[]", "read").get("result").toString();
+  }
+
+  @Test
+  void aCallIsAnsweredThoughNoHostLoopGetsATurn() throws Exception {
+    start(config(0, 1, "host", "store"));
+    append(0, "k", "a");
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    try {
+      for (HostLoop host : nodes.getFirst().parts().hosts()) {
+        CompletableFuture<Void> held = new CompletableFuture<>();
+        host.endpoint()
+            .execute(
+                () -> {
+                  held.complete(null);
+                  released.join();
+                });
+        held.join();
+      }
+
+      // The accepting thread would refuse a call on a new connection, but passes this on.
+      assertThat(Loopback.post(http(0), "/v1/keys", "").code()).isEqualTo(200);
+      assertThat(Loopback.post(http(0), "/v1/actors/SingleLog/k/entries", "[]").code())
+          .isGreaterThanOrEqualTo(429);
+    } finally {
+      released.complete(null);
+    }
   }
 
   @Test

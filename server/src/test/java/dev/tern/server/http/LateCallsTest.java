@@ -7,6 +7,7 @@ import dev.tern.core.caller.CallerSettings;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,6 +48,21 @@ class LateCallsTest {
       String call = "{'id':1,'op':'call','actor':'SingleLog','key':'silent','method':'entries'}";
       assertThat(ask(socket, call)).contains("this node is").contains("behind");
     }
+  }
+
+  /** A busy machine may need several tries. None succeeds if 64 open requests stop the reading. */
+  @Test
+  void requestsThatArePipelinedBehindSlowOnesStartBeforeThoseTimeOut() throws Exception {
+    String slow = "GET /metrics HTTP/1.1\r\nHost: " + "a".repeat(170) + "\r\n\r\n";
+    boolean started = false;
+    for (int tries = 0; tries < 30 && !started; tries++) {
+      try (ScriptedNode fresh = new ScriptedNode();
+          Socket http = new Socket("127.0.0.1", fresh.port)) {
+        http.getOutputStream().write(slow.repeat(300).getBytes(ISO_8859_1));
+        started = fresh.askedForMetrics.tryAcquire(300, 1400, TimeUnit.MILLISECONDS);
+      }
+    }
+    assertThat(started).isTrue();
   }
 
   @Test

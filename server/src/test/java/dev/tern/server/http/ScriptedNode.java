@@ -26,12 +26,14 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** The real HTTP server and caller, in front of a host that answers what it is told to. */
 final class ScriptedNode implements Routes, Operations, AutoCloseable {
   final int port = Loopback.freePort();
   final BlockingQueue<CallMessage.Call> calls = new LinkedBlockingQueue<>();
+  final Semaphore askedForMetrics = new Semaphore(0);
   final HttpServer server;
 
   /** Given to every call, except that the key "silent" is never answered. */
@@ -163,6 +165,7 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
 
   @Override
   public CompletableFuture<String> metrics() {
+    askedForMetrics.release();
     return new CompletableFuture<>();
   }
 

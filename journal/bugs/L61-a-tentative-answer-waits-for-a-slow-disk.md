@@ -1,0 +1,15 @@
+# L61. A tentative answer waited up to a second for a slow disk
+
+It came with the fix of [M15](M15-a-dead-host-loses-answered-updates.md).
+
+**Showed** As a store became slow, players saw their own actions up to a second late. In the simulator, commits of 900 ms made an answer take 904 ms.
+
+**Cause** A store counted as slow only after a dozen slow commits in a row, and one quick commit started the count again. Until then each answer waited for its commit, for up to a second.
+That second is for a host that has been isolated, and cannot tell its own fault from its store's.
+
+**Fix** When a commit is 100 ms late, `TentativeAnswers` makes a fence check, which needs no sync. If that passes, the host is in touch and the disks are slow, so the answers leave. If the store says nothing, they wait as before.
+
+**Test** `ExceptionsAtCopiesTest#aTentativeAnswerDoesNotWaitForADiskThatHasJustBecomeSlow`. It failed before, and passes.
+
+**Cost** A store is slow from its first commit of over 100 ms, and no longer from its dozenth. An update that is answered then is lost, and rejected, if its host dies before that commit is through.
+While the store is well, an answer still waits for one commit: the lobby's median is 7.3 ms, where it was 1.6 before M15's fix. Its 99.9th percentile fell only from about 750 ms to 550, where it was 175. We did not trace the rest.

@@ -1,0 +1,15 @@
+# L62. After a shard had moved, the first call to each copy waited for another region
+
+It came with the fix of [M14](M14-old-view-called-current.md).
+
+**Showed** `lobby.toml` at 0.05 missed rule 7 in three runs of three, in 3 or 4 windows of 358. In the worst, 96.7% of virginia's reads of guilds were on time.
+
+**Cause** A new owner could not tell which copies had missed a push, or had shown one unsaved. So each asked its sequencer at its first call, however long after the move, and the call waited.
+
+**Fix** A sequencer stays active until every copy has saved what it pushed. A shard that opens already asks each region for its marks, and the answer now names the actors that are active there (`OwedPushes`).
+Once all regions have answered, the copies of all other actors are current, and ask nothing. Any other is treated as before, and so is every copy whose sequencer's era is older than the latest restore.
+
+**Test** `StoreAwayTest#aSuccessorServesACopyThatMissedNothingWithoutAskingItsSequencer`, where the read took 173 ms before. M14's tests pass unchanged. [The lobby passes again](../../docs/results.md#speed) at that scale.
+The three fixes were run together, so the lobby does not show which of them mended rule 7.
+
+**Cost** A note of marks has eight more bytes. The set has 64 bits, so in a shard with many active actors some copies still ask.
