@@ -12,4 +12,4 @@ That second is for a host that has been isolated, and cannot tell its own fault 
 **Test** `ExceptionsAtCopiesTest#aTentativeAnswerDoesNotWaitForADiskThatHasJustBecomeSlow`. It failed before, and passes.
 
 **Cost** A store is slow from its first commit of over 100 ms, and no longer from its dozenth. An update that is answered then is lost, and rejected, if its host dies before that commit is through.
-While the store is well, an answer still waits for one commit: the lobby's median is 7.3 ms, where it was 1.6 before M15's fix. Its 99.9th percentile fell only from about 750 ms to 550, where it was 175. We did not trace the rest.
+While the store is well, an answer still waits for one commit: the lobby's median is 7.3 ms, where it was 1.6 before M15's fix. Its 99.9th percentile fell only from about 750 ms to between 540 and 620, where it was 175. We did not trace the rest.

@@ -19,7 +19,8 @@ HTTP and WebSockets are now served by a loop of their own beside each host loop,
 - The restart under 4,000 players: none in 7 of 9 restarts. The others had 108, up to 2.1 s, and 1,390, up to 2.4 s.
 - The check's `restarts`: none in one run. In another, whose cores were saturated even before any fault, 401 were late, and R6.b broke too. Before the fix it had 641, 3,410 and 1,052,
   which followed the time that the nodes took to become ready, and so show no regression.
-- With loops for HTTP alone, `restarts` had none in one run, where the last two had 151 and 40. The restart under 4,000 players is **not mended**: L9RUNS
+- With loops for HTTP alone, `restarts` had none in one run, where the last two had 151 and 40. The restart under 4,000 players is **not mended**: on a busy machine, four restarts had 6,250, 0, 227 and 5,871 late answers,
+  up to 3.1 s and nearly all refusals. Beside them, one restart without such loops had 1,858, up to 2.3 s. That is too few to rule out that this case got worse.
 
 **Left** A request on an open connection is late if the HTTP loop itself is starved, as when thousands of connections share a part of one core with cold code. `LateCallsTest.aCallOnAnOpenConnectionIsAnsweredInTimeThoughItsLoopGetsNoTurn` is expected to fail, and does so every time. `./tern bugs L9` shows it with real nodes in some restarts.
 Answering from another thread is not safe, since the loop may close the descriptor meanwhile. Under TLS the accepting thread refuses nothing.

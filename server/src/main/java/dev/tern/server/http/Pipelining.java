@@ -25,13 +25,13 @@ final class Pipelining {
     this.askAgain = askAgain;
   }
 
-  /** A loop that is itself behind would only be slowed by reading more. */
-  boolean hasRoom(Queue<Exchange> open, boolean loopLags) {
+  /** {@code strict} is for a loop that is itself behind, or a connection that starts no more. */
+  boolean hasRoom(Queue<Exchange> open, boolean strict) {
     if (open.size() < MOST_WHILE_PROMPT || open.size() >= MOST_OPEN) {
       return open.size() < MOST_OPEN;
     }
     long promptForMs = open.element().openedAtMs + PROMPT_MS - loop.millis();
-    boolean room = promptForMs <= 0 && !loopLags;
+    boolean room = promptForMs <= 0 && !strict;
     if (!room && !waiting) {
       waiting = true;
       loop.scheduleMs(promptForMs > 0 ? promptForMs : PROMPT_MS, this::waited);
