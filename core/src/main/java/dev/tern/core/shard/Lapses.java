@@ -12,11 +12,17 @@ public final class Lapses {
   private final Shard shard;
   private final long openedAtMs;
   private final Int2ObjectOpenHashMap<Outage> outages = new Int2ObjectOpenHashMap<>(0);
+  private final OwedPushes owed;
   private long droppedPush;
 
   Lapses(Shard shard) {
     this.shard = shard;
     this.openedAtMs = shard.site().loop().millis();
+    this.owed = new OwedPushes(shard);
+  }
+
+  public OwedPushes owed() {
+    return owed;
   }
 
   /** A ticket above all those of earlier epochs, and of before a region was last out of reach. */
@@ -28,6 +34,14 @@ public final class Lapses {
       outages.put(region, last);
     }
     return last == null ? shard.ticketBeforeEpoch() : last.ticket();
+  }
+
+  /** A region's first answer to this epoch also says what was missed in any outage before it. */
+  public void firstAnswer(int region, long owedPushes) {
+    owed.add(owedPushes);
+    if (shard.site().cluster().outageEndedAtMs(region, shard.number()) > openedAtMs) {
+      outages.put(region, new Outage(shard.site().loop().millis(), shard.ticketBeforeEpoch()));
+    }
   }
 
   /** Notes that a push was not taken, because its copy could not be loaded. */
