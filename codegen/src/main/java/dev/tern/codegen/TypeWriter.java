@@ -29,6 +29,7 @@ import dev.tern.codegen.ActorModel.Parameter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Writes an actor's {@link ActorType}: its methods, their dispatch, and its codecs. */
 final class TypeWriter {
@@ -69,7 +70,8 @@ final class TypeWriter {
                 override("alwaysReadsBack", TypeName.BOOLEAN)
                     .addStatement("return $L", model.alwaysReadsBack())
                     .build())
-            .addMethod(onlyReads())
+            .addMethod(trueOf("onlyReads", it -> model.onlyReading().contains(it.name())))
+            .addMethod(trueOf("hasEffects", ActorModel.Method::hasEffects))
             .addMethod(invoke())
             .addMethod(checkArguments())
             .addMethod(start());
@@ -169,13 +171,13 @@ final class TypeWriter {
         .build();
   }
 
-  private MethodSpec onlyReads() {
+  private MethodSpec trueOf(String name, Predicate<ActorModel.Method> which) {
     CodeBlock any =
         model.methods().stream()
-            .filter(it -> model.onlyReading().contains(it.name()))
+            .filter(which)
             .map(it -> CodeBlock.of("methodId == $L", it.id()))
             .collect(CodeBlock.joining("$W|| "));
-    return override("onlyReads", TypeName.BOOLEAN)
+    return override(name, TypeName.BOOLEAN)
         .addParameter(int.class, "methodId")
         .addStatement("return $L", any.isEmpty() ? CodeBlock.of("false") : any)
         .build();

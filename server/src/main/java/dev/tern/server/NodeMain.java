@@ -69,6 +69,7 @@ public final class NodeMain {
       TernNode node = TernNode.start(config, Apps.loadAllWoven(config.host().apps()));
       Watchdog.whenUnstoppable(node::condemn);
       OutOfMemoryExit.beforeEnding(node::blameLeak);
+      Watchdog.whenSuspected(node::suspect);
       Watchdog.whenFreed(node::pardon);
       Watchdog.whenStuck(() -> haltStuck(node));
       Thread hook = new Thread(() -> stop(node), "tern-stop");

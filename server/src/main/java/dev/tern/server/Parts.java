@@ -9,7 +9,7 @@ import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Protocol;
-import dev.tern.core.quarantine.Quarantine;
+import dev.tern.core.quarantine.DistressCalls;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.NodeConfig.Role;
@@ -166,12 +166,19 @@ record Parts(
 
   /** Has the region ban a method whose run cannot be stopped. It waits for no host's loop. */
   void condemn(RunningMethod run) {
-    storeLoop.execute(() -> quarantine().condemn(storeLoop, storeLoop, run.actor(), run.method()));
+    storeLoop.execute(
+        () -> distressCalls().condemn(storeLoop, storeLoop, run.actor(), run.method()));
+  }
+
+  /** The same for a few seconds, while the run may yet end. */
+  void suspect(RunningMethod run) {
+    storeLoop.execute(
+        () -> distressCalls().suspect(storeLoop, storeLoop, run.actor(), run.method()));
   }
 
   /** Takes that back. */
   void pardon(RunningMethod run, StuckRuns stuck) {
-    stuck.free(run, storeLoop, () -> quarantine().pardon(storeLoop, run.actor(), run.method()));
+    stuck.free(run, storeLoop, () -> distressCalls().pardon(storeLoop, run.actor(), run.method()));
   }
 
   /** Bans the method on this node's hosts, which need know no other yet. */
@@ -182,17 +189,19 @@ record Parts(
     }
   }
 
-  private Quarantine quarantine() {
-    return hosts.getFirst().host().quarantine();
+  private DistressCalls distressCalls() {
+    return hosts.getFirst().host().quarantine().distressCalls();
   }
 
   /** Likewise for the caller of a run that may have left the heap full. False if none has run. */
   boolean blameLeak() {
-    if (hosts.stream().noneMatch(it -> it.host().quarantine().mayHaveLeaked())) {
+    if (hosts.stream().noneMatch(it -> it.host().quarantine().distressCalls().mayHaveLeaked())) {
       return false;
     }
     storeLoop.execute(
-        () -> hosts.forEach(it -> it.host().quarantine().blameLeak(storeLoop, storeLoop)));
+        () ->
+            hosts.forEach(
+                it -> it.host().quarantine().distressCalls().blameLeak(storeLoop, storeLoop)));
     return true;
   }
 

@@ -195,6 +195,11 @@ public final class TernNode implements AutoCloseable {
     parts.condemn(run);
   }
 
+  void suspect(RunningMethod run) {
+    stuckRuns.add(run);
+    parts.suspect(run);
+  }
+
   void pardon(RunningMethod run) {
     parts.pardon(run, stuckRuns);
   }

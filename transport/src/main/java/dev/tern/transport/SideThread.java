@@ -19,17 +19,22 @@ final class SideThread {
   private static final long TURN_NANOS = 20_000_000;
 
   /** The queue holds one step at most of each actor. */
-  private final ThreadPoolExecutor threads =
-      new ThreadPoolExecutor(
-          THREADS,
-          THREADS,
-          IDLE_S,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().name("tern-stint").daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final ThreadPoolExecutor threads;
 
   SideThread() {
+    this("tern-stint", THREADS);
+  }
+
+  SideThread(String name, int count) {
+    threads =
+        new ThreadPoolExecutor(
+            count,
+            count,
+            IDLE_S,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
     threads.allowCoreThreadTimeOut(true);
   }
 

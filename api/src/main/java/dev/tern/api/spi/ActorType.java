@@ -52,6 +52,11 @@ public interface ActorType<A> {
     return false;
   }
 
+  /** Whether this very update may send, remind or delete. */
+  default boolean hasEffects(int methodId) {
+    return hasEffects();
+  }
+
   /** For how long an actor lives on without an update, or 0 for ever. */
   default long expiryMs() {
     return 0;

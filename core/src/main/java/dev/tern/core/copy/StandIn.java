@@ -283,7 +283,7 @@ public final class StandIn {
     if (objection != null) {
       return objection;
     }
-    Update update = Update.of(call, loop.wallMs());
+    Update update = attempt.toJournal(loop.wallMs());
     LiveState state = view().state();
     Answer outcome = state.unreadable();
     outcome = outcome != null ? outcome : state.refusalOfArguments(update);

@@ -7,7 +7,7 @@ import dev.tern.core.state.Effect.Send;
 
 /**
  * A letter that failed for good and had no fallback. It has not been applied, and stays with its
- * sender until an operator retries or drops it. One that a ban holds back is kept in the same way.
+ * sender until an operator retries or drops it. A reminder that a ban holds back is listed as one.
  *
  * @param number is never used again by this sender, so an order that is repeated finds nothing
  * @param failedMs on the wall clock of the sender's host
@@ -15,11 +15,10 @@ import dev.tern.core.state.Effect.Send;
 public record DeadLetter(long number, long failedMs, Cause cause, Send letter) {
   /** Why a letter failed, other than by its receiver's own decision. */
   public enum Cause {
-    FAULT("its update threw, was stopped, or was held and overtaken; see the receiver's log"),
+    FAULT("its update threw or was stopped; see the receiver's log"),
     UNFIT("its method was dropped, its arguments do not fit, or it made the state too large"),
     NO_REGION("its receiver's key names a region that had not joined"),
-    HELD(
-        "letters like it had to be stopped; it runs when their quarantine ends, unless it is overtaken");
+    HELD("reminders like it had to be stopped; it runs when their quarantine ends");
 
     private static final Cause[] ALL = values();
     private final String phrase;
@@ -43,6 +42,11 @@ public record DeadLetter(long number, long failedMs, Cause cause, Send letter) {
     void write(Output out) {
       out.writeByte(ordinal());
     }
+  }
+
+  /** Disk format 4 kept letters as held too. Nothing but an operator sends those again. */
+  DeadLetter failed() {
+    return cause == Cause.HELD ? new DeadLetter(number, failedMs, Cause.FAULT, letter) : this;
   }
 
   static DeadLetter read(Input in) {

@@ -15,9 +15,7 @@ import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.FailedSends;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -36,9 +34,6 @@ final class DeadLetters {
 
   /** With the largest letter on top, a report still fits the result of a call. */
   private static final int PAGE_BYTES = 64 << 10;
-
-  /** The ban may be another region's, and then only a delivery tells whether it has ended. */
-  private static final int TRY_HELD_AFTER_MS = 5000;
 
   private record Asked(Attempt attempt, DeadLetterOrder order) {}
 
@@ -84,45 +79,18 @@ final class DeadLetters {
 
   /** The header must be saved in the same turn. */
   void add(DeadLetter dead) {
-    if (letters.isEmpty() && !isHeld(dead)) {
+    if (letters.isEmpty()) {
       LOG.warn(
           "a letter from {} for {} failed: {}. It is kept; see 'tern letters list'",
           post.describe(id),
           post.describe(dead.letter()),
           dead.cause().phrase());
     }
-    post.shard().site().stats().add(Stats.Event.LETTER_DEAD, isHeld(dead) ? 0 : 1);
-    letters.add(dead);
+    post.shard().site().stats().add(Stats.Event.LETTER_DEAD);
+    letters.add(dead.failed());
     byMethod = null;
     weightBytes += dead.letter().weightBytes();
     index(listed());
-  }
-
-  boolean anyHeld() {
-    return !letters.isEmpty() && letters.stream().anyMatch(DeadLetters::isHeld);
-  }
-
-  /** The first letter that is held for each receiver, in a map that is the caller's own. */
-  Map<ActorId, DeadLetter> heldByReceiver() {
-    Map<ActorId, DeadLetter> firsts = new HashMap<>();
-    for (DeadLetter dead : letters) {
-      if (isHeld(dead)) {
-        firsts.putIfAbsent(dead.letter().to(), dead);
-      }
-    }
-    return firsts;
-  }
-
-  /** Takes off the list, in their order, all the letters that are held for some receivers. */
-  List<Send> takeHeld(Set<ActorId> receivers) {
-    return take(
-        letters.stream().filter(it -> isHeld(it) && receivers.contains(it.letter().to())).toList());
-  }
-
-  boolean mayBeReleased(DeadLetter held) {
-    Send letter = held.letter();
-    return Math.abs(post.shard().site().loop().wallMs() - held.failedMs()) >= TRY_HELD_AFTER_MS
-        && !quarantine().setsAside(callerOf(letter), letter.to(), letter.method());
   }
 
   /** Whether one of the actor's own reminders or timers must wait for the end of a ban. */
@@ -185,7 +153,7 @@ final class DeadLetters {
   }
 
   void read(Input in) {
-    letters.addAll(in.readList(DeadLetter::read));
+    in.readList(DeadLetter::read).forEach(dead -> letters.add(dead.failed()));
     letters.forEach(dead -> weightBytes += dead.letter().weightBytes());
   }
 
@@ -222,10 +190,6 @@ final class DeadLetters {
     byMethod = null;
     index(listed());
     return taken.stream().map(DeadLetter::letter).toList();
-  }
-
-  private static boolean isHeld(DeadLetter dead) {
-    return dead.cause() == DeadLetter.Cause.HELD;
   }
 
   private String callerOf(Send letter) {

@@ -89,6 +89,7 @@ public record Envelope(int from, int to, int shard, Postmark postmark, ShardMess
         it.id().write(begin(47, it, out));
         out.writeBoolean(it.atCopy()).writeVarLong(it.hopsLeft());
       }
+      case ShardMessage.Offences it -> out.writeByte(90).writeBytes(it.packed());
       case Moved it -> writeMoved(it, out.writeByte(3));
       case Pull it -> begin(4, it, out).writeVarLong(it.generation());
       case Handover it -> {
@@ -230,6 +231,7 @@ public record Envelope(int from, int to, int shard, Postmark postmark, ShardMess
               in.readBoolean() ? in.readBytes() : null,
               in.readVarLong(),
               in.readLong());
+      case 90 -> new ShardMessage.Offences(in.readBytes());
       default -> throw new Malformed("unknown kind of shard message");
     };
   }

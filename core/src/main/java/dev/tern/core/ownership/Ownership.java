@@ -128,6 +128,7 @@ public final class Ownership {
       }
       case ShardMessage.Watching _,
           ShardMessage.Marks _,
+          ShardMessage.Offences _,
           ShardMessage.Forward _,
           ShardMessage.Relay _,
           ShardMessage.Relayed _,

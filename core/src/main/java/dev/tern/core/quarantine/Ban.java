@@ -18,6 +18,9 @@ public record Ban(
   /** Whose fault a stop was cannot be told for sure, so a ban ends this long after the last. */
   public static final long LASTS_MS = 10 * 60_000;
 
+  /** Its node renews a suspicion every few seconds, and a pardon may be lost. */
+  private static final long SUSPICION_LASTS_MS = 15_000;
+
   /** What an operator releases it by. It is the same on every host, and in every region. */
   public String id() {
     Output out = new Output();
@@ -40,6 +43,9 @@ public record Ban(
 
   /** One that guards a node against its end stays, unless it is wide. */
   boolean lapsedAt(long wallMs) {
+    if (caller.equals(Callers.ANYONE_FOR_NOW)) {
+      return wallMs - sinceMs > SUSPICION_LASTS_MS;
+    }
     boolean guardsNode = caller.equals(Callers.ANYONE) || Callers.isLetters(caller);
     return wallMs - sinceMs > LASTS_MS && (!guardsNode || isWide());
   }

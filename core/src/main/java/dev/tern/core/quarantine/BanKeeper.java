@@ -1,11 +1,15 @@
 package dev.tern.core.quarantine;
 
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Flags;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -50,10 +54,45 @@ final class BanKeeper {
     shard.run(
         () -> {
           if (loaded) {
-            offences.forEach(log::add);
+            tellOtherRegions(add(offences));
             answer(from, offences, !offences.isEmpty());
           }
         });
+  }
+
+  void countFromAbroad(byte[] packed) {
+    List<Offence> offences = new Input(packed).readList(Offence::read);
+    shard.run(
+        () -> {
+          if (loaded && !add(offences).isEmpty()) {
+            save();
+            startAnnouncing();
+          }
+        });
+  }
+
+  /** Returns those that are new. They are dated by the clock by which their bans will lapse. */
+  private List<Offence> add(List<Offence> offences) {
+    List<Offence> added = new ArrayList<>();
+    for (Offence each : offences) {
+      if (log.add(each.at(shard.site().loop().wallMs()))) {
+        added.add(each);
+      }
+    }
+    return added;
+  }
+
+  /** It is said once. If that is lost, the offender's next stops are passed on in its place. */
+  private void tellOtherRegions(List<Offence> offences) {
+    List<Offence> news = offences.stream().filter(Offence::concernsAllRegions).toList();
+    if (news.isEmpty()) {
+      return;
+    }
+    var message = new ShardMessage.Offences(new Output().writeList(news, Offence::write).toBytes());
+    Cluster cluster = shard.site().cluster();
+    for (int region : cluster.topology().othersThan(cluster.region())) {
+      shard.send(region, message);
+    }
   }
 
   void release(Peer from, String id) {

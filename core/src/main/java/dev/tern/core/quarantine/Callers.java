@@ -9,6 +9,9 @@ public final class Callers {
   /** In a ban, every caller. In an offence, that of a run which cost its node. */
   public static final String ANYONE = "anyone";
 
+  /** The same, for a run that may yet end and cost nothing. */
+  static final String ANYONE_FOR_NOW = "anyone, for now";
+
   /** A call that came with no token. */
   public static final String UNNAMED = "unnamed callers";
 
@@ -32,6 +35,10 @@ public final class Callers {
     return SENDING_BY + caller;
   }
 
+  static boolean isAnyone(String caller) {
+    return caller.equals(ANYONE) || caller.equals(ANYONE_FOR_NOW);
+  }
+
   static boolean isSending(String caller) {
     return caller.startsWith(SENDING_BY);
   }
@@ -49,7 +56,7 @@ public final class Callers {
     return isSending(caller) || !groupOf(caller).equals(caller);
   }
 
-  /** In a ban, a caller who has filled the heap, with all that he has caused. */
+  /** In a ban, a caller whose leak has ended a node, with all that he has caused. */
   static String lettersOf(String caller) {
     return LETTERS_OF + caller;
   }

@@ -11,6 +11,15 @@ import dev.tern.core.ActorId;
  * @param build names the actors' code that ran
  */
 record Offence(long id, long build, String caller, ActorId actor, int method, long wallMs) {
+  /** Whether it counts against causing more letters, which its caller can do from any region. */
+  boolean concernsAllRegions() {
+    return Callers.isSending(caller) || Callers.isLetters(caller);
+  }
+
+  Offence at(long otherWallMs) {
+    return new Offence(id, build, caller, actor, method, otherWallMs);
+  }
+
   static Offence read(Input in) {
     return new Offence(
         in.readLong(),

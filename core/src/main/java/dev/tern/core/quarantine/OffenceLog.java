@@ -39,10 +39,10 @@ final class OffenceLog {
         || bans.keySet().stream().anyMatch(it -> it.caller().equals(caller));
   }
 
-  /** Counts an offence, unless it has been counted. */
-  void add(Offence latest) {
+  /** Counts an offence, unless it has been counted. Returns whether it was new. */
+  boolean add(Offence latest) {
     if (offences.stream().anyMatch(it -> it.id() == latest.id())) {
-      return;
+      return false;
     }
     offences.removeIf(it -> latest.wallMs() - it.wallMs() > Ban.LASTS_MS);
     if (offences.size() == MOST_OFFENCES) {
@@ -53,7 +53,7 @@ final class OffenceLog {
     String group = Callers.groupOf(caller);
     String key = latest.actor().key();
     Ban ofType = ban(latest, group, null);
-    if (caller.equals(Callers.ANYONE)) {
+    if (Callers.isAnyone(caller)) {
       put(ban(latest, caller, key));
     } else if (Callers.isSending(caller)) {
       banIf(ban(latest, caller, null), Offence::id, OFFENCES);
@@ -67,6 +67,7 @@ final class OffenceLog {
         banIf(ofType, Offence::actor, ACTORS_OF_TYPE);
       }
     }
+    return true;
   }
 
   /** Lifts bans, and forgets the offences that led to them. Returns whether there were any. */

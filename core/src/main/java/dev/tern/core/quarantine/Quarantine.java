@@ -40,9 +40,6 @@ public final class Quarantine {
   /** Ten times what a stop takes when many come in a row. */
   private static final long REST_MS = 100;
 
-  /** A heap that a stopped run has left full ends its node well within this. */
-  private static final long LEAK_SUSPECTED_MS = 30_000;
-
   private final Loop loop;
   private final Network network;
   private final Routes routes;
@@ -50,9 +47,8 @@ public final class Quarantine {
   private final Stats stats;
   private final OffenceLog log = new OffenceLog();
   private final List<Offence> unreported = new ArrayList<>();
+  private final DistressCalls distress;
   private volatile long build;
-  private volatile List<Address> hosts = List.of();
-  private volatile @Nullable Offence lastToFillHeap;
   private long heardVersion;
   private long restUntilMs = Long.MIN_VALUE;
   private boolean reporting;
@@ -66,7 +62,7 @@ public final class Quarantine {
     this.catalog = catalog;
     this.stats = stats;
     this.build = catalog.schema().fingerprint();
-    routes.onChange(() -> hosts = hostsIn(routes));
+    this.distress = new DistressCalls(routes, () -> build);
     network.listen(Protocol.QUARANTINE, this::receive);
   }
 
@@ -87,8 +83,8 @@ public final class Quarantine {
   }
 
   /**
-   * Null if a new call may run. A wide ban closes nothing, unless it is for memory: it only makes
-   * calls leave the loop to others after each stop.
+   * Null if a new call may run. A wide ban closes nothing, unless leaks have ended nodes: it only
+   * makes calls leave the loop to others after each stop.
    */
   public @Nullable Answer objection(Attempt attempt) {
     if (!active()) {
@@ -98,6 +94,9 @@ public final class Quarantine {
     ActorId actor = attempt.call().actor();
     if (covering(Callers.lettersOf(caller), actor, attempt.call().method()) instanceof Ban it) {
       return refusal(it);
+    }
+    if (attempt.mayHaveSequencerSend() && objectionToEffects(attempt) instanceof Answer banned) {
+      return banned;
     }
     Ban ban = covering(caller, actor, attempt.call().method());
     if (ban == null || ban.isWide()) {
@@ -116,7 +115,9 @@ public final class Quarantine {
     }
     String caller = attempt.caller();
     String sender = Callers.isService(caller) ? nameOf(attempt.call().actor()) : caller;
-    return inForce.naming(Callers.sendingBy(sender)) instanceof Ban ban ? refusal(ban) : null;
+    Ban ban = inForce.naming(Callers.sendingBy(sender));
+    ban = ban == null && Callers.isOne(sender) ? inForce.naming(Callers.lettersOf(sender)) : ban;
+    return ban == null ? null : refusal(ban);
   }
 
   /**
@@ -141,26 +142,18 @@ public final class Quarantine {
 
   /**
    * Whether a letter, a reminder or a timer must wait. It was promised a turn, so a ban only makes
-   * it leave the loop to others after each stop.
+   * it leave the loop to others after each stop, unless its like has cost a node.
    */
   public boolean delays(String caller, ActorId actor, int method) {
-    return condemns(actor, method) || (covering(caller, actor, method) != null && resting());
-  }
-
-  /**
-   * Whether a letter must wait out of line, because its caller keeps filling the heap. To run it
-   * might cost the node, and to wait in line would let him hold up all the letters behind it.
-   */
-  public boolean setsAside(String caller, ActorId actor, int method) {
-    return covering(Callers.lettersOf(caller), actor, method) instanceof Ban ban
-        && !ban.caller().equals(Callers.ANYONE);
+    return covering(Callers.lettersOf(caller), actor, method) != null
+        || (covering(caller, actor, method) != null && resting());
   }
 
   /** Whether a reminder or a timer must wait for the end of a ban. It holds up no other. */
   public boolean holds(String caller, ActorId actor, int method) {
     return active()
-        && (setsAside(caller, actor, method)
-            || covering(Callers.sendingBy(caller), actor, method) != null);
+        && (covering(Callers.sendingBy(caller), actor, method) != null
+            || covering(Callers.lettersOf(caller), actor, method) != null);
   }
 
   /** Whether a run of the method has cost a node, so that all accepted work of it must wait. */
@@ -206,64 +199,27 @@ public final class Quarantine {
     count(new Offence(loop.random().nextLong(), build, caller, actor, method, loop.wallMs()));
   }
 
-  /**
-   * The same again, if it took too much memory. A stop frees none that was put in a static field.
-   */
+  /** The same again, if it took too much memory, in case that is found to have stayed taken. */
   public void filledHeap(String caller, ActorId actor, int method) {
-    lastToFillHeap = new Offence(0, build, caller, actor, method, loop.wallMs());
-    stopped(Callers.lettersOf(caller), actor, method);
+    distress.noteFilledHeap(new Offence(0, build, caller, actor, method, loop.wallMs()));
   }
 
-  /**
-   * For a node that is ending with a full heap. If a run was stopped for memory just before, its
-   * caller earns both bans at once, or his next run would cost the next node. Call it as {@link
-   * #condemn}.
-   */
-  public void blameLeak(Loop other, Network ofOther) {
-    Offence last = lastToFillHeap;
-    if (last == null || other.wallMs() - last.wallMs() > LEAK_SUSPECTED_MS) {
-      return;
-    }
-    for (int i = 0; i < OffenceLog.OFFENCES; i++) {
-      tellAll(other, ofOther, last.caller(), last.actor(), last.method());
-      tellAll(other, ofOther, Callers.lettersOf(last.caller()), last.actor(), last.method());
-    }
+  /** Any thread may use these. */
+  public DistressCalls distressCalls() {
+    return distress;
   }
 
-  /** Whether any run has been stopped for memory. Any thread may ask. */
-  public boolean mayHaveLeaked() {
-    return lastToFillHeap != null;
-  }
-
-  /**
-   * Bans a method of one actor for everybody, at once. It is for a run that cannot be stopped and
-   * will cost this node, so it needs nothing of this host's loop: call it on another, with that
-   * one's network. Every host of the region is told, since the keeper may be the one that is stuck.
-   */
-  public void condemn(Loop other, Network ofOther, ActorId actor, int method) {
-    tellAll(other, ofOther, Callers.ANYONE, actor, method);
-  }
-
-  /** As {@link #condemn}, on this host's own loop, for a run that cost the node its last life. */
+  /** Bans a method of one actor for everybody, for a run that cost the node its last life. */
   public void condemnHere(ActorId actor, int method) {
     count(
         new Offence(loop.random().nextLong(), build, Callers.ANYONE, actor, method, loop.wallMs()));
   }
 
-  /** Takes back {@link #condemn}, and is called as that is. */
-  public void pardon(Network ofOther, ActorId actor, int method) {
-    String id = condemnationId(actor, method);
-    hosts.forEach(it -> ofOther.peer(it).send(new QuarantineMessage.Release(id)));
-  }
-
-  private String condemnationId(ActorId actor, int method) {
-    return new Ban(build, Callers.ANYONE, actor.type(), method, actor.key(), 0).id();
-  }
-
-  private void tellAll(Loop other, Network ofOther, String caller, ActorId actor, int method) {
-    Offence offence =
-        new Offence(other.random().nextLong(), build, caller, actor, method, other.wallMs());
-    hosts.forEach(it -> ofOther.peer(it).send(new QuarantineMessage.Fatal(offence)));
+  /** Takes what another region's keeper has passed on. */
+  public void offencesAbroad(byte[] offences) {
+    if (keeper != null) {
+      keeper.countFromAbroad(offences);
+    }
   }
 
   static List<Address> hostsIn(Routes routes) {
@@ -324,15 +280,15 @@ public final class Quarantine {
     }
   }
 
-  /** A host that was paused reports a condemnation late, so it must pass the pardon on too. */
+  /** A host that was paused reports a suspicion late, so it must pass the pardon on too. */
   private void released(Peer from, QuarantineMessage.Release release) {
     if (keeper != null) {
       keeper.release(from, release.id());
     }
     if (unreported.removeIf(
         it ->
-            it.caller().equals(Callers.ANYONE)
-                && condemnationId(it.actor(), it.method()).equals(release.id()))) {
+            it.caller().equals(Callers.ANYONE_FOR_NOW)
+                && distress.suspicionId(it.actor(), it.method()).equals(release.id()))) {
       tellKeeper(release);
     }
   }

@@ -17,6 +17,7 @@ import java.util.function.ObjIntConsumer;
 public record Batch(long first, int count, byte[] bytes) implements Updates {
   private static final int CONDITIONAL = Packing.FIRST_FREE_FLAG;
   private static final int NEW_TIME = 2 * Packing.FIRST_FREE_FLAG;
+  private static final int NEW_PLAYER = 4 * Packing.FIRST_FREE_FLAG;
 
   private static final int HAS_KEYS_AT = Long.BYTES + Integer.BYTES;
 
@@ -59,6 +60,7 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
     private final Input in;
     private final Packing entry = new Packing();
     private long wallMs;
+    private String player = "";
 
     private Cursor(byte[] bytes) {
       this.bytes = bytes;
@@ -71,8 +73,10 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
       int flags = entry.read(in);
       long ifVersion = (flags & CONDITIONAL) != 0 ? in.readVarLong() : Request.ANY_VERSION;
       wallMs = (flags & NEW_TIME) != 0 ? in.readVarLong() : wallMs;
+      player = (flags & NEW_PLAYER) != 0 ? in.readString() : player;
       int length = in.readCount();
-      return new Update(entry.id, entry.method, ifVersion, wallMs, bytes, in.skip(length), length);
+      return new Update(
+          entry.id, entry.method, ifVersion, wallMs, bytes, in.skip(length), length, player);
     }
   }
 
@@ -83,6 +87,7 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
     private final Packing entry = new Packing();
     private int count;
     private long wallMs;
+    private String player = "";
 
     public Builder(long first) {
       this.first = first;
@@ -95,10 +100,11 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
       }
       boolean conditional = update.ifVersion() != Request.ANY_VERSION;
       boolean newTime = update.wallMs() != wallMs;
+      boolean newPlayer = !update.player().equals(player);
       entry.write(
           update.id(),
           update.method(),
-          (conditional ? CONDITIONAL : 0) | (newTime ? NEW_TIME : 0),
+          (conditional ? CONDITIONAL : 0) | (newTime ? NEW_TIME : 0) | (newPlayer ? NEW_PLAYER : 0),
           out);
       if (conditional) {
         out.writeVarLong(update.ifVersion());
@@ -106,6 +112,10 @@ public record Batch(long first, int count, byte[] bytes) implements Updates {
       if (newTime) {
         wallMs = update.wallMs();
         out.writeVarLong(wallMs);
+      }
+      if (newPlayer) {
+        player = update.player();
+        out.writeString(player);
       }
       out.writeBytes(update.bytes(), update.argumentsAt(), update.argumentsLength());
       count++;

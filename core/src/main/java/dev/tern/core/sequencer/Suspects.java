@@ -21,6 +21,9 @@ final class Suspects {
   /** By region and position, the verdicts on updates that are not to be run again. */
   private final Map<Integer, Map<Long, Answer>> verdicts = new HashMap<>(0);
 
+  /** By region, the position of an update that was stopped before it had had its full time. */
+  private final Map<Integer, Long> retrials = new HashMap<>(0);
+
   /** How many stops since the last save had no culprit, and whether one was in saving. */
   private int unexplained;
 
@@ -40,11 +43,13 @@ final class Suspects {
     boolean saving = stop.during() == Stop.During.SAVING;
     Update culprit =
         stop.during() == Stop.During.METHOD || (saving && savingStopped) ? stop.update() : null;
-    if (culprit != null && in != null) {
+    if (culprit != null && in != null && stop.error().cutShort()) {
+      retrials.put(in.from.region, in.latestPosition());
+    } else if (culprit != null && in != null) {
       verdicts
           .computeIfAbsent(in.from.region, _ -> new HashMap<>())
           .put(in.latestPosition(), stop.verdict());
-      // It is held against nobody. Only the copy that accepted it knew its caller.
+      // It is held against nobody, for it ran well on the state that its caller was shown.
       shard.site().stats().add(Stats.Event.RUN_CONVICTED);
     } else if (stop.during() != Stop.During.DECODING) {
       unexplained++;
@@ -60,13 +65,20 @@ final class Suspects {
   }
 
   boolean any() {
-    return !verdicts.isEmpty() || careful();
+    return !verdicts.isEmpty() || !retrials.isEmpty() || careful();
   }
 
   /** Whether a region's next batch may well be stopped, so that all before it should be saved. */
   boolean includeNext(Follower from) {
     long last = from.inbox.element().last();
-    return careful() || (any() && of(from).keySet().stream().anyMatch(at -> at <= last));
+    return careful()
+        || retries(from)
+        || (any() && of(from).keySet().stream().anyMatch(at -> at <= last));
+  }
+
+  /** Whether a region's next batch must be given its full time. */
+  boolean retries(Follower from) {
+    return retrials.get(from.region) instanceof Long at && at <= from.inbox.element().last();
   }
 
   Map<Long, Answer> of(Follower from) {
@@ -77,6 +89,7 @@ final class Suspects {
   void saved(Follower from) {
     unexplained = 0;
     savingStopped = false;
+    retrials.computeIfPresent(from.region, (_, at) -> at <= from.position ? null : at);
     verdicts.computeIfPresent(
         from.region,
         (_, own) -> {

@@ -1,5 +1,6 @@
 package dev.tern.core.shard;
 
+import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.access.Visit;
@@ -13,6 +14,7 @@ import dev.tern.core.port.Peer;
 import dev.tern.core.quarantine.Callers;
 import dev.tern.core.sight.Meters;
 import dev.tern.core.state.Origin;
+import dev.tern.core.state.Update;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +118,19 @@ public final class Attempt implements Runnable, Origin {
   @Override
   public @Nullable Answer objectionToEffects() {
     return Objects.requireNonNull(shard).site().quarantine().objectionToEffects(this);
+  }
+
+  /** Whether it is an update whose letters, if it has any, will be sent when it is ordered. */
+  public boolean mayHaveSequencerSend() {
+    return method.kind() == ActorMethod.Kind.UPDATE
+        && method.type().instances() == Instances.MULTI
+        && method.type().hasEffects(call.method());
+  }
+
+  /** The update as a copy journals it. Only one that may send bears its player's name. */
+  public Update toJournal(long wallMs) {
+    Update update = Update.of(call, wallMs);
+    return mayHaveSequencerSend() ? update.by(player()) : update;
   }
 
   public boolean isQuery() {

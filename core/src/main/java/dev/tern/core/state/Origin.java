@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Where an update came from. It is consulted only if the update asks for an effect. */
 public interface Origin {
-  /** Of an update at a sequencer, whose journal names nobody. */
   Origin UNKNOWN = () -> "";
 
   /** The player whom its letters are held against, as the quarantine names him; or empty. */

@@ -5,7 +5,11 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
 
-/** An update with all that it may depend on, so that it can run again to the same effect. */
+/**
+ * An update with all that it may depend on, so that it can run again to the same effect.
+ *
+ * @param player whom a sequencer holds its letters against, or empty
+ */
 public record Update(
     CallId id,
     int method,
@@ -13,11 +17,28 @@ public record Update(
     long wallMs,
     byte[] bytes,
     int argumentsAt,
-    int argumentsLength) {
+    int argumentsLength,
+    String player)
+    implements Origin {
   /** The method that only deletes its actor. No generated method has this id. */
   public static final int DELETE = 1;
 
   private static final long WITHDRAWAL = Long.MAX_VALUE;
+
+  public Update(
+      CallId id,
+      int method,
+      long ifVersion,
+      long wallMs,
+      byte[] bytes,
+      int argumentsAt,
+      int argumentsLength) {
+    this(id, method, ifVersion, wallMs, bytes, argumentsAt, argumentsLength, "");
+  }
+
+  public Update by(String caller) {
+    return new Update(id, method, ifVersion, wallMs, bytes, argumentsAt, argumentsLength, caller);
+  }
 
   public static Update of(CallMessage.Call call, long wallMs) {
     return new Update(

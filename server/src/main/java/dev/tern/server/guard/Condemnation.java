@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells of a thread's run that may never end, in time for the next owner of its shard not to begin
  * it too. Shards move by the clock, so this goes by the clock, and by no run limit. It may thus be
- * wrong, and then takes its word back. Only the watchdog's thread uses this.
+ * wrong, so at first it only suspects the run, and may take that back. Only the watchdog's thread
+ * uses this.
  */
 final class Condemnation {
   private static final long MS = 1_000_000;
@@ -20,20 +21,29 @@ final class Condemnation {
   /** A longer gap between two ticks is taken for a pause of the process. */
   private static final long LONGEST_TICK_NANOS = 50 * MS;
 
+  /** Word may be lost, and a suspicion lapses. */
+  private static final long TELL_AGAIN_NANOS = 2000 * MS;
+
   private final ActorThread watched;
+  private final Consumer<RunningMethod> suspect;
   private final Consumer<RunningMethod> condemn;
   private final Consumer<RunningMethod> pardon;
   private long run;
   private long tickedAtNanos;
   private long tickNanos;
+  private long toldAtNanos;
   private long waitedNanos;
   private boolean stopped;
   private boolean forceFailed;
   private @Nullable RunningMethod told;
 
   Condemnation(
-      ActorThread watched, Consumer<RunningMethod> condemn, Consumer<RunningMethod> pardon) {
+      ActorThread watched,
+      Consumer<RunningMethod> suspect,
+      Consumer<RunningMethod> condemn,
+      Consumer<RunningMethod> pardon) {
     this.watched = watched;
+    this.suspect = suspect;
     this.condemn = condemn;
     this.pardon = pardon;
   }
@@ -45,8 +55,8 @@ final class Condemnation {
     if (number < 0) {
       stopped = true;
     } else if (number != run) {
-      if (told != null && !forceFailed && (!stopped || waitedNanos < HARMFUL_NANOS)) {
-        pardon.accept(told);
+      if (told != null && !forceFailed) {
+        (stopped && waitedNanos >= HARMFUL_NANOS ? condemn : pardon).accept(told);
       }
       run = number;
       waitedNanos = 0;
@@ -54,13 +64,16 @@ final class Condemnation {
       forceFailed = false;
       told = null;
     }
+    if (told != null && nowNanos - toldAtNanos >= TELL_AGAIN_NANOS) {
+      tell();
+    }
   }
 
   /** Says that the run was seen waiting at this tick. */
   void waits(StackTraceElement[] stack) {
     if (watched.isBeyondForce(watched.thread.getState(), stack)) {
       waitedNanos += tickNanos;
-      if (waitedNanos >= TELL_AFTER_NANOS) {
+      if (told == null && waitedNanos >= TELL_AFTER_NANOS) {
         tell();
       }
     }
@@ -72,9 +85,10 @@ final class Condemnation {
   }
 
   private void tell() {
-    if (told == null && watched.methodOf(run) instanceof RunningMethod method) {
-      told = method;
-      condemn.accept(method);
+    told = told != null ? told : watched.methodOf(run);
+    if (told != null) {
+      toldAtNanos = tickedAtNanos;
+      (forceFailed ? condemn : suspect).accept(told);
     }
   }
 }

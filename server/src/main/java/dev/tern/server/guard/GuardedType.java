@@ -210,6 +210,11 @@ public final class GuardedType<A> implements ActorType<A> {
   }
 
   @Override
+  public boolean hasEffects(int methodId) {
+    return type.hasEffects(methodId);
+  }
+
+  @Override
   public long expiryMs() {
     return type.expiryMs();
   }

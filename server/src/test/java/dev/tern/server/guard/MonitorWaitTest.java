@@ -34,6 +34,7 @@ class MonitorWaitTest {
   @BeforeEach
   void listen() {
     Watchdog.whenUnstoppable(run -> told.add("condemned " + run.actor().key()));
+    Watchdog.whenSuspected(run -> told.add("suspected " + run.actor().key()));
     Watchdog.whenFreed(run -> told.add("pardoned " + run.actor().key()));
   }
 
@@ -41,6 +42,7 @@ class MonitorWaitTest {
   void letGo() throws IOException {
     released.complete(true);
     Watchdog.whenUnstoppable(_ -> {});
+    Watchdog.whenSuspected(_ -> {});
     Watchdog.whenFreed(_ -> {});
     loader.close();
   }
@@ -118,12 +120,24 @@ class MonitorWaitTest {
 
   @ParameterizedTest
   @ValueSource(longs = {400, 3000})
-  void elsewhereItIsCondemnedBeforeItsShardsMoveWhateverItsLimit(long limitMs) throws Exception {
+  void elsewhereItIsBannedBeforeItsShardsMoveWhateverItsLimit(long limitMs) throws Exception {
     hold(Locking.BLOCK);
     TickedRun run = TickedRun.start(limitMs, () -> enter(Locking.BLOCK));
 
     assertThat(run.tickUntil(() -> !told.isEmpty())).isLessThan(400);
-    assertThat(told).containsExactly("condemned " + TickedRun.KEY);
+    assertThat(told).containsExactly("suspected " + TickedRun.KEY);
+  }
+
+  @Test
+  void theSuspicionIsRenewedUntilForceHasFailed() throws Exception {
+    hold(Locking.BLOCK);
+    TickedRun run = TickedRun.start(2500, () -> enter(Locking.BLOCK));
+
+    run.tickUntil(() -> told.size() == 3);
+
+    assertThat(told)
+        .map(it -> it.split(" ", -1)[0])
+        .containsExactly("suspected", "suspected", "condemned");
   }
 
   @ParameterizedTest
@@ -139,7 +153,10 @@ class MonitorWaitTest {
     run.join();
     run.tick();
 
-    assertThat(told).startsWith("condemned " + TickedRun.KEY).hasSize(ticks < 200 ? 2 : 1);
+    assertThat(told)
+        .containsExactly(
+            "suspected " + TickedRun.KEY,
+            (ticks < 200 ? "pardoned " : "condemned ") + TickedRun.KEY);
   }
 
   private void hold(BiConsumer<CountDownLatch, Runnable> monitor) throws InterruptedException {

@@ -77,26 +77,27 @@ public final class SimNode {
   }
 
   /** Tells the region of a run that may never end. */
-  public void condemn(ActorId actor, int method) {
+  public void suspect(ActorId actor, int method) {
     Run first = loops.getFirst();
-    quarantine().condemn(first.loop(), first.network(), actor, method);
+    quarantine().distressCalls().suspect(first.loop(), first.network(), actor, method);
   }
 
   /** Says, once, that it has ended after all. */
   public void pardon(ActorId actor, int method) {
-    quarantine().pardon(loops.getFirst().network(), actor, method);
+    quarantine().distressCalls().pardon(loops.getFirst().network(), actor, method);
   }
 
   /** Dies of a run that cannot be stopped, with just the time to tell the other hosts. */
   public void condemnAndCrash(ActorId actor, int method) {
-    condemn(actor, method);
+    Run first = loops.getFirst();
+    quarantine().distressCalls().condemn(first.loop(), first.network(), actor, method);
     cluster.world.after(2 * World.MS, this::crash);
   }
 
   /** Dies of a heap that stays full, likewise. */
   public void runOutOfMemory() {
     Run first = loops.getFirst();
-    quarantine().blameLeak(first.loop(), first.network());
+    quarantine().distressCalls().blameLeak(first.loop(), first.network());
     cluster.world.after(2 * World.MS, this::crash);
   }
 

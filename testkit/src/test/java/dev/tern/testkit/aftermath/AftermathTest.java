@@ -11,7 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class AftermathTest {
   @Test
@@ -106,7 +107,6 @@ final class AftermathTest {
   }
 
   @Test
-  @ExpectedToFail("E13")
   void norCloseTheMethodToAllForAWhileIfTheGiftsFillTheHeap() {
     Town town = new Town(1);
     Stall.KIND.set(RunStopped.Kind.MEMORY);
@@ -181,15 +181,35 @@ final class AftermathTest {
     assertThat(town.gold("other")).isEqualTo(100);
   }
 
-  /** A sequencer does not know whose update sent a letter. */
   @Test
-  @ExpectedToFail("E36")
   void aPlayerCannotGoOnCausingStopsThroughTheLettersOfAMultiInstanceActor() {
     Town town = new Town(1);
     SimClient rogue = town.player(0, "rogue");
 
     IntStream.range(0, 20).forEach(_ -> town.call(rogue, PlazaRef.Requests.reward("p", "x", true)));
 
-    assertThat(Stall.STOPS.get()[0]).as("stops, under %s", town.bans()).isLessThan(10);
+    assertThat(Stall.STOPS.get()[0]).as("stops, under %s", town.bans()).isEqualTo(3);
+    assertThat(town.call(rogue, PlazaRef.Requests.enter("p", false)))
+        .as("an update that cannot send")
+        .isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norFromAnotherRegionThanThatOfHisLettersReceiver(boolean throughShared) {
+    Town town = new Town(3);
+    town.call(town.player(0, "x"), PouchRef.Requests.bless("x"));
+    town.call(town.player(1, "founder"), PlazaRef.Requests.enter("p", false));
+    SimClient rogue = town.player(2, "rogue");
+    Request poison =
+        throughShared
+            ? PlazaRef.Requests.reward("p", "x", true)
+            : PouchRef.Requests.post("own", "x", true);
+
+    IntStream.range(0, 20).forEach(_ -> town.call(rogue, poison));
+
+    assertThat(Stall.STOPS.get()[0]).as("stops, under %s", town.bans()).isEqualTo(3);
+    assertThat(town.call(town.player(2, "ana"), PlazaRef.Requests.reward("p", "x", false)))
+        .isInstanceOf(Answer.Confirmed.class);
   }
 }

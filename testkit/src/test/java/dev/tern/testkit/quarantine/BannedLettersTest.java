@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a ban does to letters and reminders. */
 final class BannedLettersTest extends Casino {
@@ -113,10 +112,7 @@ final class BannedLettersTest extends Casino {
   void aLeakThatHasCostOneNodeIsNotRunOnTheNext() {
     Fouls.KIND.set(RunStopped.Kind.MEMORY);
     call(rogue, TableRef.Requests.moveLater("t", 100, true));
-    home.nodes().stream()
-        .filter(it -> it.quarantine().mayHaveLeaked())
-        .forEach(SimNode::runOutOfMemory);
-    world.runForMs(5000);
+    endNodesThatLeaked();
 
     call(rogue, TableRef.Requests.moveLater("t", 100, true));
     call(rogue, move("t", true));
@@ -148,7 +144,6 @@ final class BannedLettersTest extends Casino {
   }
 
   @Test
-  @ExpectedToFail("E32")
   void soDoesOneThatHasALaterLetterBehindIt() {
     Fouls.KIND.set(RunStopped.Kind.MEMORY);
     IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
@@ -217,61 +212,42 @@ final class BannedLettersTest extends Casino {
   }
 
   @Test
-  void aSoundLetterThatIsHeldIsListedAndItsFallbackIsNotSent() {
+  void stopsForMemoryThatEndNoNodeHoldUpNoLetterAndSendNoFallback() {
     Fouls.KIND.set(RunStopped.Kind.MEMORY);
     IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
+
     call(rogue, TableRef.Requests.relayOrKeep("hub", "t", false));
-    call(honest, TableRef.Requests.relay("hub", "u", false));
-    call(honest, TableRef.Requests.relay("other", "t", false));
-    restartAll();
-    assertThat(List.of(listed(), moves("t"), moves("u"))).containsExactly(1L, 1L, 1L);
-
-    release();
-
-    assertThat(List.of(listed(), moves("t"), moves("hub"))).containsExactly(0L, 2L, 0L);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aHeldLetterIsNeverAppliedAfterALaterOne(boolean inOneDelivery) {
-    Fouls.KIND.set(RunStopped.Kind.MEMORY);
-    IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
-    rogue.caller().call(TableRef.Requests.relayOrKeep("hub", "t", false), _ -> {});
-    world.runForMs(inOneDelivery ? 0 : 2500);
     call(rogue, TableRef.Requests.chat("hub", "t", 0));
     call(honest, TableRef.Requests.relay("hub", "t", false));
-    restartAll();
-    assertThat(moves("t")).as("the letters behind it").isEqualTo(2);
 
-    release();
-
-    assertThat(List.of(listed(), moves("t"), moves("hub"))).containsExactly(0L, 2L, 1L);
+    assertThat(List.of(listed(), moves("t"), moves("hub"))).containsExactly(0L, 3L, 0L);
   }
 
   @Test
-  void heldLettersGoOnInTheirOrderWhicheverBanEndsFirst() {
-    Fouls.KIND.set(RunStopped.Kind.MEMORY);
-    for (SimClient player : List.of(rogue, connect(home, "reformed"))) {
-      IntStream.range(0, 3).forEach(_ -> call(player, move("t", true)));
-      call(player, TableRef.Requests.relay("hub", "t", false));
-    }
-    Quarantine operator = home.nodes().getFirst().quarantine();
-    operator.bans().stream()
-        .filter(it -> it.caller().endsWith("reformed"))
-        .forEach(it -> operator.release(it.id()));
-    world.runForMs(10_000);
-    assertThat(moves("t")).isZero();
+  void theLetterOfAPlayerWhoseLeakEndedANodeWaitsInLineAndNoOtherChannelDoes() {
+    sendToArriveAfterALeak();
+    call(honest, TableRef.Requests.relay("hub", "t", false));
+    call(honest, TableRef.Requests.relay("hub", "u", false));
+    call(honest, TableRef.Requests.relay("other", "t", false));
+    restartAll();
+    assertThat(List.of(listed(), moves("t"), moves("u"))).containsExactly(0L, 1L, 1L);
 
     release();
 
-    assertThat(List.of(listed(), moves("t"))).containsExactly(0L, 2L);
+    assertThat(List.of(listed(), moves("t"), moves("hub"))).containsExactly(0L, 3L, 0L);
+  }
+
+  @Test
+  void heCanHoldUpNoFurtherChannelFromAnyRegion() {
+    leak(rogue);
+
+    assertQuarantined(call(rogue, TableRef.Requests.relay("hub", "t", false)));
+    assertQuarantined(call(connect(away, "rogue"), TableRef.Requests.relay("far", "t", false)));
   }
 
   @Test
   void aLetterThatIsReleasedUnderABuildWithoutItsSenderWaitsForOneThatHasIt() {
-    Fouls.KIND.set(RunStopped.Kind.MEMORY);
-    IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
-    call(rogue, TableRef.Requests.relay("hub", "t", false));
+    sendToArriveAfterALeak();
     cluster.deployUnchecked(new Catalog(List.of(HallType.INSTANCE)));
     restartAll();
 
@@ -310,6 +286,13 @@ final class BannedLettersTest extends Casino {
 
     assertThat(call(rogue, gift)).isInstanceOf(Answer.Confirmed.class);
     assertThat(moves("t")).isEqualTo(1);
+  }
+
+  /** A sound letter of the rogue's from the hub to "t", whose fallback would move the hub. */
+  private void sendToArriveAfterALeak() {
+    call(rogue, TableRef.Requests.relayLater("hub", "t", 60_000));
+    leak(rogue);
+    world.runForMs(60_000);
   }
 
   private long listed() {

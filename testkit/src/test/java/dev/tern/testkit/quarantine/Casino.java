@@ -6,6 +6,7 @@ import dev.tern.api.Identity;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.access.KeyPattern;
@@ -59,6 +60,24 @@ abstract class Casino {
     dying.condemnAndCrash(actor, method);
     world.runForMs(5000);
     dying.start();
+    world.runForMs(5000);
+  }
+
+  /** Has a move of the player's stopped for memory, which ends its node. */
+  void leak(SimClient player) {
+    Fouls.KIND.set(RunStopped.Kind.MEMORY);
+    call(player, move("leaky", true));
+    endNodesThatLeaked();
+  }
+
+  void endNodesThatLeaked() {
+    List<SimNode> dying =
+        home.nodes().stream()
+            .filter(it -> it.quarantine().distressCalls().mayHaveLeaked())
+            .toList();
+    dying.forEach(SimNode::runOutOfMemory);
+    world.runForMs(5000);
+    dying.forEach(SimNode::start);
     world.runForMs(5000);
   }
 

@@ -9,9 +9,8 @@ import dev.tern.testkit.world.Links;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A node condemns a run that waits, and takes that back when it has ended. */
+/** A node suspects a run that waits, and takes that back when it has ended. */
 final class PardonTest extends Casino {
   private static final ActorId TABLE = ActorId.of(TableType.INSTANCE.id(), "t");
 
@@ -23,7 +22,7 @@ final class PardonTest extends Casino {
   @Test
   void aHostThatWasPausedMeanwhileDoesNotBringTheBanBack() {
     others.getLast().process().pause(6000);
-    waiting.condemn(TABLE, TableType.MOVE.id());
+    waiting.suspect(TABLE, TableType.MOVE.id());
     world.runForMs(50);
 
     pardonAsANodeDoes();
@@ -32,9 +31,8 @@ final class PardonTest extends Casino {
   }
 
   @Test
-  @ExpectedToFail("E54")
   void theBanEndsThoughItsNodeIsCutOffJustAfterTheRun() {
-    waiting.condemn(TABLE, TableType.MOVE.id());
+    waiting.suspect(TABLE, TableType.MOVE.id());
     world.runForMs(50);
     Links.Cut cut = (from, to) -> from.equals(waiting.process()) != to.equals(waiting.process());
     cluster.links().add(cut);
@@ -43,6 +41,34 @@ final class PardonTest extends Casino {
     cluster.links().remove(cut);
 
     assertTheMethodRuns();
+  }
+
+  @Test
+  void andThoughItDies() {
+    waiting.suspect(TABLE, TableType.MOVE.id());
+    world.runForMs(50);
+
+    waiting.crash();
+
+    assertTheMethodRuns();
+  }
+
+  @Test
+  void aSuspicionHoldsForAsLongAsItIsRenewed() {
+    for (int i = 0; i < 20; i++) {
+      waiting.suspect(TABLE, TableType.MOVE.id());
+      assertQuarantined(call(honest, move("t", false)));
+    }
+  }
+
+  @Test
+  void aPardonLiftsNoBanForARunThatHasCostAnotherNode() {
+    others.getLast().condemnAndCrash(TABLE, TableType.MOVE.id());
+
+    pardonAsANodeDoes();
+    world.runForMs(20_000);
+
+    assertQuarantined(call(honest, move("t", false)));
   }
 
   private void pardonAsANodeDoes() {

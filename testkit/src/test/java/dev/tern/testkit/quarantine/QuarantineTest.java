@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
 import dev.tern.core.access.Role;
 import dev.tern.core.quarantine.Quarantine;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class QuarantineTest extends Casino {
   @Test
@@ -202,9 +200,8 @@ final class QuarantineTest extends Casino {
   }
 
   @Test
-  void oneThatGuardsTheHeapDoesNot() {
-    Fouls.KIND.set(RunStopped.Kind.MEMORY);
-    IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
+  void oneForALeakThatEndedANodeDoesNot() {
+    leak(rogue);
 
     world.runForMs(700_000);
 
@@ -231,7 +228,6 @@ final class QuarantineTest extends Casino {
   }
 
   @Test
-  @ExpectedToFail("E11")
   void norDoesItConvictAnAcceptedUpdate() {
     call(honest, HallRef.Requests.arm("h", false));
     SimClient abroad = connect(away, "other");
@@ -240,6 +236,15 @@ final class QuarantineTest extends Casino {
     // The copy abroad accepts the update before it hears of this, so only the sequencer stops it.
     honest.caller().call(HallRef.Requests.arm("h", true), _ -> {});
 
-    assertThat(call(abroad, enter(true))).isNotInstanceOf(Answer.Rejected.class);
+    List<Answer> answers = new ArrayList<>();
+    abroad.caller().call(enter(true), answers::add);
+    world.runForMs(2500);
+    assertThat(answers).isNotEmpty().hasOnlyElementsOfType(Answer.Tentative.class);
+
+    Fouls.CUT_SHORT.set(false);
+    world.runForMs(2500);
+
+    assertThat(answers.getLast()).as("with its full time").isInstanceOf(Answer.Rejected.class);
+    assertThat(call(abroad, enter(false))).isInstanceOf(Answer.Confirmed.class);
   }
 }

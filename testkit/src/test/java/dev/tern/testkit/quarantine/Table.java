@@ -3,6 +3,7 @@ package dev.tern.testkit.quarantine;
 import dev.tern.api.Actor;
 import dev.tern.api.Context;
 import dev.tern.api.Instances;
+import dev.tern.api.Letter;
 import dev.tern.api.Query;
 import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
@@ -40,6 +41,12 @@ public class Table {
   @Update
   public void moveLater(UpdateContext context, long delayMs, boolean foul) {
     context.remind("move", Duration.ofMillis(delayMs), TableRef.self().move(foul));
+  }
+
+  @Update
+  public void relayLater(UpdateContext context, String key, long delayMs) {
+    Letter move = TableRef.to(key).move(false).orElse(TableRef.self().move(false));
+    context.remind("relay", Duration.ofMillis(delayMs), move);
   }
 
   @Update
