@@ -5,11 +5,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A task's blocking work, on its virtual thread. Nothing preempts such a thread, so work that
  * computes is made to give way at its woven checks, and if it meets none, its carrier is replaced.
- * Work that outlives its task is stopped.
+ * Work that outlives its task is stopped, if need be by force.
  */
 final class BlockingRun {
   private static final ThreadLocal<BlockingRun> CURRENT = new ThreadLocal<>();
@@ -33,6 +34,8 @@ final class BlockingRun {
   /** Whether it has kept its carrier for a whole turn without heeding a check. */
   private boolean keepsCarrier;
 
+  private @Nullable Force force;
+
   private BlockingRun(long limitMs) {
     this.leftMs = limitMs;
   }
@@ -44,12 +47,17 @@ final class BlockingRun {
     Future<?> ticks =
         TICKS.scheduleWithFixedDelay(run::tick, TURN_MS, TURN_MS, TimeUnit.MILLISECONDS);
     try {
-      return work.call();
+      return perform(work);
     } finally {
       CURRENT.remove();
       ticks.cancel(false);
       run.end();
     }
+  }
+
+  /** Its frame marks where the application's code begins. */
+  private static <T> T perform(Callable<T> work) throws Exception {
+    return work.call();
   }
 
   static boolean isUnderWay() {
@@ -90,6 +98,10 @@ final class BlockingRun {
     boolean runnable = thread.getState() == Thread.State.RUNNABLE;
     keepCarrier(flagged && runnable && SpareCarriers.isMounted(thread));
     flag(runnable);
+    if (leftMs <= 0 && keepsCarrier && (force == null || !force.isAlive())) {
+      force = new Force(thread);
+      force.start();
+    }
   }
 
   private synchronized boolean takeFlag() {
@@ -118,6 +130,31 @@ final class BlockingRun {
     if (raised != flagged) {
       flagged = raised;
       RunChecks.countStopping(raised ? 1 : -1);
+    }
+  }
+
+  private static final class Force extends StopThrower {
+    Force(Thread virtual) {
+      super(virtual, new RunStopped(RunStopped.Kind.SPINNING));
+    }
+
+    @Override
+    boolean mayThrowNow() {
+      StackTraceElement[] stack = target.getStackTrace();
+      if (stack.length == 0 || stack[0].isNativeMethod() || target.getState() != State.RUNNABLE) {
+        return false;
+      }
+      for (int i = 0; i < stack.length; i++) {
+        String type = stack[i].getClassName();
+        if (type.equals(BlockingRun.class.getName())) {
+          return i > 0 && stack[i].getMethodName().equals("perform");
+        }
+        if (isShared(stack[i]) || type.equals("java.lang.VirtualThread")) {
+          return false;
+        }
+      }
+      // The JVM reports only the top of a very deep stack.
+      return true;
     }
   }
 }

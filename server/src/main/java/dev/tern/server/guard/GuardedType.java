@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GuardedType<A> implements ActorType<A> {
   /** Reading or writing a large state is honest work, and an actor is of no use without it. */
-  private static final int CODEC_SLACK = 4;
+  static final int CODEC_SLACK = 4;
 
   /** Loading a smaller one is slow only for its constructors and hooks, which get no slack. */
   private static final int LARGE_STATE_BYTES = 256 << 10;
@@ -153,7 +153,9 @@ public final class GuardedType<A> implements ActorType<A> {
   @Override
   public A readState(Input in) {
     ActorThread thread =
-        ActorThread.enter(in.remaining() < LARGE_STATE_BYTES ? loading : coding, 0, null);
+        in.remaining() < LARGE_STATE_BYTES
+            ? ActorThread.enter(loading, 0, null)
+            : ActorThread.enter(coding, 0, in);
     try {
       return type.readState(in);
     } catch (RuntimeException | OutOfMemoryError e) {

@@ -7,10 +7,11 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BlockingRunTest {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -46,9 +47,19 @@ final class BlockingRunTest {
   }
 
   @Test
-  @ExpectedToFail("E5")
   void workThatSpinsPastItsLimitWhereNoCheckIsWovenIsStopped() {
-    assertThat(start(this::spinUnchecked, 100)).succeedsWithin(Duration.ofSeconds(1));
+    assertThat(start(this::spinUnchecked, 100))
+        .succeedsWithin(PATIENCE)
+        .isInstanceOf(RunStopped.class);
+  }
+
+  @Test
+  void soIsARegularExpressionOnEachOfSeveralThreads() {
+    Callable<Object> regex = Executors.callable(Runaway.REGEX);
+    var all = Stream.generate(() -> start(regex, 100)).limit(6).toList();
+
+    assertThat(all)
+        .allSatisfy(it -> assertThat(it).succeedsWithin(PATIENCE).isInstanceOf(RunStopped.class));
   }
 
   @Test

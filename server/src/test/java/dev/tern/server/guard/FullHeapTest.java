@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
 class FullHeapTest {
@@ -50,6 +51,12 @@ class FullHeapTest {
   void aStaticFieldThatFillsTheHeapIsNamed() throws IOException {
     assertThat(outputOf(StaticLeak.class, "-Xmx128m"))
         .contains("The static field dev.tern.server.guard.Habit$Cache.ENTRIES holds about");
+  }
+
+  @Test
+  @ExpectedToFail("E24")
+  void andEndsNoNode() throws IOException {
+    assertThat(outputOf(EndlessLeak.class, "-Xmx128m")).doesNotContain("The node ends");
   }
 
   private static String outputOf(Class<?> main, String... heap) throws IOException {
@@ -154,13 +161,34 @@ class FullHeapTest {
     }
   }
 
+  /** No one of its runs takes much. */
+  static final class EndlessLeak {
+    static void main() throws Exception {
+      OutOfMemoryExit.install();
+      Runnable leak = WatchdogTest.woven(WatchdogTest.newLoader(), Habit.CACHE_A_MEBIBYTE);
+      for (int i = 0; i < 200; i++) {
+        try {
+          WatchdogTest.run(new ActorCode("a test", null, 60_000), leak);
+        } catch (RunStopped _) {
+          // It has been refused the memory.
+        }
+      }
+    }
+  }
+
   /** A program that fills its own heap, and has not installed {@link OutOfMemoryExit}. */
   static final class Embedding {
     private static final List<byte[]> KEPT = new ArrayList<>();
 
     static void main() {
+      // Starts the watchdog while there is memory to do it with.
+      ActorThread.enter(new ActorCode("a test", null, 60_000), 0, null).exit();
       while (HeapRoom.bytes() >= HeapRoom.FULL_BYTES - (2 << 20) || !HeapRoom.isFull()) {
         KEPT.add(new byte[4096]);
+        if (KEPT.size() % 128 == 0 && KEPT.size() > 80 * 256) {
+          // Only a collection shows what is kept, and the JVM's own may come when no room is left.
+          System.gc();
+        }
       }
       ActorThread thread = ActorThread.enter(new ActorCode("a test", null, 60_000), 0, null);
       thread.ranOut(new OutOfMemoryError("Java heap space"));

@@ -4,14 +4,10 @@ import static dev.tern.server.guard.WrappedMemoryErrorTest.fake;
 import static dev.tern.server.guard.WrappedMemoryErrorTest.typeThat;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.RunStopped;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,27 +29,61 @@ class GuardedTypeTest {
     assertThat(limitInForceMs).isEqualTo(limitMs);
   }
 
-  /** By the thread's own time, which busy cores do not stretch. */
+  @Test
+  void aHookThatSpinsOnALargeStateIsStoppedBeforeItsShardsMove() {
+    Load load = load(0);
+
+    assertThat(load.stopped()).isTrue();
+    assertThat(load.tookMs()).isLessThan(640);
+  }
+
+  @Test
+  void aLargeStateThatIsSlowToReadStillLoads() {
+    assertThat(load(7000)).isEqualTo(new Load(false, 700));
+  }
+
   @Test
   @ExpectedToFail("E17")
-  void aHookThatSpinsOnALargeStateIsStoppedBeforeItsShardsMove() {
+  void butHoldsItsLoopForNoLongerThanThatMayBeSilent() {
+    assertThat(load(7000).tookMs()).isLessThan(640);
+  }
+
+  private record Load(boolean stopped, long tookMs) {}
+
+  /** It gives its watchdog a tick for each 5 ms that it computes, so busy cores change no count. */
+  private static Load load(int bytesPerTick) {
+    return CompletableFuture.supplyAsync(() -> loadHere(bytesPerTick), Thread.ofPlatform()::start)
+        .join();
+  }
+
+  private static Load loadHere(int bytesPerTick) {
+    ActorThread self = ActorThread.enter(new ActorCode("a test", null, 60_000), 0, null);
+    self.exit();
+    Watchdog watchdog = Watchdog.takeOver(self);
+    Input state = new Input(new byte[140 * 7000]);
+    long[] tookMs = {0};
     var type =
         new GuardedType<>(
             typeThat(
                 _ -> {
-                  while (true) {
-                    RunChecks.poll();
+                  while (state.remaining() > 0) {
+                    long untilNanos = self.cpuNanos() + 5_000_000;
+                    while (self.cpuNanos() < untilNanos) {
+                      RunChecks.poll();
+                    }
+                    state.skip(bytesPerTick);
+                    tookMs[0] += 5;
+                    watchdog.tick(tookMs[0] * 1_000_000);
                   }
+                  return "loaded";
                 }),
             400);
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    long beganNanos = threads.getCurrentThreadCpuTime();
-
-    assertThatExceptionOfType(RunStopped.class)
-        .isThrownBy(() -> type.readState(new Input(new byte[1_000_000])));
-
-    assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - beganNanos))
-        .isLessThan(Duration.ofMillis(640));
+    try {
+      type.readState(state);
+      return new Load(false, tookMs[0]);
+    } catch (RunStopped _) {
+      return new Load(true, tookMs[0]);
+    }
   }
 
   @Test

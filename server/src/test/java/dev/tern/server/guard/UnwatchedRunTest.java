@@ -1,7 +1,10 @@
 package dev.tern.server.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tern.api.spi.RunStopped;
+import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
 import java.io.IOException;
@@ -35,6 +38,21 @@ class UnwatchedRunTest {
                       });
 
       assertThat(isStopped(asStint, this::spin)).isTrue();
+    }
+  }
+
+  @Test
+  void aRetrialHasItsFullTimeWhateverWasStoppedBefore() {
+    try (Transport transport = Transport.client(TransportSettings.of("tern", "here"))) {
+      Endpoint loop = transport.endpoint(0);
+      for (int i = 0; i < 3; i++) {
+        CompletableFuture<Throwable> thrown = new CompletableFuture<>();
+        loop.offloadRetrial(
+            () -> !thrown.complete(catchThrowable(() -> WatchdogTest.run(CODE, Runaway.SLEEP))));
+
+        assertThat(thrown.join())
+            .isInstanceOfSatisfying(RunStopped.class, it -> assertThat(it.cutShort()).isFalse());
+      }
     }
   }
 

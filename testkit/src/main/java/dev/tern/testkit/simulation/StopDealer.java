@@ -13,8 +13,9 @@ import java.util.SplittableRandom;
 
 /**
  * Stops runs of the probes. A third of the updates that throw are poisoned, and are stopped in
- * every run. Any other append may be stopped once in a run that decides nothing, and so may a
- * decoding or a save. So the invariants need no excuse: no innocent update may be rejected.
+ * every run. Any other append may be stopped once in a run that decides nothing, or under a cut
+ * limit at its sequencer, and so may a decoding or a save. So the invariants need no excuse: no
+ * innocent update may be rejected.
  */
 final class StopDealer implements StoppableType.Judge {
   record StoppedRun(String method, ByteBuffer arguments) {}
@@ -27,6 +28,8 @@ final class StopDealer implements StoppableType.Judge {
   private static final Class<?> COPY_RUNS = coreClass("dev.tern.core.copy.Draft");
   private static final Class<?> UNDO_RUNS = coreClass("dev.tern.core.state.RedoLog");
 
+  private static final Class<?> SEQUENCER_RUNS = coreClass("dev.tern.core.sequencer.Ruling");
+
   private final World world;
   private final SplittableRandom random;
 
@@ -34,6 +37,7 @@ final class StopDealer implements StoppableType.Judge {
   private final Set<ByteBuffer> stopped = new HashSet<>();
 
   private final List<StoppedRun> stoppedRuns = new ArrayList<>();
+  private boolean cutShort;
   private long untilMs;
   private long nextCodecMs;
 
@@ -69,11 +73,21 @@ final class StopDealer implements StoppableType.Judge {
     if (name.equals("appendAndThrow") && key.hashCode() % 3 == 0) {
       return dealt("stop of a poisoned update");
     }
-    return name.startsWith("append")
-        && chance()
-        && decidesNothing()
-        && stopped.add(key)
-        && dealt("stop by chance");
+    if (!name.startsWith("append") || !chance()) {
+      return false;
+    }
+    if (decidesNothing()) {
+      return stopped.add(key) && dealt("stop by chance");
+    }
+    cutShort = calledFrom(SEQUENCER_RUNS) && stopped.add(key);
+    return cutShort && dealt("stop under a cut limit");
+  }
+
+  @Override
+  public boolean cutItShort() {
+    boolean was = cutShort;
+    cutShort = false;
+    return was;
   }
 
   @Override

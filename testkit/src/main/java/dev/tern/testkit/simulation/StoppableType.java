@@ -22,6 +22,11 @@ final class StoppableType<A> implements ActorType<A> {
   interface Judge {
     boolean stopsMethod(String name, Input arguments);
 
+    /** Whether the run that has just been stopped had less than its full time. */
+    default boolean cutItShort() {
+      return false;
+    }
+
     boolean stopsDecoding();
 
     boolean stopsSaving();
@@ -148,9 +153,9 @@ final class StoppableType<A> implements ActorType<A> {
             new Input(arguments.array(), arguments.position(), arguments.remaining()));
   }
 
-  private static void stopIf(boolean stopped) {
+  private void stopIf(boolean stopped) {
     if (stopped) {
-      throw new RunStopped(RunStopped.Kind.SPINNING);
+      throw new RunStopped(RunStopped.Kind.SPINNING, judge.cutItShort());
     }
   }
 }

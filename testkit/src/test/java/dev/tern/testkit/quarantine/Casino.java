@@ -40,6 +40,7 @@ abstract class Casino {
   Casino() {
     Fouls.STOPS.remove();
     Fouls.KIND.remove();
+    Fouls.BEGUN.remove();
     Fouls.CUT_SHORT.remove();
     KeyPattern any = KeyPattern.parse("*");
     cluster.secure(

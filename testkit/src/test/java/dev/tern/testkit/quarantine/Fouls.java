@@ -14,11 +14,15 @@ final class Fouls {
   /** Whether stops come under a limit that a burst has cut. */
   static final ThreadLocal<Boolean> CUT_SHORT = ThreadLocal.withInitial(() -> false);
 
+  /** What befalls the node as a foul begins. */
+  static final ThreadLocal<Runnable> BEGUN = ThreadLocal.withInitial(() -> () -> {});
+
   private Fouls() {}
 
   static void stopIf(boolean foul) {
     if (foul) {
       STOPS.get()[0]++;
+      BEGUN.get().run();
       throw new RunStopped(KIND.get(), CUT_SHORT.get());
     }
   }
