@@ -10,7 +10,7 @@ Banning the actor lets one player close a lobby, and banning the method lets him
 A host did not know the caller of an HTTP call or of a forwarded one, and the id of a keyed call is different each time. So a node that passes a call on now names its caller
 in it. A name that a client gives is ignored. A call with no token carries nothing more than before, unless it is forwarded.
 
-A sequencer gets updates in batches that name nobody. The copy that accepts an update also runs it, and knows the caller, so it is the copy that bans him. What is left is a backlog that is
+A sequencer gets updates in batches that name a player only for the sake of his letters. The copy that accepts an update also runs it, and knows the caller, so it is the copy that bans him. What is left is a backlog that is
 poison only on the sequencer's state, as after a partition. A ban on that [threw honest updates away](bugs/E12-a-ban-throws-away-accepted-work.md), so there is none: each update is run, and the sequencer pauses after a stop.
 
 ## Letters and reminders
@@ -25,7 +25,7 @@ The same name divides the room for dead letters. Refusing a player at 64 KiB is 
 ## One rule
 
 A ban refuses an offender's new calls, and never destroys work that was accepted. Accepted work has to be run, so the way to bound its stops is to accept no more of it:
-a player whose letters are stopped may cause no new ones. What must not run meanwhile waits where it holds up nobody, and is listed.
+a player whose letters are stopped may cause no new ones. What has cost a node must not run again, and waits in its place.
 A ban that one player can bring on others either only paces them, or lapses.
 
 ## Where bans are kept
@@ -47,6 +47,6 @@ That also showed that a ban which stops at copies had earned could make a sequen
 
 ## What is left
 
-- Players behind a service, or behind a multi-instance actor that sends letters, cannot be told apart. One who controls 5 actors that send letters can slow the letters of one method of an actor.
+- Players behind a service cannot be told apart. One who controls 5 actors that send letters can slow the letters of one method of an actor.
 - A stop cannot be traced to its arguments or to the state. So a player who calls another's spoiled actor three times is banned too, for ten minutes.
 - A run that costs the only host of a region is not recorded, because the keeper is on that host.

@@ -102,7 +102,7 @@ shares its class path with its program, so those classes are not loaded again, a
 
 - A burst can still cost a loop its shards for a moment. Code that only force ends takes 60 ms more for each stop, and two methods take a full limit each.
   So do a spin and a wait in one method: in that audit, two of three such letters were run again by a second owner.
-- In a burst, an honest run that takes over 10 ms, and is much slower than its method's recent runs, is stopped. That is [no verdict](bugs/E11-a-cut-limit-bans-honest-players.md) on a player who has not been stopped before.
+- In a burst, an honest run that takes over 10 ms, and is much slower than its method's recent runs, is stopped. That is [no verdict](bugs/E11-a-cut-limit-bans-honest-players.md) on a player who has not been stopped before, nor at a sequencer.
   A player who can make a method slow without being stopped can keep its limit long.
 - A run that takes 300 ms each time is never stopped. Such runs are only [spaced out](overload.md#slow-calls).
 - A static initializer that is stopped leaves its class unusable until the node restarts. So it is [stopped](bugs/E14-a-stop-breaks-a-class.md) only if it fills the heap, or takes 25 times the limit.

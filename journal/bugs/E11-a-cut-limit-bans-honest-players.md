@@ -9,11 +9,13 @@ Fixed in part.
 **Fix** Such a stop is marked. Unless its player has been stopped in the last ten minutes, it is held against nobody: a call is refused, a task is in doubt, and a letter waits.
 An offender's burst still costs 10 ms a run. No ban closes a whole type any more ([E13](E13-one-player-bans-a-method-for-all.md)).
 
-**Left** A sequencer does not know its callers, so a slow update that it runs during a burst is still rejected. To give each the full limit would make a poisoned backlog take over two seconds an update.
-Callers that speak for many, such as a service, are not excused either.
+At a sequencer such a stop is no verdict on anybody. The batch is run again on the loop's one thread for retrials, where no limit is cut. Other actors' stints do not wait for that thread.
 
-**Test** `QuarantineTest#aLimitThatWasCutConvictsOnlyThoseWhoHaveBeenStoppedBefore`. The first case, on a real node, now passes. `#norDoesItConvictAnAcceptedUpdate` is expected to fail.
+**Left** A caller that speaks for many, such as a service or the schedule, is not excused at a single-instance actor, so its slow run in a burst is still rejected.
+To excuse it too would leave a loop one verdict in two seconds: a bug in the reminders of a thousand actors would then be stopped again and again for half an hour. That was weighed, and not tried.
+
+**Test** `QuarantineTest#aLimitThatWasCutConvictsOnlyThoseWhoHaveBeenStoppedBefore` and `#norDoesItConvictAnAcceptedUpdate` failed before. `UnwatchedRunTest#aRetrialHasItsFullTimeWhateverWasStoppedBefore` covers the thread.
+The seeds now deal such stops to sequencers. The first case, on a real node, passes. `QuarantineTest#norTheCallOfAService` is expected to fail.
 
 **Cost** When many players meet a bug at once, each loop convicts one new player in two seconds, and the others' retries cost 10 ms each.
-
-**Attacked** By reading the fix and its cases. Nothing was found beyond what is left above.
+Each poisoned update that a copy has accepted takes the full limit, so a loop drains about two a second, where it drained twenty. The updates behind them wait.

@@ -7,7 +7,7 @@
 **Fix** `Quarantine.objection` now takes only a new call. Accepted work can only ask whether it must wait. Under a ban, letters and reminders wait for 100 ms after each stop on their loop, and then run.
 The sequencer runs every update, and the ban on a backlog is gone. A method that has cost a node is not run at all: its accepted work waits for a release or a new build.
 
-At first that was all, and the audit's five leaking reminders then cost two nodes, for nothing ended them. So stops for memory earn a second ban, under which their caller's letters are held back: [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md).
+At first that was all, and the audit's five leaking reminders then cost two nodes, for nothing ended them. So a leak that ends a node earns a second ban, under which its caller's letters wait: [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md).
 
 **Test** The four first cases in `AftermathTest` failed before, and pass. `QuarantineTest` adds the rest after a stop, and work that waits for a release; both fail without the fix.
 Six of its cases counted three stops and then none. They now demand that each poison is stopped exactly once, and five of them that the ban names the right caller.

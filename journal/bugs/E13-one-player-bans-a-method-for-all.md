@@ -5,11 +5,9 @@
 **Cause** `OffenceLog` blames the caller even if the state is at fault, and widened 16 such stops to the whole type. No ban ended by itself.
 
 **Fix** A ban on many callers across a type only paces them: no such call starts within 100 ms of a stop on its loop. And bans lapse ten minutes after their last stop, but for those that guard a node against its end.
+Stops for memory still closed the method at first. They now [count as any other](E32-a-ban-for-memory-sets-sound-letters-aside.md).
 
-**Test** `AftermathTest#aPlayerWhoIsGivenGoldCannotHaveItsGiversBanned` failed before. `QuarantineTest` covers the lapse. Its case of a bug that many players meet demanded the closing, and now demands the pace.
-`AftermathTest#norCloseTheMethodToAllForAWhileIfTheGiftsFillTheHeap` shows what is left, and is expected to fail: a bystander is told that her call is quarantined.
+**Test** `AftermathTest#aPlayerWhoIsGivenGoldCannotHaveItsGiversBanned` and `#norCloseTheMethodToAllForAWhileIfTheGiftsFillTheHeap` failed before. `QuarantineTest` covers the lapse, and the pace of a bug that many players meet.
 
 **Cost** A bug that all players meet goes on costing up to ten stops a second on each loop, and an offender has three more every ten minutes.
-Stops for memory on 16 actors still close the method to all, for ten minutes, since to run it may cost a node.
-
-**Attacked** By reading, and nothing was found. The changed case gives up the bound of 16 stops with the closing that was the bug, and bounds their rate.
+A method is closed to all, for ten minutes, only once its leaks have ended nodes for 16 players within ten minutes. That is [E24](E24-a-static-leak-names-nobody.md).

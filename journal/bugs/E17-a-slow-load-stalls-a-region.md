@@ -9,11 +9,14 @@ never stopped, and failed 120.
 
 **Fix** A state under 256 KiB has the plain limit to load. After a stopped save that took long, `Passes` refuses the updates, and seeks the culprit when they come again.
 
-What is left: a larger state still has 1.6 s, its `@OnLoad` included. A shorter limit could keep a new owner from loading what the last one accepted.
+A larger state has 1.6 s only for being read. Time in which its load reads nothing, as in `@OnLoad` or a constructor that spins, counts against the plain limit.
+
+What is left: a load that reads steadily for over 0.6 s, as with thousands of slow constructors, still costs its loop its shards. To stop it would keep a new owner from loading what the last one accepted.
+It would have to run beside the loop, which was not tried: every caller of `LiveState` expects the state within its own turn.
 
 **Test** `SlowCallsTest#aLetterThatLeavesAStateWhoseLoadIsStoppedCostsNoShard` and `GuardedTypeTest#onlyALargeStateHasLongerToLoad` fail without the fix. On real processes there were two stops, and all 3,459 other calls were confirmed within 487 ms.
-`GuardedTypeTest#aHookThatSpinsOnALargeStateIsStoppedBeforeItsShardsMove` is expected to fail.
+`GuardedTypeTest#aHookThatSpinsOnALargeStateIsStoppedBeforeItsShardsMove` failed before the last step. `#butHoldsItsLoopForNoLongerThanThatMayBeSilent` is expected to fail.
 
-**Cost** A small state whose load takes over 400 ms is refused, with its data kept, until `host.run_limit_ms` is raised. An update whose save is stopped is refused once before it is rejected.
+**Cost** A small state whose load takes over 400 ms, or a large one whose `@OnLoad` does, is refused, with its data kept, until `host.run_limit_ms` is raised. An update whose save is stopped is refused once before it is rejected.
 
 **Attacked** By reading. The limit counts only the thread's own time and its waits, so busy cores do not use it up. A slower processor may: a small state that one node loads just in time is refused on another.

@@ -11,6 +11,9 @@ A second lock around each monitor was rejected, since code that is not woven cou
 **Test** `MonitorWaitTest#inWovenCodeItIsStoppedAndALaterRunGetsIn` fails without the fix. On real processes the update was rejected in 533 ms, no node exited, and all 984 other calls were confirmed.
 `MonitorWaitTest.elsewhereItIsStoppedTooAndCostsNoNode` is expected to fail. It shows the monitor in code that is not woven.
 
+**Left** The JVM delivers neither an interrupt nor a forced throw to a thread that waits for a monitor, and the JDK's own classes cannot be woven. So such a run cannot be stopped, only left behind.
+That would take a second thread for every run, which was [measured](../runaway-code.md#the-options-measured) at half a call's cost and not built. The node says why, and ends so that it is replaced.
+
 **Cost** Each entry to a monitor of the game allocates, and takes one more lock twice; that was not measured. Reflection no longer calls such methods synchronized.
 A monitor inside the JDK or a library that is not woven still [costs one node](T1-a-blocked-letter-ends-every-node.md). So does one that a later thread takes just before the run, and keeps.
 

@@ -2,15 +2,12 @@
 
 **Showed** After three runs of one method were stopped for memory, their player's sound letters of that method went to their fallbacks, or became dead letters that an operator had to retry.
 
-**Cause** This was left of [E12](E12-a-ban-throws-away-accepted-work.md). A stop does not free what a run has put in a static field, so only running such a letter tells whether it is sound, and that may cost a node.
+**Cause** This was left of [E12](E12-a-ban-throws-away-accepted-work.md). A stop does not free what a run has put in a static field, so every stop for memory was taken for a leak, and such letters were not run.
 
-**Fix** Running them had cost the audit two nodes. Having them wait in line had let one player hold up a hub, and left reminders that nothing accounted for.
-Now such a letter steps out of its channel, is listed as `held`, and is sent again by its sender when the ban ends. If a later letter has its turn at that receiver first, the held one fails, as it used to. A reminder waits under its name, where it can still be cancelled, and is listed too.
+**Fix** A first fix held them out of line. That [broke their order](U41-a-held-letter-came-after-later-ones.md), and then failed each that a later letter overtook. It is gone.
+A stop for memory now counts as any other, so its player's letters are run. Only [a leak that has ended a node](E34-a-leak-costs-a-second-node.md) keeps them from running. They then wait in line, as those of a condemned method do, and he may cause no more.
 
-**Test** `BannedLettersTest#aSoundLetterOfAPlayerWhoHasFilledTheHeapArrivesAfterTheRelease` failed before. Its neighbours cover the list, a restart, the fallback and a reminder that is replaced.
-`BannedLettersTest#soDoesOneThatHasALaterLetterBehindIt` shows what is left, and is expected to fail: the overtaken letter is still a dead letter after the release.
+**Test** `BannedLettersTest#soDoesOneThatHasALaterLetterBehindIt` was expected to fail, and passes. Its neighbours cover a leak, a restart, the fallback and other channels.
 
-**Cost** On a busy channel a sound letter still goes to its fallback, or to an operator. It cannot run, so either that, or the letters behind it wait, or their order is broken. The sender of a held letter stays in memory, and if the ban is another region's, tries it every five seconds.
-Disk format 4 has one more cause of a dead letter.
-
-**Attacked** The fix broke the order of letters: [U41](U41-a-held-letter-came-after-later-ones.md).
+**Cost** After a leak has ended a node, a letter that its player had already caused holds up its channel, with others' letters in it, until a release or a new build. Until then each of his updates that sends anything is refused.
+A burst of leaking letters is not cut short at the third stop, but when a node ends. A letter that disk format 4 had kept as `held` is read as a dead letter, for an operator to retry.

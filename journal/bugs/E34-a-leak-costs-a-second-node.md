@@ -5,7 +5,7 @@
 **Cause** A run that is stopped for memory has ended by the time that its leak ends the node, so it was not condemned. It counted as one offence of three.
 Since [E12](E12-a-ban-throws-away-accepted-work.md)'s fix, only stops for memory keep a reminder from running, so the player's ban did not.
 
-**Fix** A node that ends with a full heap within 30 s of such a stop first tells its region. That run's caller is banned at once, and his letters are set aside.
+**Fix** A node that ends with a full heap within 30 s of such a stop first tells its region. That run's caller is banned at once, and his letters wait.
 
 **Test** `QuarantineTest#aLeakThatHasCostOneNodeIsNotRunOnTheNext` fails without the fix. It is simulated. `FullHeapTest#aNodeThatEndsFirstBlames*` fails without the hook in `OutOfMemoryExit`. The audit has not been run again since.
 

@@ -8,6 +8,6 @@
 
 **Test** `PoisonedHallsTest` fails without the fix. One case covers the queue, and one the rule for one turn. No real node was tried.
 
-**Cost** A loop drains twenty poisoned updates a second, however many actors have them, and the updates behind them wait.
+**Cost** A loop drains at most twenty poisoned updates a second, and [now fewer](E11-a-cut-limit-bans-honest-players.md), however many actors have them, and the updates behind them wait.
 
 **Attacked** Only by reading the change, which found nothing.

@@ -1,21 +1,17 @@
 # E36. A banned player could go on causing stops through new letters
 
-Fixed in part.
-
 **Showed** A ban named the method that was stopped, so its player could still call another that sent it a letter. Each such letter was run and stopped, up to ten a second on each loop, without end.
 
-**Cause** [E12](E12-a-ban-throws-away-accepted-work.md)'s fix, which runs all accepted work.
+**Cause** [E12](E12-a-ban-throws-away-accepted-work.md)'s fix, which runs all accepted work. Besides, a sequencer did not know whose update sent a letter, and a ban held only in the region of the letter's receiver.
 
 **Fix** Three stopped letters or reminders earn a ban of their own. Under it, an update of that player which asks for any effect is undone and declined, and his reminders of the method wait.
 If a service caused the letters, that holds for its calls of the sending actor.
 
-**Left** A sequencer does not know whose update sent a letter, and to decline all would close a shared actor to everybody. Its batches would have to name each update's player.
-Updates that a copy has accepted are each still run and stopped once, since the only other verdict is a rejection unrun.
+A copy journals the player's name with each update that takes an `UpdateContext`, and the sequencer puts it on the letters. Under the ban, a copy declines such updates unrun.
+Each region's keeper passes such stops on to the others, so they count wherever the player calls.
 
-**Test** `BannedLettersTest#aBannedPlayerCannotGoOnCausingStopsThroughNewLetters` failed before. Five of the six cases that lost their bound with E12 demand exactly three stops again. The sixth is that of accepted updates.
-`AftermathTest#aPlayerCannotGoOnCausingStopsThroughTheLettersOfAMultiInstanceActor` is expected to fail.
+**Test** `BannedLettersTest#aBannedPlayerCannotGoOnCausingStopsThroughNewLetters` failed before. So did `AftermathTest#aPlayerCannotGoOnCausingStopsThroughTheLettersOfAMultiInstanceActor`, and `#norFromAnotherRegionThanThatOfHisLettersReceiver`. Each demands exactly three stops.
 
-**Cost** For ten minutes such a player can send nothing, by any method. That can befall one whose three gifts went to another's spoiled actor.
-
-**Attacked** By reading, and nothing was found. The cases that moved to `BannedLettersTest` demand fewer stops than before, and exactly the two bans.
-The five leaking reminders are now set together, since their player may set none after the third stop; they fall due as far apart as before.
+**Cost** For ten minutes such a player can send nothing, by any method, in any region. That can befall one whose three gifts went to another's spoiled actor. Each region has its own ban to release.
+Batches are longer by those names, in disk format 5. A player with 64 KiB of dead letters at a multi-instance actor has his further updates that send their like rejected, where at 1 MiB everybody had.
+A region that is cut off does not hear of the stops meanwhile. The letters of a multi-instance actor's `@OnCreate` may still be held against that actor.

@@ -1,20 +1,17 @@
 # E5. Blocking work that spun stopped all other blocking work on its node, and every busy sequencer
 
-**Mended in part.**
-
 **Showed** As many tasks as there were cores computed for ever in `context.blocking`. Trivial blocking work of another actor then ended in doubt, and a lobby with a backlog confirmed nothing.
 
 **Cause** Such work and stints ran on virtual threads, which are never preempted. Nothing ended work whose task was over.
 
 **Fix** Stints have [their own thread](E4-a-spin-in-a-stint-was-never-stopped.md). `BlockingRun` has work that computes give way every 50 ms, at the checks that are woven into the game's code, and interrupts and stops it after three minutes.
-Work that spins inside the JDK meets no check, so `SpareCarriers` adds a carrier for it, up to four a core.
+Work that spins inside the JDK meets no check, so `SpareCarriers` adds a carrier for it, up to four a core. After its three minutes the stop is thrown into it by force, as into a run on a loop.
 Platform threads were not used, because a thousand that spin would take the cores from the event loops.
 
-What is left: work that spins inside the JDK is never stopped, and five such for each core still hold up all other blocking work. And no caller has a share, so hundreds of spinning tasks slow all others for three minutes.
+**Test** `BlockingRunTest`. `workThatSpinsWhereNoCheckIsWovenHoldsUpNoOtherWork` failed before the spare carriers, and `workThatSpinsPastItsLimitWhereNoCheckIsWovenIsStopped` before the force. No real node was tried with either.
 
-**Test** `BlockingRunTest`. `workThatSpinsWhereNoCheckIsWovenHoldsUpNoOtherWork` failed before the spare carriers, which no real node has been tried with. `workThatSpinsPastItsLimitWhereNoCheckIsWovenIsStopped` shows what is left, and is expected to fail.
-
-**Cost** Work that would have ended after more than three minutes is cut short; its task had ended by then. While any blocking work computes, each woven check on the node may cost a lookup of a thread-local.
-Spare carriers take their share of the cores from the event loops. They are the whole JVM's, so a program that embeds a node sees them too.
+**Cost** Work that would have ended after more than three minutes is cut short; its task had ended by then. Force can break a structure that the work shares with others.
+No caller has a share, so hundreds of spinning tasks slow all other blocking work until they are stopped, and five for each core that spin inside the JDK hold it up.
+While any blocking work computes, each woven check on the node may cost a lookup of a thread-local. Spare carriers take their share of the cores from the event loops, and a program that embeds a node sees them too.
 
 **Attacked** Its tests were run on busy cores, which found [E52](E52-work-that-gives-way-starves-new-work.md).

@@ -8,6 +8,6 @@
 
 **Test** `PardonTest#aHostThatWasPausedMeanwhileDoesNotBringTheBanBack` failed without the fix. `StuckRunsTest#aPardonIsNotRepeatedOnceTheMethodIsStuckAgain` was written with its fix.
 
-**Cost** None. A pardon can still be [lost](E54-a-lost-pardon-leaves-a-ban.md), or lift the ban for a run that is stuck on another node within those five seconds.
+**Cost** None. A pardon could still be [lost](E54-a-lost-pardon-leaves-a-ban.md).
 
 **Attacked** By reading only, which found nothing.

@@ -1,12 +1,12 @@
 # E54. A pardon that is lost leaves sound code banned
 
-**Open.**
+**Showed** In the simulator, a node [condemned a run](T1-a-blocked-letter-ends-every-node.md), and was cut off for the five seconds in which it pardoned it. That method of that actor stayed banned until `tern quarantine release`.
 
-**Showed** In the simulator, a node [condemned a run](T1-a-blocked-letter-ends-every-node.md), and was cut off for the five seconds in which it pardoned it. That method of that actor stayed banned.
-Its calls are refused and its letters wait, until `tern quarantine release`. Nothing is lost. It takes a wait of 300 ms for a file or for a monitor that is not woven, and then a cut or a crash.
+**Cause** Such a ban never lapsed, and nobody made sure that a pardon had arrived.
 
-**Cause** Such a ban never lapses, and nobody makes sure that a pardon has arrived.
+**Fix** A run that may yet end is only suspected. That ban, for "anyone, for now", lapses after 15 s by the keeper's clock, and its node renews it every two seconds. The lasting ban comes once force has failed, or the wait has cost its shards.
+A pardon lifts only a suspicion, so it no longer [lifts the ban](E53-pardons-and-bans-cross.md) for a run that has cost another node.
 
-**Fix** Not tried. An early condemnation could lapse unless its node confirms it, which needs a new kind of ban in the store.
+**Test** `PardonTest#theBanEndsThoughItsNodeIsCutOffJustAfterTheRun` was expected to fail, and passes. Its neighbours cover a crash and the renewal, and `MonitorWaitTest` what the watchdog tells.
 
-**Test** `PardonTest#theBanEndsThoughItsNodeIsCutOffJustAfterTheRun` is expected to fail.
+**Cost** A lost pardon leaves the method banned for 15 s. If a node is killed while it only suspects a run that is really stuck, the next owner meets that run 15 s later.

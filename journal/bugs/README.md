@@ -163,25 +163,25 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X21](X21-the-sweep-wakes-dormant-copies.md) | The sweep of archives woke dormant copies, whatever memory they needed. | fixed | |
 | [E3](E3-slow-calls-stall-the-region.md) | One client stalled a region with calls that keep the run limit. | fixed | |
 | [L10](L10-slow-updates-are-never-shed.md) | Updates of 250 ms were never shed, and nobody was served. | fixed | |
-| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | **partly fixed** | What is left is [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md). |
-| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap set its player's sound letters aside. One that a later letter overtakes still is. | **partly fixed** | `BannedLettersTest` |
-| [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player could go on causing stops through new letters. Through a multi-instance actor he still can. | **partly fixed** | `AftermathTest` |
+| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | fixed | |
+| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap set its player's sound letters aside. | fixed | |
+| [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player could go on causing stops through new letters. | fixed | |
 | [E35](E35-many-poisoned-backlogs-fill-a-loop.md) | The poisoned backlogs of many actors filled their sequencers' loop. | fixed | |
 | [E34](E34-a-leak-costs-a-second-node.md) | One player's leaking reminders cost two nodes. | fixed | |
 | [E37](E37-a-stop-strands-a-task.md) | One stop left a task part done for good. | fixed | |
-| [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player got a method banned for all. A sequencer can still reject a slow update in a burst of stops. | **partly fixed** | `QuarantineTest` |
-| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. Stops for memory can still close it for ten minutes. | **partly fixed** | `AftermathTest` |
+| [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player got a method banned for all. A service's slow call can still be rejected in a burst of stops. | **partly fixed** | `QuarantineTest` |
+| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. | fixed | |
 | [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere closed a hub to everybody. | fixed | |
 | [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earned no ban. | fixed | |
-| [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. | **partly fixed** | `BlockingRunTest` |
+| [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. | fixed | |
 | [E52](E52-work-that-gives-way-starves-new-work.md) | On busy cores, blocking work that gave way still starved new work. | fixed | |
 | [E10](E10-a-logged-memory-error-ends-nodes.md) | An `OutOfMemoryError` that the game logged ended node after node. | fixed | |
-| [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waited for a monitor ended every node, and again after a restart. On a machine that stalls it may still reach a second. | **partly fixed** | none |
+| [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waited for a monitor ended every node, and again after a restart. On a machine that stalls it may still reach a second. | **partly fixed** | `StuckLetterTest` |
 | [E53](E53-pardons-and-bans-cross.md) | A paused host made a pardoned ban last for ever. | fixed | |
-| [E54](E54-a-lost-pardon-leaves-a-ban.md) | A pardon that is lost leaves sound code banned. | **open, not tried** | `PardonTest` |
+| [E54](E54-a-lost-pardon-leaves-a-ban.md) | A pardon that was lost left sound code banned. | fixed | |
 | [E23](E23-synchronized-ends-a-node.md) | A wait to enter `synchronized` ended a node. In code that is not woven it still does. | **partly fixed** | `MonitorWaitTest.elsewhereItIsStoppedTooAndCostsNoNode` |
 | [E50](E50-a-check-in-a-handler-overflows-for-ever.md) | Endless recursion in a synchronized method never ended. | fixed | |
-| [E17](E17-a-slow-load-stalls-a-region.md) | A slow load held a loop until it lost its shards. That of a large state still can. | **partly fixed** | `GuardedTypeTest` |
+| [E17](E17-a-slow-load-stalls-a-region.md) | A slow load held a loop until it lost its shards. A large state that is slow to read still can. | **partly fixed** | `GuardedTypeTest` |
 | [E16](E16-a-task-on-another-thread.md) | A task that went on from another thread crashed shards. | fixed | |
 | [E15](E15-a-stop-skips-finally.md) | A stop skipped a `finally` block that calls the game's own code. | fixed | |
 | [E21](E21-runs-that-the-watchdog-misses.md) | The watchdog did not see two kinds of run. | fixed | |
@@ -210,7 +210,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U15](U15-region-founded-again-on-its-old-schema.md) | A region that joined again took over its old PostgreSQL schema. | fixed | |
 | [X15](X15-connections-fail-replicas.md) | With few file descriptors, a stranger's connections made replicas fail. | fixed | |
 | [X12](X12-observer-reads-an-admins-path.md) | An observer could list the senders of dead letters. | fixed | |
-| [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | none |
+| [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | `FullHeapTest` |
 | [K47](K47-an-unknown-type-blocks-a-leave.md) | A region could not finish leaving while it stored a type that a build lacked. | fixed | |
 | [O41](O41-a-dead-letter-of-an-unknown-type.md) | A dead letter of a type that the build lacked crashed its shard. | fixed | |
 

@@ -8,7 +8,10 @@ run of three on very busy cores.
 **Fix** The game's own monitors [can now be stopped at](E23-synchronized-ends-a-node.md). For a monitor or a native call that no stop can reach, `Condemnation` tells the quarantine after 300 ms by the clock, whatever the limit.
 It takes that back if the run ends unstopped, or after less than 800 ms of such waiting. A node that exits leaves the actor and method in `stuck-runs` in its data folder, and bans them as it starts.
 
-**Test** `MonitorWaitTest#elsewhereItIsCondemnedBeforeItsShardsMoveWhateverItsLimit` and `#itIsPardoned*` fail without the fix. `StuckRunsTest` covers the note. On real processes, with a limit of 3000, one node ran the letter and exited. A region of one node exited once, and after its restart did not run the letter. No real node was tried with a pardon.
+**Test** `MonitorWaitTest#elsewhereItIsBannedBeforeItsShardsMoveWhateverItsLimit` and `#itIsPardoned*` fail without the fix. `StuckRunsTest` covers the note. On real processes, with a limit of 3000, one node ran the letter and exited. A region of one node exited once, and after its restart did not run the letter. No real node was tried with a pardon.
+
+**Left** If the machine stalls before it has told, the heir begins the letter too. `StuckLetterTest#notEvenIfTheFirstMachineStallsBeforeItCanTell` shows that, and is expected to fail.
+No wait at the heir mends it: to the heir, that owner is just like one that was killed, whose letters must be run, and a stall can outlast any wait. Only a run that costs no node would, which is [E23](E23-synchronized-ends-a-node.md).
 
 **Cost** A wait of over 300 ms that then ends has that method of that actor banned for a moment. It is still a race, which a machine that stalls for 300 ms more can lose. Native code that computes is still told only 400 ms after its stop.
 

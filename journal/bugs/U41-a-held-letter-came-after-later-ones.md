@@ -11,4 +11,4 @@
 
 **Cost** A sound letter that is overtaken is set aside, as before E32's fix. To hold the channel in its place would let one player close it.
 
-**Attacked** By reading only, which found nothing.
+**Since** No letter is held out of line any more, so this fix and its cases are gone: see E32. `BannedLettersTest#theLetterOfAPlayerWhoseLeakEndedANodeWaitsInLineAndNoOtherChannelDoes` demands the order.

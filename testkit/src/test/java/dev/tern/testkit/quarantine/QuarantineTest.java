@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class QuarantineTest extends Casino {
   @Test
@@ -225,6 +226,16 @@ final class QuarantineTest extends Casino {
     IntStream.range(0, 2)
         .forEach(_ -> assertThat(call(rogue, move("t", true))).isInstanceOf(Answer.Rejected.class));
     assertQuarantined(call(rogue, move("t", true)));
+  }
+
+  @Test
+  @ExpectedToFail("E11")
+  void norTheCallOfAService() {
+    call(rogue, move("t", true));
+    Fouls.CUT_SHORT.set(true);
+
+    assertThat(call(connect(home, "backend", Role.SERVICE.claim()), move("u", true)))
+        .isInstanceOf(Answer.Refused.class);
   }
 
   @Test
