@@ -56,7 +56,7 @@ class FullHeapTest {
   @Test
   @ExpectedToFail("E24")
   void andEndsNoNode() throws IOException {
-    assertThat(outputOf(EndlessLeak.class, "-Xmx128m")).doesNotContain("The node ends");
+    assertThat(outputOf(EndlessLeak.class, "-Xmx128m")).contains("went on");
   }
 
   private static String outputOf(Class<?> main, String... heap) throws IOException {
@@ -161,18 +161,15 @@ class FullHeapTest {
     }
   }
 
-  /** No one of its runs takes much. */
+  /** It keeps more than the heap holds, a little at a time. */
   static final class EndlessLeak {
     static void main() throws Exception {
       OutOfMemoryExit.install();
       Runnable leak = WatchdogTest.woven(WatchdogTest.newLoader(), Habit.CACHE_A_MEBIBYTE);
       for (int i = 0; i < 200; i++) {
-        try {
-          WatchdogTest.run(new ActorCode("a test", null, 60_000), leak);
-        } catch (RunStopped _) {
-          // It has been refused the memory.
-        }
+        leak.run();
       }
+      System.out.println("went on");
     }
   }
 
