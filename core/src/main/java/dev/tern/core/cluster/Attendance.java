@@ -144,16 +144,7 @@ final class Attendance {
     if (election.backedByMost()) {
       touch.wasInTouchAt(clock.nowMs());
     }
-    Coordinator reign =
-        new Coordinator(
-            loop,
-            clock,
-            parts.store(),
-            parts.directory(),
-            parts.settings(),
-            chart,
-            gate,
-            election.highestEpoch());
+    Coordinator reign = new Coordinator(parts, clock, gate, election.highestEpoch());
     coordinator = reign;
     dropDueInMs = Coordinator.LAST_CHANCE_MS;
     reign.start(election.missing(), election.sinceLastWordMs());
@@ -187,9 +178,14 @@ final class Attendance {
     election.steppedDown(reign.office(), reign.reignMs(), reign.deposed(), reign.mayHaveRival());
   }
 
-  /** Passes a change of the chart on to the hosts whose heartbeats come here. */
-  void chartChanged(Report report) {
+  /** A new assignment is acknowledged at once, since its {@link Clearance} waits for that. */
+  void assigned() {
     uplink.choose(chart.assignment().members());
+    beat(List.of());
+  }
+
+  /** Passes news on to the hosts whose heartbeats come here. */
+  void passOn(Report report) {
     tell(coordinator != null ? coordinator.audience() : List.of(), report);
     tell(deputy.wards(), report);
   }
@@ -213,6 +209,7 @@ final class Attendance {
         tenant.servedMs(),
         chart.topology().version(),
         chart.assignment().number(),
+        parts.clearance().inMs(),
         chart.newsFor(known),
         abroad,
         lease);
@@ -251,7 +248,7 @@ final class Attendance {
         clock.uptimeMs(),
         heard == null ? Office.NO_TAG : Office.tagOf(heard.holder()),
         heard == null ? 0 : heard.spokenAtMs(),
-        election.leasesLeftMs(to),
+        coordinator == null || to.equals(self) ? election.leasesLeftMs(to) : (int) Pace.LONGEST_LEASE_MS,
         chart.known(),
         new News(ahead ? chart.topology() : null, null),
         draining,

@@ -24,7 +24,8 @@ record Charter(
   static final Charter BLANK =
       new Charter(0, Topology.EMPTY, Assignment.NONE, List.of(), ShardMap.EMPTY, Voters.NONE);
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+  private static final int FORMAT_WITH_ONE_GROUP = 2;
   private static final int FORMAT_WITHOUT_VOTERS = 1;
 
   Charter withToken(long drawn) {
@@ -41,16 +42,20 @@ record Charter(
 
   static Charter read(Input in) {
     int format = in.readByte();
-    if (format != FORMAT && format != FORMAT_WITHOUT_VOTERS) {
+    if (format < FORMAT_WITHOUT_VOTERS || format > FORMAT) {
       throw new Malformed(
           "the region's charter has format " + format + "; run the version of Tern that wrote it");
     }
     long token = in.readLong();
     Topology topology = Topology.read(in);
-    Assignment assignment = Assignment.read(in, format == FORMAT);
+    Assignment assignment = Assignment.read(in, format != FORMAT_WITHOUT_VOTERS);
     List<Address> homeHosts = in.readList(Address::read);
     ShardMap homes = ShardMap.read(in, homeHosts.size());
-    Voters voters = format == FORMAT ? Voters.read(in) : Voters.NONE;
+    Voters voters = switch (format) {
+          case FORMAT_WITHOUT_VOTERS -> Voters.NONE;
+          case FORMAT_WITH_ONE_GROUP -> Voters.readOneGroup(in);
+          default -> Voters.read(in);
+        };
     return new Charter(token, topology, assignment, homeHosts, homes, voters);
   }
 

@@ -181,6 +181,7 @@ sealed interface ClusterMessage extends Message {
    * @param officeAgeMs how long ago the coordinator was heard
    * @param outOfTouchMs since the sender last had evidence of being with the bulk of its region
    * @param servedMs for how long the sender knows its region to have served without a break
+   * @param clearedInMs the sender's {@link Clearance#inMs}
    * @param abroad assignments of other regions that a heartbeat wanted
    */
   record Report(
@@ -191,6 +192,7 @@ sealed interface ClusterMessage extends Message {
       int servedMs,
       long topologyVersion,
       long assignmentNumber,
+      int clearedInMs,
       News news,
       List<Assignment> abroad,
       Lease lease)
@@ -206,6 +208,7 @@ sealed interface ClusterMessage extends Message {
           in.readVarInt(),
           in.readVarLong(),
           in.readVarLong(),
+          in.readVarInt() + Clearance.NOT_YET,
           News.read(in),
           readAbroad(in),
           Lease.read(in));
@@ -228,7 +231,8 @@ sealed interface ClusterMessage extends Message {
         office.write(out);
       }
       out.writeVarLong(officeAgeMs).writeVarLong(outOfTouchMs).writeVarLong(servedMs);
-      news.write(out.writeVarLong(topologyVersion).writeVarLong(assignmentNumber));
+      out.writeVarLong(topologyVersion).writeVarLong(assignmentNumber);
+      news.write(out.writeVarLong((long) clearedInMs - Clearance.NOT_YET));
       lease.write(out.writeList(abroad, Assignment::write));
     }
   }

@@ -57,7 +57,8 @@ public final class Membership extends ChartedRoutes implements Cluster {
             this::isolated,
             this::tellListeners,
             this::releaseAll);
-    this.parts = new Parts(loop, network, store, directory, settings, self, chart, abroad);
+    Clearance clearance = new Clearance(loop, chart, this::cleared);
+    this.parts = new Parts(loop, network, store, directory, settings, self, chart, clearance, abroad);
   }
 
   /** As {@link #start(Tenant, NodeBuild)}, in a process that remembers no build. */
@@ -244,7 +245,15 @@ public final class Membership extends ChartedRoutes implements Cluster {
 
   @Override
   public boolean rivalled(int shard) {
-    return running != null && running.holdings().rivalled(shard);
+    return running != null
+        && (running.holdings().rivalled(shard)
+            || !parts.clearance().covers(chart.assignment().ownedSince().get(shard)));
+  }
+
+  private void cleared() {
+    if (running != null) {
+      running.attendance().passOn(running.attendance().report(chart.known()));
+    }
   }
 
   @Override
@@ -274,6 +283,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
       case Report report -> {
         if (isNeighbour(report.from())) {
           started.attendance().heard(report);
+          parts.clearance().learn(report.assignmentNumber(), report.clearedInMs());
         }
       }
       case Relay relay -> {
@@ -308,7 +318,10 @@ public final class Membership extends ChartedRoutes implements Cluster {
   void chartChanged(Known before) {
     if (running instanceof Running(Holdings holdings, Attendance attendance, BuildGate gate)) {
       Report report = attendance.report(before);
-      attendance.chartChanged(report);
+      attendance.passOn(report);
+      if (report.news().assignment() != null) {
+        attendance.assigned();
+      }
       watchers.tell(report);
       abroad.chartChanged();
       boolean wasAdmitted = gate.admitted();

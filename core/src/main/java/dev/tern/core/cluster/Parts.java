@@ -14,4 +14,5 @@ record Parts(
     MembershipSettings settings,
     Member self,
     Chart chart,
+    Clearance clearance,
     Abroad abroad) {}

@@ -93,6 +93,7 @@ public final class RemoteRoutes extends ChartedRoutes {
         it.servedMs(),
         it.topologyVersion(),
         it.assignmentNumber(),
+        it.clearedInMs(),
         new News(shown, it.news().assignment()),
         it.abroad(),
         ClusterMessage.Lease.NONE);

@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 record Rivals(List<String> nodes, int leaseMs) {
   static final Rivals NONE = new Rivals(List.of(), 0);
 
-  /** Those of the assignment that follows a charter's with this layout. */
-  static Rivals after(Charter last, Layout layout, Roll roll) {
+  /** Those of the assignment that follows another with this layout. */
+  static Rivals after(Assignment last, Voters voters, Layout layout, Roll roll) {
     // A host that is benched is not asked to let go, and may miss the news.
     boolean unasked =
         IntStream.range(0, Limits.SHARDS)
@@ -27,10 +27,10 @@ record Rivals(List<String> nodes, int leaseMs) {
                 it ->
                     it != null && roll.find(it) instanceof Roll.Entry entry && roll.benched(entry));
     long leaseMs =
-        last.assignment().rivals().nodes().isEmpty()
+        last.rivals().nodes().isEmpty()
             ? Math.max(roll.struckLeaseLeftMs(), unasked ? Pace.UNSURE_MS : 0)
             : Pace.LONGEST_LEASE_MS;
-    return new Rivals(last.voters().unheardMajority(roll), (int) leaseMs);
+    return new Rivals(voters.unheardMajority(roll), (int) leaseMs);
   }
 
   /** What keeps the region's copies from answering, in words for an operator; or nothing. */

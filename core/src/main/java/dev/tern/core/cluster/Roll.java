@@ -52,7 +52,7 @@ final class Roll {
     /** By when it will have stopped giving tentative answers, unless it is heard again. */
     long leaseEndsAtMs = Pace.NEVER;
 
-    /** Until it answers: how long its lease may outlast the last coordinator's last word. */
+    /** How long its lease may outlast another coordinator's last word. */
     long formerLeaseMs;
 
     boolean relayed;
@@ -142,6 +142,17 @@ final class Roll {
     return Math.max(0, endsAtMs - clock.nowMs());
   }
 
+  /** The same, of any host, if another coordinator has been heard since this reign began. */
+  long earlierLeasesLeftMs(long reignSinceMs) {
+    long endsAtMs = formerWordAtMs > reignSinceMs ? formerWordAtMs + Pace.LONGEST_LEASE_MS : Pace.NEVER;
+    return Math.max(struckLeaseLeftMs(), endsAtMs - clock.nowMs());
+  }
+
+  /** The last coordinator did not say whose leases its last assignment has to wait for. */
+  void inheritLeases() {
+    struckFormerLeaseMs = Pace.LONGEST_LEASE_MS;
+  }
+
   void heard(Heartbeat heartbeat, boolean relayed, boolean vouches, long backedAtMs) {
     long agoMs = Math.max(0, Pace.LONGEST_LEASE_MS - heartbeat.formerLeasesMs());
     formerWordAtMs = Math.max(formerWordAtMs, clock.nowMs() - agoMs);
@@ -167,7 +178,7 @@ final class Roll {
     entry.backedAtMs = vouches ? Math.max(entry.backedAtMs, backedAtMs) : entry.backedAtMs;
     entry.assignment = heartbeat.known().assignment();
     entry.leaseEndsAtMs = Math.max(entry.leaseEndsAtMs, clock.nowMs() + Pace.UNSURE_MS);
-    entry.formerLeaseMs = 0;
+    entry.formerLeaseMs = Pace.LONGEST_LEASE_MS;
     entry.answered = true;
     entry.relayed = relayed;
     entry.disconnected = false;

@@ -6,42 +6,69 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * The nodes of the last assignment that half of its predecessor's nodes are known to have had. Most
- * of them can serve copies without the store, and so without hearing of any later assignment. To
- * take their shards needs only the store, so it must be made sure that they are not doing that.
+ * The nodes of each assignment under which copies may still be served. Most of them can do that
+ * without the store, and so without hearing of any later assignment. To take their shards needs
+ * only the store, so it must be made sure that they are not doing that.
  *
- * @param nodes one host of each
+ * @param assignment the latest that half of the voters before it are known to have had
+ * @param groups one host of each of its nodes; then the same for those that have followed it
  */
-record Voters(List<Member> nodes) {
-  static final Voters NONE = new Voters(List.of());
+record Voters(long assignment, List<List<Member>> groups) {
+  static final Voters NONE = new Voters(0, List.of());
+
+  /** Whether no lease can be renewed any more under an assignment before this one. */
+  boolean know(Assignment present) {
+    return assignment == present.number();
+  }
 
   /**
-   * Those of the present assignment, once half of these have it. A node that drains is left out,
-   * for it will not be heard of again.
+   * Only those of the present assignment, once half of each group have it. A node that drains is
+   * left out, for it will not be heard of again.
    */
   Voters next(Assignment present, Roll roll) {
-    if (!halfAmong(roll, entry -> entry.assignment >= present.number())) {
-      return this;
+    if (know(present)) {
+      return new Voters(assignment, groups.stream().map(it -> staying(it, roll)).toList());
     }
-    Set<String> seen = new HashSet<>();
-    return new Voters(
-        present.members().stream()
-            .filter(host -> !(roll.find(host) instanceof Roll.Entry entry && entry.draining))
-            .filter(host -> seen.add(host.node()))
-            .toList());
+    Predicate<Roll.Entry> hasIt = entry -> entry.assignment >= present.number();
+    return groups.stream().allMatch(it -> halfAmong(it, roll, hasIt))
+        ? new Voters(present.number(), List.of(staying(present.members(), roll)))
+        : this;
   }
 
-  /** The names of those that have not been heard, if they are over half. */
+  /** Those that an assignment which replaces this one must reckon with. */
+  Voters after(Assignment last, Roll roll) {
+    Voters next = next(last, roll);
+    if (next.know(last) || !last.rivals().nodes().isEmpty()) {
+      return next;
+    }
+    Stream<List<Member>> added = Stream.of(staying(last.members(), roll));
+    return new Voters(assignment, Stream.concat(groups.stream(), added).distinct().toList());
+  }
+
+  /** The names of those that have not been heard, if they are over half of their group. */
   List<String> unheardMajority(Roll roll) {
-    return halfAmong(roll, _ -> true)
-        ? List.of()
-        : nodes.stream().filter(it -> !isAmong(it, roll, _ -> true)).map(Member::node).toList();
+    return groups.stream()
+        .filter(group -> !halfAmong(group, roll, _ -> true))
+        .flatMap(List::stream)
+        .filter(it -> !isAmong(it, roll, _ -> true))
+        .map(Member::node)
+        .distinct()
+        .toList();
   }
 
-  private boolean halfAmong(Roll roll, Predicate<Roll.Entry> counts) {
-    return 2 * nodes.stream().filter(it -> isAmong(it, roll, counts)).count() >= nodes.size();
+  private static List<Member> staying(List<Member> hosts, Roll roll) {
+    Set<String> seen = new HashSet<>();
+    return hosts.stream()
+        .filter(host -> !(roll.find(host) instanceof Roll.Entry entry && entry.draining))
+        .filter(host -> seen.add(host.node()))
+        .toList();
+  }
+
+  private static boolean halfAmong(List<Member> group, Roll roll, Predicate<Roll.Entry> counts) {
+    return 2 * group.stream().filter(it -> isAmong(it, roll, counts)).count() >= group.size();
   }
 
   /** A node that has another's address or name has replaced it. */
@@ -55,10 +82,16 @@ record Voters(List<Member> nodes) {
   }
 
   static Voters read(Input in) {
-    return new Voters(in.readList(Member::read));
+    return new Voters(in.readVarLong(), in.readList(it -> it.readList(Member::read)));
+  }
+
+  /** The second format of a charter had one group, of no known assignment. */
+  static Voters readOneGroup(Input in) {
+    return new Voters(0, List.of(in.readList(Member::read)));
   }
 
   void write(Output out) {
-    out.writeList(nodes, Member::write);
+    out.writeVarLong(assignment)
+        .writeList(groups, (group, to) -> to.writeList(group, Member::write));
   }
 }

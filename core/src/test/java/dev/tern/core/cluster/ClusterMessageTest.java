@@ -69,6 +69,7 @@ final class ClusterMessageTest {
             0,
             1,
             0,
+            Clearance.NOT_YET,
             news,
             List.of(),
             ClusterMessage.Lease.NONE)

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One client still reaches a copy's host, and another reaches the host that replaces it. The first
@@ -101,7 +100,6 @@ final class TwoCopiesInOneRegionTest {
 
   /** The third node backs a successor, and goes back before it has had the new assignment. */
   @Test
-  @ExpectedToFail("M52")
   void aNodeReturnsToTheReplacedCoordinator() {
     for (int afterMs = 700; afterMs <= 1200; afterMs += 50) {
       Stage it = new Stage(true, true);
