@@ -2,6 +2,7 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.activation.Dormancy;
+import dev.tern.core.shard.Budget;
 import dev.tern.core.shard.CopyMemory;
 import dev.tern.core.shard.Shard;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ final class Footprint {
   private final Deliveries deliveries;
 
   private long chargedBytes;
+  private @Nullable Budget reserve;
+  private boolean readWhenFull;
 
   /** The part of that which does not grow with the backlog. */
   private long boundedBytes;
@@ -67,6 +70,11 @@ final class Footprint {
     setCharge(0);
   }
 
+  /** Says that the copy has been read from the store. */
+  void read() {
+    readWhenFull = journal.isEmpty() && memory.awake().exceeded();
+  }
+
   /** Says that the copy was dormant, and is now charged for all that it has read. */
   void loaded() {
     memory.loaded(chargedBytes);
@@ -86,7 +94,7 @@ final class Footprint {
   /** Whether the host needs the memory, and nobody is calling the copy. */
   boolean inTheWay(long nowMs) {
     long idleMs = Math.min(LEAST_IDLE_MS + queued(), LONGEST_IDLE_MS);
-    return memory.crowded() && nowMs - calledAtMs >= idleMs;
+    return memory.wantsBack(boundedBytes) && nowMs - calledAtMs >= idleMs;
   }
 
   /** Null unless the copy is in the way, and is getting no verdicts. */
@@ -112,6 +120,13 @@ final class Footprint {
 
   private void setCharge(long bytes) {
     memory.awake().take(bytes - chargedBytes);
+    if (reserve != null) {
+      reserve.take(-chargedBytes);
+    }
+    reserve = memory.reserveOf(boundedBytes, readWhenFull);
+    if (reserve != null) {
+      reserve.take(bytes);
+    }
     chargedBytes = bytes;
   }
 }

@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 final class CopyRefusals {
   private CopyRefusals() {}
 
-  static Answer.@Nullable Refused ofLoads(Shard shard) {
+  static Answer.@Nullable Refused ofLoads(Shard shard, boolean dormant) {
     return shard.loadTrouble() instanceof Answer.Refused trouble
         ? trouble
-        : shard.site().copyMemory().refusalToLoad();
+        : shard.site().copyMemory().refusalToLoad(dormant);
   }
 
   /** A copy's answers pass no fence. */

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>As it fills, first those that are idle and get no verdicts fall dormant: all but their names
  * is in the store, and is read again when there is room and reason. Then copies with an old backlog
- * take no more updates, the heavy ones first, and at last none does. What a shard's last owner left
+ * take no more updates, the heavy ones first, and at last none does. Heavy ones can fill it alone,
+ * so there is a reserve for the light ones, and for reading those that have no backlog. What a shard's last owner left
  * begins dormant too, so a host can take over any number of journals.
  */
 public final class CopyMemory implements Chores.Chore {
@@ -46,6 +47,8 @@ public final class CopyMemory implements Chores.Chore {
   private final Chores chores;
   private final long shareBytes;
   private final Budget awake;
+  private final Budget reserve;
+  private final Budget light;
   private final Budget names;
   private final ArrayDeque<Sleeper> sleepers = new ArrayDeque<>();
   private final ArrayDeque<Sleeper> loads = new ArrayDeque<>();
@@ -60,6 +63,8 @@ public final class CopyMemory implements Chores.Chore {
     this.chores = chores;
     this.shareBytes = shareBytes;
     this.awake = new Budget(Math.max(shareBytes, LEAST_LIMIT_BYTES));
+    this.reserve = new Budget(awake.limitBytes() / 4);
+    this.light = reserve.part(awake.limitBytes() / 8);
     this.names = new Budget(awake.limitBytes() / 2);
     this.wokeAtMs = loop.millis();
   }
@@ -67,6 +72,19 @@ public final class CopyMemory implements Chores.Chore {
   /** For the copies that are in memory. */
   public Budget awake() {
     return awake;
+  }
+
+  /**
+   * What a copy counts in besides, if anything.
+   *
+   * @param readWhenFull whether only the reserve had room to read it
+   */
+  public @Nullable Budget reserveOf(long ownBytes, boolean readWhenFull) {
+    return isLight(ownBytes) ? light : readWhenFull ? reserve : null;
+  }
+
+  private static boolean isLight(long ownBytes) {
+    return ownBytes <= HEAVY_BYTES;
   }
 
   /** For what is left of the dormant ones. */
@@ -84,9 +102,14 @@ public final class CopyMemory implements Chores.Chore {
     return awake.usedBytes() > shareBytes / 2;
   }
 
+  /** The same, of one copy. A few light ones would free nothing, and might not get back in. */
+  public boolean wantsBack(long ownBytes) {
+    return crowded() && (!isLight(ownBytes) || light.usedBytes() > shareBytes / 16);
+  }
+
   /** Null if a copy may be brought into memory; otherwise why not. */
-  public Answer.@Nullable Refused refusalToLoad() {
-    return awake.exceeded() ? FULL : null;
+  public Answer.@Nullable Refused refusalToLoad(boolean dormant) {
+    return awake.exceeded() && (dormant || reserve.exceeded()) ? FULL : null;
   }
 
   /**
@@ -97,14 +120,14 @@ public final class CopyMemory implements Chores.Chore {
    */
   public Answer.@Nullable Refused refusalToGrow(long ownBytes, boolean stuck) {
     long limitBytes = stuck ? awake.limitBytes() / 4 * 3 : awake.limitBytes();
-    boolean full = awake.usedBytes() - ownBytes > limitBytes;
+    boolean full = awake.usedBytes() - ownBytes > limitBytes && (!isLight(ownBytes) || light.exceeded());
     return full || (stuck && (names.exceeded() || crowdsOthersOut(ownBytes))) ? FULL : null;
   }
 
   /** Heavy copies leave an eighth to the light ones, unless one has the host nearly to itself. */
   private boolean crowdsOthersOut(long ownBytes) {
     long eighth = awake.limitBytes() / 8;
-    return ownBytes > HEAVY_BYTES
+    return !isLight(ownBytes)
         && awake.usedBytes() > 5 * eighth
         && awake.usedBytes() - ownBytes > eighth;
   }

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 
 /** When a cut-off host has no room for all copies, those that hold most must be refused first. */
 final class HeavyNeighboursTest {
+  private static final String LARGEST = "largest";
+
   private final VaultCluster vaults = new VaultCluster(128 << 20);
 
   @Test
@@ -23,5 +25,35 @@ final class HeavyNeighboursTest {
     }
 
     assertThat(small).filteredOn(it -> !(it instanceof Answer.Tentative)).isEmpty();
+  }
+
+  /** Its state, with the view and the journal, is more than the whole budget. */
+  @Test
+  void soItDoesBesideOneOfTheLargestSize() {
+    fillTheHostWithOneCopy();
+
+    for (int i = 0; i < 5; i++) {
+      assertThat(vaults.ask(VaultRef.Requests.enter(KEY))).isInstanceOf(Answer.Tentative.class);
+      vaults.world.runForMs(3000);
+      vaults.ask(VaultRef.Requests.entries(LARGEST));
+    }
+  }
+
+  @Test
+  void andOneThatIsNotInMemoryIsRead() {
+    fillTheHostWithOneCopy();
+
+    assertThat(vaults.ask(VaultRef.Requests.enter("cold"))).isInstanceOf(Answer.Tentative.class);
+  }
+
+  private void fillTheHostWithOneCopy() {
+    for (int i = 0; i < 8; i++) {
+      vaults.submit(vaults.atHome, VaultRef.Requests.keep(LARGEST, new byte[1_000_000]));
+      vaults.world.runForMs(500);
+    }
+    vaults.ask(VaultRef.Requests.entries(LARGEST));
+    vaults.world.runForMs(3000);
+    vaults.partition();
+    assertThat(vaults.ask(VaultRef.Requests.enter(LARGEST))).isInstanceOf(Answer.Tentative.class);
   }
 }
