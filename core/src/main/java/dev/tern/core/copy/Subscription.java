@@ -62,7 +62,7 @@ final class Subscription {
   private boolean notHere;
 
   private long askedUnder;
-  private long askedAtMs;
+  private long waitsUntilMs;
   private @Nullable Peer askedHost;
   private long nextGapReportMs = Long.MIN_VALUE;
 
@@ -114,9 +114,7 @@ final class Subscription {
   void begin(long version) {
     if (number == 0) {
       number = shard.nextTicket();
-      askedAtMs = shard.site().loop().millis();
-      retry.restart(askedAtMs);
-      ask(version);
+      beginAsking(version);
     }
   }
 
@@ -127,10 +125,19 @@ final class Subscription {
       // An earlier host may have shown a state that it had not saved.
       mayHaveGoneBack =
           number < shard.ticketBeforeEpoch() && shard.site().cluster().heardFrom(region());
-      askedAtMs = shard.site().loop().millis();
-      retry.restart(askedAtMs);
-      ask(version);
+      beginAsking(version);
     }
+  }
+
+  private void beginAsking(long version) {
+    long nowMs = shard.site().loop().millis();
+    waitsUntilMs = nowMs + COLD_WAIT_MS;
+    retry.restart(nowMs);
+    ask(version);
+  }
+
+  void waitAtMostUntil(long untilMs) {
+    waitsUntilMs = Math.min(waitsUntilMs, untilMs);
   }
 
   /** Stops asking. A subscription that stands is kept. */
@@ -194,7 +201,7 @@ final class Subscription {
       return true;
     }
     return (settling || ((!current || mayHaveGoneBack) && mayAnswer()))
-        && shard.site().loop().millis() - askedAtMs < COLD_WAIT_MS;
+        && shard.site().loop().millis() < waitsUntilMs;
   }
 
   private boolean mayAnswer() {

@@ -142,6 +142,11 @@ public final class Attempt implements Runnable, Origin {
     return list == null;
   }
 
+  /** When it runs out of time, by the loop's clock. */
+  public long deadlineMs() {
+    return deadlineMs;
+  }
+
   /** Whether so many attempts are open that to keep this one waiting could have others refused. */
   public boolean crowded() {
     return list != null && list.halfFull();

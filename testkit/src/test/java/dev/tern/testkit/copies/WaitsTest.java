@@ -1,0 +1,52 @@
+package dev.tern.testkit.copies;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A call may wait for several things in turn, and must still be served before it times out. */
+final class WaitsTest {
+  private static final String COLD = "cold";
+
+  private final TickerCluster ticker = new TickerCluster(1, 1);
+  private final World world = ticker.world;
+  private final List<Answer> answers = new ArrayList<>();
+
+  @BeforeEach
+  void theSequencerOfAColdCopyIsWithinReachAndDoesNotAnswer() {
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(COLD, 7));
+    world.runForMs(10_000);
+    ticker.cutOff(ticker.farClient.region().store().process());
+  }
+
+  @Test
+  void forTheCopyToLoadAndThenForItsSequencer() {
+    ticker.near.store().slowDown(600);
+    send(TickerRef.Requests.headline(COLD));
+    world.runForMs(2000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  @Test
+  void forTheSequencerAndThenForTheJournal() {
+    send(TickerRef.Requests.publish(COLD, 8));
+    world.runForMs(400);
+    send(TickerRef.Requests.headline(COLD));
+    world.runForMs(480);
+    ticker.cutOff(ticker.near.store().process());
+    world.runForMs(2000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Tentative.class);
+  }
+
+  private void send(Request request) {
+    ticker.client.caller().callOnce(request, false, answers::add);
+  }
+}
