@@ -9,10 +9,10 @@ public final class Formats {
   public static final Span WIRE = new Span(4, 4);
 
   /** A node's data folder: its logs and tables, and the records in them. */
-  public static final Span DISK = new Span(2, 4);
+  public static final Span DISK = new Span(2, 5);
 
   /** A backup's files, and the records in them. */
-  public static final Span BACKUP = new Span(2, 3);
+  public static final Span BACKUP = new Span(2, 4);
 
   /** The versions of one format that a release can work with. */
   public record Span(int oldest, int newest) {
