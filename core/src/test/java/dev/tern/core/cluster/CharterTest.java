@@ -30,4 +30,15 @@ final class CharterTest {
     assertThat(charter.homeHosts()).containsExactly(HOST);
     assertThat(charter.voters()).isEqualTo(Voters.NONE);
   }
+
+  @Test
+  void oneOfTheSecondIsReadAsHavingOneGroupOfVoters() {
+    Output out = new Output().writeByte(2).writeLong(99);
+    Topology.EMPTY.write(out);
+    Assignment.NONE.write(out);
+    ShardMap.of(_ -> 0).write(out.writeList(List.of(HOST), Address::write));
+    out.writeList(MEMBERS, Member::write);
+
+    assertThat(Charter.read(new Input(out.toBytes())).voters().groups()).containsExactly(MEMBERS);
+  }
 }

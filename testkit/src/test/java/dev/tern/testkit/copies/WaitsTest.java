@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,8 +28,10 @@ final class WaitsTest {
 
   @Test
   void forTheCopyToLoadAndThenForItsSequencer() {
-    ticker.near.store().slowDown(600);
+    Links.Cut stall = ticker.cutOff(ticker.near.store().process());
     send(TickerRef.Requests.headline(COLD));
+    world.runForMs(600);
+    ticker.cluster.links().remove(stall);
     world.runForMs(2000);
 
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
