@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Answers for a copy that cannot be loaded, because the region's store is away.
  *
  * <p>The copy is known to have no journal. So the sequencer's state, which is no older than any
- * that the region has shown, is all that a view needs. Updates are kept in memory, and nothing is
+ * that the region has shown, is all that a view needs. If none comes, and the region has never stored the copy, the empty actor will do. Updates are kept in memory, and nothing is
  * written or submitted until the copy has been loaded and has judged them.
  */
 public final class StandIn {
@@ -153,8 +153,10 @@ public final class StandIn {
       if (glimpse.sequencer().era() == copy.sequencer().era()) {
         pushed.catchUpWith(glimpse.version(), glimpse.position(), prefix.state());
       }
-      accepted.values().forEach(teller::adopt);
+    } else if (view != null) {
+      copy.follow();
     }
+    accepted.values().forEach(teller::adopt);
   }
 
   private boolean rebase(Glimpse next, byte[] state) {
@@ -214,6 +216,9 @@ public final class StandIn {
   }
 
   private void serveWaiting() {
+    if (view == null && !stuck && awaitedLongEnough() && neverShown()) {
+      view = StandInView.of(loop, prefix.instantiate(), List.of());
+    }
     if (view != null && shard.tenure().uncontested()) {
       List<Attempt> due = List.copyOf(waiting);
       waiting.clear();
@@ -225,6 +230,21 @@ public final class StandIn {
       waiting.forEach(it -> it.answer(NO_STATE));
     }
     waiting.removeIf(Attempt::answered);
+  }
+
+  private boolean awaitedLongEnough() {
+    long nowMs = loop.millis();
+    return firstGlanceAtMs != NOT_YET
+        && (nowMs - FIRST_GLIMPSE_WITHIN_MS >= firstGlanceAtMs
+            || (!waiting.isEmpty() && waiting.getFirst().deadlineMs() - nowMs < 2 * LOOKS_EVERY_MS));
+  }
+
+  /** A region that has joined again may have shown the actor before it left. */
+  private boolean neverShown() {
+    Cluster cluster = shard.site().cluster();
+    return shard.meta().storedCopies().surelyLacks(copy.id())
+        && cluster.topology().previousIncarnation(cluster.region()) == 0
+        && !FirstContact.underWay(shard, 0);
   }
 
   private void serve(Attempt attempt) {
@@ -332,13 +352,13 @@ public final class StandIn {
 
   private Answer.Tentative tentative(
       byte @Nullable [] result, @Nullable String objection, int count) {
-    long position = Objects.requireNonNull(glimpse).position() + count;
+    long position = (glimpse == null ? 0 : glimpse.position()) + count;
     return new Answer.Tentative(
         prefix.version(), result, objection, shard.epoch(), position, staleMs(), null);
   }
 
   private long staleMs() {
-    long ageMs = loop.millis() - glimpsedAtMs;
+    long ageMs = glimpse == null ? loop.wallMs() : loop.millis() - glimpsedAtMs;
     return ageMs < Cluster.OUTAGE_MS ? 0 : ageMs;
   }
 

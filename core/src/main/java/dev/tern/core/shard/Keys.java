@@ -78,6 +78,15 @@ public final class Keys {
     return new byte[] {'w', 'o'};
   }
 
+  /** A page of {@link StoredCopies}, which that scan finds too. */
+  static byte[] copyList(int page) {
+    return new byte[] {'w', 'l', (byte) page};
+  }
+
+  static boolean isCopyList(byte[] key) {
+    return key.length == 3 && Arrays.equals(key, copyList(key[2]));
+  }
+
   public static byte[] outboxes() {
     return new byte[] {OUTBOX};
   }

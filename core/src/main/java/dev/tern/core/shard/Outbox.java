@@ -73,7 +73,7 @@ public final class Outbox {
               meta = ShardMeta.Stored.read(new Input(entry.value()));
               continue;
             }
-            if (shard.flags().restore(entry.key())) {
+            if (shard.flags().restore(entry.key()) || shard.meta().storedCopies().restore(entry)) {
               continue;
             }
             if (shard.witnesses().restore(entry)) {

@@ -109,6 +109,7 @@ public final class ShardMeta {
   private final Shard shard;
   private final ShardClock clock;
   private final LetterHolds letterHolds;
+  private final StoredCopies storedCopies;
   private Stored stored = Stored.FRESH;
   private long writtenOffS;
   private boolean savedInEpoch;
@@ -117,6 +118,7 @@ public final class ShardMeta {
   ShardMeta(Shard shard, ShardClock clock) {
     this.shard = shard;
     this.clock = clock;
+    this.storedCopies = new StoredCopies(shard);
     this.letterHolds =
         new LetterHolds(
             shard, () -> save(stored.hasMemories(), stored.heir(), stored.topologyVersion()));
@@ -128,6 +130,10 @@ public final class ShardMeta {
         .map(value -> Stored.read(new Input(value)))
         .orElse(Stored.FRESH)
         .clockS();
+  }
+
+  public StoredCopies storedCopies() {
+    return storedCopies;
   }
 
   public LetterHolds letterHolds() {

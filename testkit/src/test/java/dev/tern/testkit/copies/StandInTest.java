@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy has been evicted, and then its region's store goes away. */
 final class StandInTest {
@@ -131,14 +130,50 @@ final class StandInTest {
     assertThat(read(TickerRef.Requests.headline(KEY))).isInstanceOf(Answer.Refused.class);
   }
 
-  /** A host that knew which copies its shard has stored could start from the empty actor. */
   @Test
-  @ExpectedToFail("M11")
-  void anActorThatNobodyHasUsedIsServed() {
-    storeGoesAway();
+  void soItIsAfterAFailover() {
+    restartRegion();
+    itIsRefusedIfItsSequencerIsOutOfReachToo();
+  }
 
-    assertThat(ticker.call(ticker.client, TickerRef.Requests.publish("new", 1)).getFirst())
-        .isInstanceOf(Answer.Tentative.class);
+  @Test
+  void anActorThatNobodyHasUsedIsServed() {
+    Links.Cut stall = storeGoesAway();
+    List<Answer> answers = ticker.call(ticker.client, TickerRef.Requests.publish("new", 1));
+    assertThat(TickerCluster.valueOf(read(TickerRef.Requests.headline("new")))).isOne();
+    ticker.cluster.links().remove(stall);
+    world.runForMs(5000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
+    assertThat(ticker.latest(TickerRef.Requests.headline("new"))).isOne();
+  }
+
+  @Test
+  void soIsOneThatIsTheFirstToFindANewOwnersStoreAway() {
+    restartRegion();
+    ticker.cutOff(ticker.near.store().process());
+
+    assertThat(((Answer.Confirmed) read(TickerRef.Requests.headline("new"))).staleMs()).isPositive();
+  }
+
+  @Test
+  void oneThatOnlyAnotherRegionHasUsedIsServedInACutAndCatchesUpAfterIt() {
+    ticker.call(ticker.farClient, TickerRef.Requests.publish("other", 5));
+    Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    storeGoesAway();
+    ticker.call(ticker.client, TickerRef.Requests.tick("other", 1, new byte[0]));
+    assertThat(TickerCluster.valueOf(read(TickerRef.Requests.headline("other")))).isZero();
+    ticker.cluster.links().remove(partition);
+    world.runForMs(5000);
+
+    assertThat(TickerCluster.valueOf(read(TickerRef.Requests.headline("other")))).isEqualTo(5);
+    assertThat(TickerCluster.valueOf(read(TickerRef.Requests.ticks("other")))).isOne();
+  }
+
+  private void restartRegion() {
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    world.runForMs(20_000);
   }
 
   /** As over HTTP, where no client remembers what it has seen. */
