@@ -248,7 +248,9 @@ final class Attendance {
         clock.uptimeMs(),
         heard == null ? Office.NO_TAG : Office.tagOf(heard.holder()),
         heard == null ? 0 : heard.spokenAtMs(),
-        coordinator == null || to.equals(self) ? election.leasesLeftMs(to) : (int) Pace.LONGEST_LEASE_MS,
+        coordinator == null || to.equals(self)
+            ? election.leasesLeftMs(to)
+            : (int) Pace.LONGEST_LEASE_MS,
         chart.known(),
         new News(ahead ? chart.topology() : null, null),
         draining,

@@ -51,7 +51,8 @@ record Charter(
     Assignment assignment = Assignment.read(in, format != FORMAT_WITHOUT_VOTERS);
     List<Address> homeHosts = in.readList(Address::read);
     ShardMap homes = ShardMap.read(in, homeHosts.size());
-    Voters voters = switch (format) {
+    Voters voters =
+        switch (format) {
           case FORMAT_WITHOUT_VOTERS -> Voters.NONE;
           case FORMAT_WITH_ONE_GROUP -> Voters.readOneGroup(in);
           default -> Voters.read(in);

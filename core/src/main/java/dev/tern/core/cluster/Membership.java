@@ -58,7 +58,8 @@ public final class Membership extends ChartedRoutes implements Cluster {
             this::tellListeners,
             this::releaseAll);
     Clearance clearance = new Clearance(loop, chart, this::cleared);
-    this.parts = new Parts(loop, network, store, directory, settings, self, chart, clearance, abroad);
+    this.parts =
+        new Parts(loop, network, store, directory, settings, self, chart, clearance, abroad);
   }
 
   /** As {@link #start(Tenant, NodeBuild)}, in a process that remembers no build. */

@@ -144,7 +144,8 @@ final class Roll {
 
   /** The same, of any host, if another coordinator has been heard since this reign began. */
   long earlierLeasesLeftMs(long reignSinceMs) {
-    long endsAtMs = formerWordAtMs > reignSinceMs ? formerWordAtMs + Pace.LONGEST_LEASE_MS : Pace.NEVER;
+    long endsAtMs =
+        formerWordAtMs > reignSinceMs ? formerWordAtMs + Pace.LONGEST_LEASE_MS : Pace.NEVER;
     return Math.max(struckLeaseLeftMs(), endsAtMs - clock.nowMs());
   }
 

@@ -13,17 +13,27 @@ import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
+import dev.tern.core.state.Update;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Issues the receipts for a region's updates of one actor, and records how each ended. */
 final class Receipts {
+  static final Answer LEAVING =
+      new Answer.Refused(Answer.Cause.REGION_LEAVING, "this region is leaving; call another");
+
+  private static final int LOOK_EVERY_MS = 50;
+  private static final long ANY = Long.MAX_VALUE;
+
   private final Shard shard;
   private final ActorId id;
   private final Copy copy;
   private final Bookkeeper numbered;
   private final Deliveries deliveries;
   private final TentativeAnswers answers;
+
+  /** No update beyond this position has had a receipt. */
+  private long issuedThrough = ANY;
 
   Receipts(Shard shard, ActorId id, Copy copy, Bookkeeper numbered, Deliveries deliveries) {
     this.shard = shard;
@@ -58,7 +68,33 @@ final class Receipts {
    */
   void issue(Attempt attempt, Answer tentative, long issuedAtS) {
     watch(attempt.call().id(), attempt.from());
+    issuedThrough = ANY;
     answers.giveToUpdate(attempt, tentative, issuedAtS);
+  }
+
+  /**
+   * Whether a closed copy takes an update, which it then answers only with its verdict. The heir
+   * would call a numbered one lost, if it had a receipt from an earlier epoch.
+   */
+  boolean canWithhold(Update update, long position) {
+    boolean can =
+        !update.isWithdrawal()
+            && (update.id().named()
+                || shard.epoch() == 1
+                || shard.meta().earlierReceiptCapS() <= ReceiptAge.writtenOffS(shard));
+    issuedThrough = can ? Math.min(issuedThrough, position - 1) : issuedThrough;
+    return can;
+  }
+
+  /** Keeps a closed copy's caller waiting, since its heir would not know of a receipt. */
+  void withhold(Attempt attempt, Runnable lookAgain) {
+    attempt.expose();
+    answers.holdQueries();
+    shard.schedule(LOOK_EVERY_MS, copy.pinned(lookAgain));
+  }
+
+  boolean noneIssuedBeyond(long position) {
+    return issuedThrough <= position;
   }
 
   /** The verdict on a numbered update goes to its account's client anyway. */

@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * Answers for a copy that cannot be loaded, because the region's store is away.
  *
  * <p>The copy is known to have no journal. So the sequencer's state, which is no older than any
- * that the region has shown, is all that a view needs. If none comes, and the region has never stored the copy, the empty actor will do. Updates are kept in memory, and nothing is
- * written or submitted until the copy has been loaded and has judged them.
+ * that the region has shown, is all that a view needs. If none comes, and the region has never
+ * stored the copy, the empty actor will do. Updates are kept in memory, and nothing is written or
+ * submitted until the copy has been loaded and has judged them.
  */
 public final class StandIn {
   private static final int LOOKS_EVERY_MS = 100;
@@ -236,7 +237,8 @@ public final class StandIn {
     long nowMs = loop.millis();
     return firstGlanceAtMs != NOT_YET
         && (nowMs - FIRST_GLIMPSE_WITHIN_MS >= firstGlanceAtMs
-            || (!waiting.isEmpty() && waiting.getFirst().deadlineMs() - nowMs < 2 * LOOKS_EVERY_MS));
+            || (!waiting.isEmpty()
+                && waiting.getFirst().deadlineMs() - nowMs < 2 * LOOKS_EVERY_MS));
   }
 
   /** A region that has joined again may have shown the actor before it left. */
@@ -298,6 +300,9 @@ public final class StandIn {
     }
     if (acceptedBytes > MOST_BYTES || view().full() || footprint.refusal() != null) {
       return FULL;
+    }
+    if (shard.meta().copiesClosed()) {
+      return Receipts.LEAVING;
     }
     Answer objection = journal.refusal() instanceof Answer it ? it : objection(attempt);
     if (objection != null) {

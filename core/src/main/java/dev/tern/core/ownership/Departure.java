@@ -1,6 +1,7 @@
 package dev.tern.core.ownership;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.copy.Estate;
 import dev.tern.core.directory.Location;
@@ -209,7 +210,9 @@ public final class Departure {
                 : Optional.of(new Store.Entry(memory.key(), leaving));
           }
           if (!Keys.isMemoryOfRegion(memory.key())) {
-            return Optional.of(memory);
+            // One that came after the copies were closed will get no verdict at the heir.
+            return Optional.of(memory)
+                .filter(it -> !(Memory.read(it.value()).answer() instanceof Answer.Tentative));
           }
           Estate.inheritedClock(shard, memory, beganS).ifPresent(clocks::add);
           return Optional.empty();

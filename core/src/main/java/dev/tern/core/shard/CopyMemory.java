@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * <p>As it fills, first those that are idle and get no verdicts fall dormant: all but their names
  * is in the store, and is read again when there is room and reason. Then copies with an old backlog
  * take no more updates, the heavy ones first, and at last none does. Heavy ones can fill it alone,
- * so there is a reserve for the light ones, and for reading those that have no backlog. What a shard's last owner left
- * begins dormant too, so a host can take over any number of journals.
+ * so there is a reserve for the light ones, and for reading those that have no backlog. What a
+ * shard's last owner left begins dormant too, so a host can take over any number of journals.
  */
 public final class CopyMemory implements Chores.Chore {
   /** A copy that has entries in the outbox, and is not in memory. */
@@ -120,7 +120,8 @@ public final class CopyMemory implements Chores.Chore {
    */
   public Answer.@Nullable Refused refusalToGrow(long ownBytes, boolean stuck) {
     long limitBytes = stuck ? awake.limitBytes() / 4 * 3 : awake.limitBytes();
-    boolean full = awake.usedBytes() - ownBytes > limitBytes && (!isLight(ownBytes) || light.exceeded());
+    boolean full =
+        awake.usedBytes() - ownBytes > limitBytes && (!isLight(ownBytes) || light.exceeded());
     return full || (stuck && (names.exceeded() || crowdsOthersOut(ownBytes))) ? FULL : null;
   }
 

@@ -147,7 +147,7 @@ public final class ShardMeta {
     }
   }
 
-  /** Whether the copies take no update, because their region is about to have left. */
+  /** Whether the copies issue no receipt, because their region is about to have left. */
   public boolean copiesClosed() {
     return heir() != 0 && (copiesHeld || !shard.flags().has(Flags.Flag.COPIES_STAY));
   }

@@ -58,7 +58,10 @@ final class VotersTest {
         .allMatch(
             shard ->
                 leased.stream()
-                        .filter(it -> it.address().equals(it.membership.owner(shard)) && !it.membership.rivalled(shard))
+                        .filter(
+                            it ->
+                                it.address().equals(it.membership.owner(shard))
+                                    && !it.membership.rivalled(shard))
                         .count()
                     < 2);
   }

@@ -153,7 +153,8 @@ final class StandInTest {
     restartRegion();
     ticker.cutOff(ticker.near.store().process());
 
-    assertThat(((Answer.Confirmed) read(TickerRef.Requests.headline("new"))).staleMs()).isPositive();
+    assertThat(((Answer.Confirmed) read(TickerRef.Requests.headline("new"))).staleMs())
+        .isPositive();
   }
 
   @Test
