@@ -7,7 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Loop;
-import dev.tern.core.state.LiveState;
+import dev.tern.core.state.ActorFailures;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +76,7 @@ final class BlockingCall<T> {
   private void failed(Throwable cause, Consumer<Answer> then) {
     ending = () -> future.completeExceptionally(cause);
     if (cause instanceof Rejected it) {
-      then.accept(LiveState.rejection(it));
+      then.accept(ActorFailures.rejection(it));
     } else if (cause instanceof Refused) {
       then.accept(new Answer.InDoubt("blocking work was refused: " + cause.getMessage()));
     } else {

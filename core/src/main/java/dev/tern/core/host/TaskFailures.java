@@ -8,15 +8,15 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.state.ActorFailures;
-import dev.tern.core.state.LiveState;
 
 /** Notes what one task's code throws, and words it for its caller. */
 record TaskFailures(ActorFailures failures, Attempt first) {
   Answer rejection(Throwable thrown, boolean counted) {
     return switch (thrown) {
-      case Rejected it -> LiveState.rejection(it);
+      case Rejected it -> ActorFailures.rejection(it);
       case Refused _, InDoubt _, Invalid _ ->
-          LiveState.rejection(new Rejected("a call of the task failed: " + thrown.getMessage()));
+          ActorFailures.rejection(
+              new Rejected("a call of the task failed: " + thrown.getMessage()));
       default -> new Answer.Rejected(report(thrown, counted), false);
     };
   }

@@ -1,5 +1,7 @@
 package dev.tern.core.state;
 
+import dev.tern.api.Rejected;
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.RunStopped;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +18,7 @@ public final class ActorFailures {
   /** Stands for a method where a constructor, a codec or an {@code @OnLoad} hook failed. */
   public static final String LOADING = "(load)";
 
+  private static final int MAX_REASON_CHARS = 1000;
   private static final Logger LOG = LoggerFactory.getLogger(ActorFailures.class);
   private static final long QUIET_MS = 60_000;
   private static final int MAX_LINES_A_MINUTE = 100;
@@ -90,5 +93,12 @@ public final class ActorFailures {
     }
     logged.values().removeIf(atMs -> Math.abs(nowMs - atMs) >= QUIET_MS);
     return logged.size() < MAX_LINES_A_MINUTE && logged.put(line, nowMs) == null;
+  }
+
+  /** What a caller is told when an actor's code declines on purpose. */
+  public static Answer.Rejected rejection(Rejected thrown) {
+    String reason = String.valueOf(thrown.getMessage());
+    return new Answer.Rejected(
+        reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)), false);
   }
 }

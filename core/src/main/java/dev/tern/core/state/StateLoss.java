@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Why a call is declined that would lose some of its actor's state. */
 final class StateLoss {
+  static final Answer TOO_MANY_TO_TRY =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "another update left a state that cannot be saved, and too many came with it to try each; submit it again");
+
   static final Answer TOO_LARGE =
       new Answer.Invalid(
           Answer.Flaw.TOO_LARGE,
@@ -32,7 +37,7 @@ final class StateLoss {
                 .formatted(where)
             : "saved (%s); look for half an emoji in a string, a subclass, a comparator or a cycle"
                 .formatted(where);
-    return LiveState.rejection(
+    return ActorFailures.rejection(
         new Rejected("the update would leave a state that cannot be " + why));
   }
 

@@ -35,6 +35,10 @@ final class UnfitViewTest {
       static class Runs { static long count; static void add() { count++; } }
       String motto = "";
       @Update void cutMotto() { motto = Character.toString(0x1F426).substring(0, 1); }
+      java.util.TreeSet<Long> ranks = new java.util.TreeSet<>();
+      @Update void reverseRanks() { ranks = new java.util.TreeSet<>(java.util.Comparator.reverseOrder()); }
+      @Update void clearRanks() { ranks = new java.util.TreeSet<>(); }
+      @Query long topic() { return topic.isEmpty() ? 0 : topic.charAt(0); }
       @Update void nod() { Runs.add(); }
       @Update void reply() { if (topic.isEmpty()) throw new Rejected("there is no topic"); lines++; }
       @Update void complain() { throw new Rejected("no"); }
@@ -99,9 +103,9 @@ final class UnfitViewTest {
 
   @Test
   void aViewThatCanBeSavedAgainTakesUpdatesAgain() {
-    ask(request("cutTopic"));
+    ask(request("reverseRanks"));
     assertThat(quote(70)).hasOnlyElementsOfType(Answer.Tentative.class);
-    ask(request("clearTopic"));
+    ask(request("clearRanks"));
 
     assertThat(quote(70)).hasOnlyElementsOfType(Answer.Tentative.class);
   }
@@ -109,11 +113,11 @@ final class UnfitViewTest {
   /** So many small updates come first that no checkpoint is due again for long. */
   @Test
   void soDoesThatOfASuccessor() {
-    ask(request("cutTopic"));
+    ask(request("reverseRanks"));
     for (int i = 0; i < 600; i++) {
       ask(request("say"));
     }
-    ask(request("clearTopic"));
+    ask(request("clearRanks"));
     assertThat(quote(300)).hasOnlyElementsOfType(Answer.Tentative.class);
     restartEast();
 
@@ -150,10 +154,24 @@ final class UnfitViewTest {
     assertThat(numberIn(ask(request("lines").withView(View.CONFIRMED)))).isEqualTo(2);
   }
 
+  /** The rejection has the view loaded from its checkpoint. */
+  @Test
+  void anUpdateThatLeavesHalfAnEmojiStaysInTheViewAndKeepsNoOtherOut() {
+    ask(request("cutTopic"));
+    assertThat(quote(140)).hasOnlyElementsOfType(Answer.Tentative.class);
+    ask(request("complain"));
+    assertThat(numberIn(ask(request("topic")))).isEqualTo(Character.highSurrogate(0x1F426));
+
+    scenario.heal();
+    scenario.world.runForMs(20_000);
+    assertThat(numberIn(ask(request("topic")))).isZero();
+    assertThat(numberIn(ask(request("lines").withView(View.CONFIRMED)))).isEqualTo(141);
+  }
+
   @Test
   @ExpectedToFail("M34")
   void anUpdateThatCannotBeSavedDoesNotKeepOthersOut() {
-    ask(request("cutTopic"));
+    ask(request("reverseRanks"));
 
     assertThat(quote(140)).hasOnlyElementsOfType(Answer.Tentative.class);
   }
