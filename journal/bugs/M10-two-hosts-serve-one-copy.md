@@ -1,7 +1,5 @@
 # M10. Two hosts of one region served the same copy
 
-Fixed but for [M52](M52-a-node-returns-to-a-replaced-coordinator.md).
-
 **Showed** Two of three nodes lost the third and the store, and the third took over. For as long as that lasted, the old host showed views that lacked updates
 which its region had accepted. If only its heartbeats to the coordinator were lost, it showed one such view.
 
@@ -24,6 +22,6 @@ We weighed the other choice, that a majority without its store falls silent when
 its copies until half are back or replaced under their names. A coordinator that hears only the store refuses too. Heartbeats, reports and assignments changed (wire 4). The charter has format 2, and format 1 is read.
 
 **Attacked** Staggered cuts, a node that changes sides, and a restart each had a replaced host serve: [M50](M50-a-successor-misjudges-the-last-lease.md) and
-[M53](M53-a-restarted-node-backs-a-replaced-coordinator.md) are mended, and [M52](M52-a-node-returns-to-a-replaced-coordinator.md) is open. Reading found no way through a pause.
+[M53](M53-a-restarted-node-backs-a-replaced-coordinator.md) are mended, and so is [M52](M52-a-node-returns-to-a-replaced-coordinator.md). Reading found no way through a pause.
 By reasoning, the refusal after most nodes are lost is needed: the store fences commits, and a majority that is cut off from it answers without any.
 `DeputyTest`'s old demand is missed by up to 20 ms, by hosts that are still members. It now also demands that all doubt themselves within one lease of the cut.

@@ -1,7 +1,5 @@
 # M11. A region whose own store was away refused every copy that was not in memory
 
-Fixed in part. An actor that nobody has used yet is still refused.
-
 **Showed** A region's disks stalled, and its links were healthy. Copies in memory served 40 of 40 calls, and actors that it had not used served none (promise 5). Soon
 after a failover, a copy in memory also refused 99 of 100 updates over HTTP. P-7 is the same bug.
 
@@ -16,12 +14,16 @@ Seed 351171585524 broke it too: a delta that followed the glimpsed state was sav
 
 **Test** `StoreAwayTest`, whose three cases failed before and pass, and `StandInTest`. The `store` scenario of the check then served all of 757 calls (R5.b).
 
-**Left** `StandInTest#anActorThatNobodyHasUsedIsServed` is expected to fail. With no sequencer's word, a host cannot tell a new actor from one whose state is only in its store,
-and the empty actor would take back what the region has shown. A filter of each shard's stored copies would tell them apart; we did not build it.
-Updates that may be repeats are refused too, as [the promises](../../docs/promises.md#what-is-not-promised) list, and a receipt is answered only once the copy is loaded.
+**Actors that the region has not used** were still refused if no sequencer answered, since a host could not tell them from those whose state is only in its store.
+A shard now keeps a list of its copies' hashes (`StoredCopies`), which it reads as it opens. For an actor that is not on it, a stand-in that gets no state starts from the empty actor, as a cold copy does in a cut.
+`StandInTest#anActorThatNobodyHasUsedIsServed` failed before, and passes. Four more cases there came with the fix.
+
+Updates that may be repeats are refused, as [the promises](../../docs/promises.md#what-is-not-promised) list, and a receipt is answered only once the copy is loaded.
 
 **Cost** A timer for each copy that a call loads, and two messages (wire 4). A first call waits up to a second while the stall is found out. A drawn id has 88 random bits, and not 128.
 If its first attempt reaches a new owner after its retry was accepted, and before the keys are read, the view shows it twice until its verdict.
+The list (disk 5) takes one small write for each new copy, and 4 bytes of memory. A shard that has none reads its copies once, 128 KiB every 2 to 3 s, and refuses as before meanwhile.
+So does one with 16,384 copies, which is 16 million in a region, and a region that has joined again.
 
 **Attacked** A state that a cut had held up was called current ([M51](M51-a-late-state-is-called-current.md), mended). Reading the handover, repeats, watches, leaves and memory found no other wrong answer.
 By reading, a call that waits for a load is refused as if the store were away whenever the shard's batch is full.

@@ -1,6 +1,6 @@
 # M12. A leaving region refused every multi-instance update
 
-Fixed in part. The last seconds of a leave still refuse.
+Fixed in part. In the last seconds of a leave, updates wait for their verdicts, and some are still refused.
 
 **Showed** During a leave of 15 s, 5,836 of 5,900 such updates were refused. If the region was cut off meanwhile, it refused for the whole partition (promise 5).
 P-9 is the same bug.
@@ -10,11 +10,17 @@ P-9 is the same bug.
 **Fix** A shard closes its copies last: when its host has no actor left to move, and neither the heir nor a sequencer that it needs is out of reach. It opens them again if one is.
 They are closed for good only once the journals are empty and the heir has answered. A flag in the store tells the next owner whether that has happened.
 
-**Test** `ExceptionsAtCopiesTest#aLeavingRegionThatIsCutOffStillTakesTentativeUpdates`. It failed before, and passes.
+A closed copy refused until the region had left, which took some 3 s. It now journals an update as ever, but issues no receipt, and answers with the verdict. So the leave need not wait for such updates,
+and the heir need not know of them. One that has no verdict when the region goes is in doubt, and its key tells in any region.
 
-**Left** Updates are refused from a host's closing until the region has left, and a partition that begins in that time finds the copies closed. The `regions` scenario of the check,
-whose leave is short, still broke R37, in 117 of 505 calls where it had been 209 of 344. `#aLeavingRegionTakesTentativeUpdatesUntilItHasLeft` is expected to fail.
-Such calls would have to be forwarded to the heir's copy, with their receipts and their order. We did not try that.
+**Test** `ExceptionsAtCopiesTest#aLeavingRegionThatIsCutOffStillTakesTentativeUpdates`. It failed before, and passes. `LastUpdatesTest` holds the rest.
+The `regions` scenario of the check had broken R37 in every run, and then held it in 444 calls.
+
+**Left** Those answers take a round trip to the sequencer, so `ExceptionsAtCopiesTest#aLeavingRegionTakesTentativeUpdatesUntilItHasLeft` is still expected to fail. A closed copy refuses in three cases.
+
+- Its sequencer is out of reach, in a partition that began after the closing. No design avoids that: a region that has said that it holds nothing more, and then hears nothing, may have left already, and could never deliver an update.
+- The update is a numbered one, of a Java client or a socket, and is a retry, or the shard has moved in the last 20 minutes. It might be of an update that was answered and lost, whose receipt the heir would call lost.
+- It cannot be loaded, for the store is away.
 
 **Cost** A leave ends a little later. A shard that an earlier release sealed stays closed.
 

@@ -1,6 +1,4 @@
-# P-12. In a cut-off region, a few large copies have a small one's updates refused
-
-Fixed in part. The scenario that showed it still does.
+# P-12. In a cut-off region, a few large copies had a small one's updates refused
 
 It was a cost of the fix of [M4](M4-many-copies-fill-the-heap.md), before which the node would have gone on until its heap was full.
 
@@ -13,11 +11,11 @@ In [the run that was recorded](../../audit/promises/RESULTS.md#run-5-8843670c), 
 **Fix** A copy that holds over 256 KiB, and whose sequencer is not keeping up, stops once the budget is five eighths full, its own bytes included. Light copies go on to three quarters, as before.
 A copy whose neighbours hold less than an eighth is exempt, so that the largest actor still fits on the smallest host. A first attempt, which only lowered the heavy copies' bound on the *others*, let the heaviest grow on.
 
-**Test** `HeavyNeighboursTest`. Eight copies take 100 kB each in turn. Before, 174 of 300 small updates of a ninth were refused, and now none is.
+That was not enough: in [run 6](../../audit/promises/RESULTS.md#run-6-588ff4e5), `large` had 66 of 729 such calls refused. The scenario also has one actor of the largest size, and its copy alone
+weighs more than the whole budget of a small host. So light copies now have a reserve of an eighth that heavy ones cannot use, and do not fall dormant while they hold little.
+Copies with no backlog are read into a reserve of a quarter, which includes that eighth.
 
-**Left** In [run 6 of the check of the promises](../../audit/promises/RESULTS.md#run-6-588ff4e5), which has the fix, `large` had 66 of 729 such calls refused, with the same reason, at all three nodes.
-Large updates were now refused too. A few small calls were still refused up to 5 s after the cut had healed. Why the fix falls short was not traced. There is no marked case; `./tern promises large` shows it.
+**Test** `HeavyNeighboursTest`, whose three cases each failed before their part of the fix. `./tern promises large` then held R5.a and R38.
 
-**Cost** In a cut, heavy copies are refused sooner. A host can still fill: with light copies, with heavy ones that reads bring in, or, if it is tiny, with one copy near the largest size. Light copies are then refused as before.
-
-**Attacked** By reading only, which found nothing.
+**Cost** In a cut, heavy copies are refused sooner. Copies may hold a quarter more than their budget. A host can still fill, and then refuses: light copies once they have used their reserve,
+and calls that would read a dormant copy, which all are that a failover has left with a journal.

@@ -111,9 +111,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O6](O6-two-heirs-created-one-actor.md) | After two losses in a row, an old hint made both heirs create the same actor. | fixed | |
 | [O7](O7-word-of-a-lost-leaver.md) | The word of a leaver that had since been lost made a second actor. | fixed | |
 | [O5](O5-a-leavers-old-outcome-replaces-a-newer-one.md) | A leaving region's old outcome replaced a newer one at its heir. | fixed | |
-| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region served the same copy. | **partly fixed** | What is left is [M52](M52-a-node-returns-to-a-replaced-coordinator.md). |
+| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region served the same copy. | fixed | |
 | [M50](M50-a-successor-misjudges-the-last-lease.md) | A new coordinator gave away shards whose last owner still had its lease. | fixed | |
-| [M52](M52-a-node-returns-to-a-replaced-coordinator.md) | A replaced coordinator gets its lease back from a node that missed the new assignment. | **open, not tried** | `TwoCopiesInOneRegionTest` |
+| [M52](M52-a-node-returns-to-a-replaced-coordinator.md) | A replaced coordinator got its lease back from a node that missed the new assignment. | fixed | |
 | [M53](M53-a-restarted-node-backs-a-replaced-coordinator.md) | A restarted node gave a replaced coordinator its lease back. | fixed | |
 | [M14](M14-old-view-called-current.md) | A copy showed an older prefix than before, or a long outdated one, and called it current. | fixed | |
 | [M40](M40-a-moved-sequencer-ends-staleness.md) | A copy that had been cut off called itself current on hearing that its sequencer had moved. | fixed | |
@@ -218,13 +218,14 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
-| [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. It still refuses an actor that nobody has used. | **partly fixed** | `StandInTest` |
+| [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. | fixed | |
 | [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region failed a few calls that it should have served. | fixed | |
-| [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. It still does in its last seconds. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. In its last seconds they now wait for their verdicts, and a few are refused. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | fixed | |
-| [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. | **open, not tried** | `UnfitViewTest` |
-| [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies have a small one's updates refused. The scenario that showed it still does. | **partly fixed** | `./tern promises large` |
-| [P-14](P-14-a-read-is-refused-as-a-store-stalls.md) | As a region's store stalls, a tentative read of a seldom used actor can be refused. | **open, not tried** | `./tern promises store`, seen once |
+| [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. Half an emoji no longer does. | **partly fixed** | `UnfitViewTest` |
+| [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies had a small one's updates refused. | fixed | |
+| [P-14](P-14-a-read-is-refused-as-a-store-stalls.md) | As a region's store stalled, a tentative read of a seldom used actor was refused. | fixed | |
+| [M80](M80-a-late-shard-and-a-late-sequencer.md) | A tentative read timed out in a healthy region, after two waits in a row. | fixed | |
 | [M35](M35-held-calls-wait-for-the-chores.md) | In a cut-off region with thousands of cold copies, calls ran out of time. | fixed | |
 | [M33](M33-mended-view-still-refuses.md) | A view that could be saved again went on refusing updates. | fixed | |
 | [L21](L21-the-throttle-refused-regions-that-kept-up.md) | The throttle refused regions that had kept up. | fixed | |

@@ -13,7 +13,6 @@ import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
-import dev.tern.core.state.Update;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -74,14 +73,11 @@ final class Receipts {
 
   /**
    * Whether a closed copy takes an update, which it then answers only with its verdict. The heir
-   * would call a numbered one lost, if it had a receipt from an earlier epoch.
+   * would call a numbered one lost, if another attempt had got a receipt and was not journaled.
    */
-  boolean canWithhold(Update update, long position) {
-    boolean can =
-        !update.isWithdrawal()
-            && (update.id().named()
-                || shard.epoch() == 1
-                || shard.meta().earlierReceiptCapS() <= ReceiptAge.writtenOffS(shard));
+  boolean canWithhold(CallMessage.Call call, long position) {
+    boolean noEarlierReceipts = shard.epoch() == 1 || shard.meta().earlierReceiptCapS() <= ReceiptAge.writtenOffS(shard);
+    boolean can = call.id().named() || (noEarlierReceipts && !call.repeated());
     issuedThrough = can ? Math.min(issuedThrough, position - 1) : issuedThrough;
     return can;
   }

@@ -136,6 +136,21 @@ final class StandInTest {
     itIsRefusedIfItsSequencerIsOutOfReachToo();
   }
 
+  /** As on a disk of an earlier format. This shard dies before it has written its list. */
+  @Test
+  void andIfItsShardHadNoListOfCopies() {
+    ticker.call(ticker.farClient, TickerRef.Requests.publish("early", 7));
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    assertThat(ticker.cluster.awaitReady(10_000)).isTrue();
+    assertThat(TickerCluster.valueOf(read(TickerRef.Requests.headline("early")))).isEqualTo(7);
+    restartRegion();
+    ticker.cut((from, to) -> !from.region().equals(to.region()));
+    storeGoesAway();
+
+    assertThat(read(TickerRef.Requests.headline("early"))).isInstanceOf(Answer.Refused.class);
+  }
+
   @Test
   void anActorThatNobodyHasUsedIsServed() {
     Links.Cut stall = storeGoesAway();
