@@ -76,7 +76,8 @@ final class Receipts {
    * would call a numbered one lost, if another attempt had got a receipt and was not journaled.
    */
   boolean canWithhold(CallMessage.Call call, long position) {
-    boolean noEarlierReceipts = shard.epoch() == 1 || shard.meta().earlierReceiptCapS() <= ReceiptAge.writtenOffS(shard);
+    boolean noEarlierReceipts =
+        shard.epoch() == 1 || shard.meta().earlierReceiptCapS() <= ReceiptAge.writtenOffS(shard);
     boolean can = call.id().named() || (noEarlierReceipts && !call.repeated());
     issuedThrough = can ? Math.min(issuedThrough, position - 1) : issuedThrough;
     return can;
