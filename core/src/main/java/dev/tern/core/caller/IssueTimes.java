@@ -1,6 +1,7 @@
 package dev.tern.core.caller;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * When a client's open updates of one actor were accepted, on its shard's clock, to about a minute.
@@ -9,18 +10,30 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class IssueTimes {
   private static final long STRETCH_S = 60;
 
-  /** For each stretch of numbers: its first, and the earliest time of any of its updates. */
-  private final LongArrayList stretches = new LongArrayList(2);
+  /** Some numbers in a row, and the earliest time of any of their updates. */
+  private static final class Stretch {
+    long first = Long.MAX_VALUE;
+    long last = Long.MIN_VALUE;
+    long issuedAtS = Long.MAX_VALUE;
+  }
 
-  /** {@code highest} says that no higher number has been added. */
-  void add(long number, long issuedAtS, boolean highest) {
+  private final List<Stretch> stretches = new ArrayList<>(1);
+
+  /** Answers need not come in the order of their numbers. */
+  void add(long number, long issuedAtS) {
     int at = stretchOf(number);
-    if (at < 0 || (highest && issuedAtS >= stretches.getLong(at + 1) + STRETCH_S)) {
-      stretches.add(number);
-      stretches.add(issuedAtS);
-    } else if (issuedAtS < stretches.getLong(at + 1)) {
-      stretches.set(at + 1, issuedAtS);
+    if (at < 0
+        || (number > stretches.get(at).last
+            && issuedAtS >= stretches.get(at).issuedAtS + STRETCH_S)) {
+      at++;
     }
+    if (at == stretches.size()) {
+      stretches.add(new Stretch());
+    }
+    Stretch stretch = stretches.get(at);
+    stretch.first = Math.min(stretch.first, number);
+    stretch.last = Math.max(stretch.last, number);
+    stretch.issuedAtS = Math.min(stretch.issuedAtS, issuedAtS);
   }
 
   void clear() {
@@ -28,35 +41,35 @@ final class IssueTimes {
   }
 
   void forgetBelow(long number) {
-    while (stretches.size() > 2 && stretches.getLong(2) <= number) {
-      stretches.removeElements(0, 2);
+    while (stretches.size() > 1 && stretches.get(1).first <= number) {
+      stretches.removeFirst();
     }
   }
 
   /** No later than the update was accepted. */
   long of(long number) {
-    return stretches.getLong(stretchOf(number) + 1);
+    return stretches.get(stretchOf(number)).issuedAtS;
   }
 
   /** No later than any of the updates was accepted. */
   long earliest() {
     long earliest = Long.MAX_VALUE;
-    for (int at = 1; at < stretches.size(); at += 2) {
-      earliest = Math.min(earliest, stretches.getLong(at));
+    for (Stretch stretch : stretches) {
+      earliest = Math.min(earliest, stretch.issuedAtS);
     }
     return earliest;
   }
 
   /** The first number that was accepted notably later than the oldest. */
   long laterFrom() {
-    return stretches.size() > 2 ? stretches.getLong(2) : Long.MAX_VALUE;
+    return stretches.size() > 1 ? stretches.get(1).first : Long.MAX_VALUE;
   }
 
   /** The first stretch also holds the numbers below it. Negative if there is none. */
   private int stretchOf(long number) {
-    int at = stretches.size() - 2;
-    while (at > 0 && stretches.getLong(at) > number) {
-      at -= 2;
+    int at = stretches.size() - 1;
+    while (at > 0 && stretches.get(at).first > number) {
+      at--;
     }
     return at;
   }

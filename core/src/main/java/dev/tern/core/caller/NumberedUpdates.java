@@ -277,7 +277,7 @@ final class NumberedUpdates {
         issued.clear();
       }
       issued.forgetBelow(window.first());
-      issued.add(number, receipt.issuedAtS(), number > highestTentative);
+      issued.add(number, receipt.issuedAtS());
       window.replace(number, update.listener);
       highestTentative = Math.max(highestTentative, number);
       NumberedUpdates.this.tentative++;

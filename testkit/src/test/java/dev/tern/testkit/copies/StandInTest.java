@@ -133,7 +133,10 @@ final class StandInTest {
   @Test
   void soItIsAfterAFailover() {
     restartRegion();
-    itIsRefusedIfItsSequencerIsOutOfReachToo();
+    ticker.cut((from, to) -> !from.region().equals(to.region()));
+    storeGoesAway();
+
+    assertThat(read(TickerRef.Requests.headline(KEY))).isInstanceOf(Answer.Refused.class);
   }
 
   /** As on a disk of an earlier format. This shard dies before it has written its list. */
