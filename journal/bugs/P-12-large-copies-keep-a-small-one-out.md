@@ -16,6 +16,7 @@ weighs more than the whole budget of a small host. So light copies now have a re
 Copies with no backlog are read into a reserve of a quarter, which includes that eighth.
 
 **Test** `HeavyNeighboursTest`, whose three cases each failed before their part of the fix. `./tern promises large` then held R5.a and R38.
+A second run, on a machine that was out of memory and stalled the recorder for 88 s, had calls time out and so broke R38. Only the large updates were refused for want of room.
 
 **Cost** In a cut, heavy copies are refused sooner. Copies may hold a quarter more than their budget. A host can still fill, and then refuses: light copies once they have used their reserve,
 and calls that would read a dormant copy, which all are that a failover has left with a journal.
