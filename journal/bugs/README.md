@@ -35,7 +35,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D3](D3-connections-followed-a-lowered-synchronous-commit.md) | Open connections followed PostgreSQL when its `synchronous_commit` was lowered. | fixed | |
 | [S12](S12-founder-on-a-vanished-folder.md) | A founder whose folder vanished under it took the empty folder for its first disk. | fixed | |
 | [S13](S13-error-in-an-entry.md) | An `Error` in the middle of an entry let half a batch be stored for good. | fixed | |
-| [S10](S10-accepted-loss-before-salvage.md) | `accept-loss` gave up entries that the survivor could have salvaged. If one step of the salvage is very slow, it still can. | **partly fixed** | `EmptiedMajorityGapsTest.anAcceptedLossWaitsForAVerySlowSalvage` |
+| [S10](S10-accepted-loss-before-salvage.md) | `accept-loss` gave up entries that the survivor could have salvaged. | fixed | |
 | [M2](M2-view-leaves-out-updates.md) | While a spilled journal drained, the view left out updates from the middle of its queue. | fixed | |
 | [M8](M8-one-key-through-two-regions.md) | One idempotency key was applied twice if it was sent through two regions. | fixed | |
 | [W2](W2-one-key-split-between-doors.md) | One idempotency key was two, over HTTP and over a socket. | fixed | |
@@ -92,16 +92,16 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S41](S41-one-answer-vouched-for-every-shard.md) | After a restart, one shard's answer vouched for all, and an actor lived twice. | fixed | |
 | [S42](S42-an-old-store-calls-an-update-lost.md) | A region that had restarted on an old store called a confirmed update lost. | fixed | |
 | [S43](S43-the-witness-is-not-heard.md) | A store that goes back while its witness is not heard serves, and an actor can live twice. | **open, tried** | `UnheardWitnessTest` |
-| [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. It still does if both other members restart together. | **partly fixed** | `TwoNodesOneAddressTest.theTwoDoNotBothCountAfterTheOtherMembersRestartTogether` |
+| [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. | fixed | |
 | [S50](S50-a-late-acknowledgement-under-a-new-number.md) | A replaced node's late acknowledgement was counted under its new number. | fixed | |
-| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that is put back after an unnoticed loss is overwritten, or serves another history. | **partly fixed** | What is left is [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md). |
-| [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) | A disk of another history wins the election, and two sound replicas are kept aside. | **partly fixed** | `NewerDiskPutBackTest` |
+| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. | fixed | |
+| [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) | A disk of another history won the election, and two sound replicas were kept aside. | fixed | |
 | [S9](S9-the-third-disk-is-useless.md) | With several regions, two lost disks made the sound third one useless. | fixed | |
-| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term. It still ends early if every log is damaged at one entry. | **partly fixed** | `StoppedReplicaTest.logsThatAreAllDamagedAtOneEntryStillGiveAllThatWasConfirmed` |
+| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term, and ended early if every log was damaged at one entry. | fixed | |
 | [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | fixed | |
 | [D21](D21-old-build-with-the-same-schema.md) | An old build served on if the release that moved its value changed no schema. | fixed | |
 | [U42](U42-old-code-built-again-passed-for-new.md) | Old code that was built again served in place of the release that had moved its value. | fixed | |
-| [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. A restart just after the healing can still cost a lost update its verdict. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. | fixed | |
 | [L20](L20-an-applied-key-was-called-lost.md) | A key that another region had applied was called lost after an outage. | fixed | |
 | [O4](O4-a-move-makes-an-update-look-young.md) | A move made a task's unanswered update look young, so it was applied twice. See also [E31](E31-an-outage-makes-an-update-look-young.md). | fixed | |
 | [E33](E33-a-nested-task-runs-again-at-the-heir.md) | A nested task that ran on during a leave went another way at the heir. | fixed | |
@@ -119,7 +119,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M40](M40-a-moved-sequencer-ends-staleness.md) | A copy that had been cut off called itself current on hearing that its sequencer had moved. | fixed | |
 | [M51](M51-a-late-state-is-called-current.md) | A stand-in called a state current that had been seconds on its way. | fixed | |
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
-| [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. A load that fails only at times can still cost it one. | **partly fixed** | `UnfitViewTest` |
+| [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
+| [M70](M70-a-stand-in-shows-an-overtaken-update.md) | A stand-in showed an update behind a later one of its client. | fixed | |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | **partly fixed** | What is left is [U40](U40-a-collection-that-changes-when-read.md). |
 | [U40](U40-a-collection-that-changes-when-read.md) | A proved query changes a collection that changes when it is read. | **partly fixed** | `UnprovedPurityTest` |
@@ -232,7 +233,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L21](L21-the-throttle-refused-regions-that-kept-up.md) | The throttle refused regions that had kept up. | fixed | |
 | [L9](L9-late-answers-at-a-restart-and-in-a-flood.md) | Answers take over 2 s at a restarted node, and in a flood. | **partly fixed** | `LateCallsTest`, `./tern bugs L9` |
 | [U10](U10-a-slow-name-lookup-stops-a-loop.md) | A slow name lookup stopped a loop for 5 s. | fixed | |
-| [P-15](P-15-a-half-closed-client-loses-responses.md) | An HTTP client that shuts down its sending side loses its large responses. | **open, not tried** | `HalfClosedClientTest` |
+| [P-15](P-15-a-half-closed-client-loses-responses.md) | An HTTP client that shuts down its sending side lost its large responses. | fixed | |
 | [D22](D22-rejections-of-a-large-actor-are-late.md) | A flood of rejections at a large shared actor is answered late. | **open, not tried** | `./tern bugs D22` |
 | [U43](U43-a-newer-caller-was-taken-for-an-older.md) | A caller that had dropped a component was rejected as too old. | fixed | |
 | [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asks for a move runs out of time if its actor is running other tasks. It still can while a node restarts. | **partly fixed** | `./tern promises upgrade`, in some runs |
@@ -243,13 +244,14 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. On a crowded host it still can. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
-| [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. | **open, no fix is possible** | `RepeatedKeyTest` |
+| [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no neighbour of its host remembers it. | **partly fixed** | `RepeatedKeyTest` |
 | [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. One batch whose own letters pass 1 MiB still has its last updates rejected. | **partly fixed** | What is left is [M37](M37-a-backlog-outruns-the-next-delivery.md). |
 | [M36](M36-one-failing-letter-had-a-backlog-rejected.md) | One failing letter had a partition's backlog rejected. | fixed | |
 | [M37](M37-a-backlog-outruns-the-next-delivery.md) | After a partition, a backlog is still rejected if its letters are for a receiver that was failing. | **open, not tried** | `SharedOutboxTest` |
 | [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt said `tentative` after `confirmed`. | fixed | |
 | [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host said `tentative` of a receipt whose verdict its region had given. | fixed | |
-| [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never heard its verdict. That is still so for an update with a key. | **partly fixed** | `AbsentClientTest` |
+| [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never heard its verdict. That is still so for an update with a key whose host restarts. | **partly fixed** | `AbsentClientTest` |
+| [M71](M71-a-stopped-decoding-bans-a-query.md) | A stopped decoding was held against a query, and its ban ended a watch. | fixed | |
 | [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that had left fell silent. | fixed | |
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. | **open, not tried** | `CloggedSenderTest` |
 | [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |
@@ -273,6 +275,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T5](T5-the-audit-passes-broken-promises.md) | The audit passed runs that break promises 2 and 3, and forgot crashes at a restart. The quick audit still enforces no bound of time. | **partly fixed** | `audit/check/rare.test.mjs` |
 | [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judged promise 5 while a region's own store was away. | fixed | |
 | [T4](T4-planted-bugs-that-nothing-catches.md) | Planted bugs were caught by nothing. One still is, so `./tern mutate` cannot pass. | **partly fixed** | `./tern mutate copy-takes-successors-verdicts` |
+| [M72](M72-the-seeds-took-a-dormant-copy-for-one-in-memory.md) | The seeds took a dormant copy for one that is surely in memory. | fixed | |
 
 ## Other names of the same bugs
 

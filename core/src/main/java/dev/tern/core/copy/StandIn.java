@@ -54,7 +54,7 @@ public final class StandIn {
   private static final Answer NO_STATE =
       storeAway("and no other region within reach has this actor's state");
   private static final Answer MAY_BE_REPEAT =
-      storeAway("and must say whether this call is a repeat");
+      storeAway("and must say whether this call is a repeat, or overtaken");
   private static final Answer FULL =
       storeAway("and this actor's updates cannot wait for it in memory");
 
@@ -324,11 +324,13 @@ public final class StandIn {
   /** A task numbers its calls anew in each run, and gives them no place in a stream. */
   private boolean surelyNew(CallMessage.Call call) {
     StreamPosition position = call.position();
-    if (position != null && marks.overtaken(position)) {
+    if (position != null
+        && (marks.overtaken(position) || !StreamMarks.noneStored(shard, copy.id(), position))) {
       return false;
     }
     return call.id().named()
-        ? shard.memories().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
+        ? !shard.site().unjournaledKeys().include(call)
+            && shard.memories().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
         : position != null && !call.repeated() && !numbered.mayKnow(call.id().client());
   }
 
@@ -336,6 +338,7 @@ public final class StandIn {
       Attempt attempt, Update update, byte @Nullable [] result, @Nullable String objection) {
     CallMessage.Call call = attempt.call();
     Answer.Tentative answer = tentative(result, objection, accepted.size() + 1);
+    shard.site().unjournaledKeys().answering(call);
     accepted.put(call.id(), new Accepted(call, attempt.from(), update, answer));
     acceptedBytes += UPDATE_BYTES + call.weightBytes() + 2L * Answers.payloadBytes(answer);
     if (call.position() instanceof StreamPosition position) {
