@@ -54,6 +54,7 @@ final class TaskLog {
 
   private Origin origin;
   private int length;
+  private boolean beganWithHolds = true;
 
   /** Whether the last entry is an amendment of this generation, which the next one replaces. */
   private boolean amending;
@@ -91,6 +92,11 @@ final class TaskLog {
     return earlier;
   }
 
+  /** False for a task of disk format 4 or older, in which not every postmark was checked. */
+  boolean beganWithHolds() {
+    return beganWithHolds;
+  }
+
   /** The exposure of an update that leaves now. */
   Exposure now() {
     return new Exposure(shard.site().cluster().region(), storage.generation(), shard.clockS());
@@ -114,6 +120,7 @@ final class TaskLog {
     }
     (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent()))
         .write(out, shard.site().wallClocks().now());
+    out.writeBoolean(beganWithHolds);
     // A task that awaits this one may come back at any time, and must find that it has begun.
     Term term = index == 0 && call.id().awaited() ? Term.AWAITED : Term.LASTING;
     if (!keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term)) {
@@ -174,19 +181,27 @@ final class TaskLog {
   }
 
   /**
-   * The id of the task's {@code ordinal}th update of one callee. An idempotency key that has been
-   * forgotten may be used again, and that task must not meet the outcomes of this one's updates. A
+   * Whether the task is numbered by a caller that gives no floor, and so does not answer for its
+   * numbers. Otherwise the updates of one client's tasks share its numbers, and a callee's record.
+   */
+  boolean hasDoubtfulNumber() {
+    return !call.id().named() && call.floor() == 0;
+  }
+
+  /**
+   * The id of the task's {@code ordinal}th update of one callee. An idempotency key or a doubtful
+   * number may be used again, and that task must not meet the outcomes of this one's updates. A
    * task with no key is retried for minutes at most, so its updates need not be awaited.
    */
   CallId childId(int ordinal) {
     CallId id = call.id();
-    if (!id.named()) {
+    if (!id.named() && !hasDoubtfulNumber()) {
       return id.child(call.actor(), ordinal);
     }
     CallId child = id.withClient(id.client() ^ origin.seed()).child(call.actor(), ordinal);
     // A task that began under disk format 3 goes on under the ids that it had there.
     boolean old = !earlier.isEmpty() && earlier.getFirst().sent().generation() == 0;
-    return old ? child : child.asAwaited();
+    return old || !id.named() ? child : child.asAwaited();
   }
 
   private void loadStep(Consumer<@Nullable Answer> then) {
@@ -210,6 +225,7 @@ final class TaskLog {
             }
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
+            beganWithHolds &= in.remaining() > 0 && in.readBoolean();
             earlier.add(step);
             amending = step.isAmendment() && step.sent().generation() == storage.generation();
             loadStep(then);
