@@ -6,6 +6,9 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.port.Peer;
 import dev.tern.core.state.Outcomes;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -63,6 +66,9 @@ final class Account {
   @Nullable Peer peer;
 
   boolean tracking;
+
+  /** The first numbers of the runs and ranges that stay in the header, once there are such. */
+  private @Nullable LongSortedSet pinned;
 
   private long expiresAtS;
   private long floor;
@@ -176,6 +182,16 @@ final class Account {
     return closing(nowS, lowestQueued) && !hasArchived();
   }
 
+  /** Keeps out of the archive what the account holds at the first call. */
+  void pin() {
+    if (pinned == null) {
+      LongSortedSet starts = new LongAVLTreeSet();
+      runs.list().forEach(run -> starts.add(run.start()));
+      confirmed.forEachStart(starts::add);
+      pinned = starts;
+    }
+  }
+
   /** Takes out the runs that belong in the archive, if the account holds more than so many. */
   List<VerdictRun> takeOverflow(int mostVerdicts) {
     long verdicts = 0;
@@ -183,14 +199,17 @@ final class Account {
       verdicts += run.count();
     }
     List<VerdictRun> taken = new ArrayList<>(0);
+    LongSortedSet staying = pinned == null ? LongSortedSets.EMPTY_SET : pinned;
     if (verdicts > mostVerdicts) {
       Predicate<VerdictRun> fits =
-          run -> run.payloads().length <= run.count() * MOST_ARCHIVED_BYTES_EACH;
+          run ->
+              !staying.contains(run.start())
+                  && run.payloads().length <= run.count() * MOST_ARCHIVED_BYTES_EACH;
       runs.list().stream().filter(fits).forEach(taken::add);
       runs.list().removeIf(fits);
     }
     if (confirmed.count() > mostVerdicts + 1) {
-      confirmed.moveShortTo(taken, client);
+      confirmed.moveShortTo(taken, client, staying);
     }
     taken.forEach(run -> (run.confirmed() ? archivedConfirmations : archivedOthers).cover(run));
     return taken;

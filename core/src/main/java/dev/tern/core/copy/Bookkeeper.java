@@ -58,9 +58,6 @@ final class Bookkeeper {
   /** Whether any account had pages in the archive at the last save. */
   private boolean hasArchive;
 
-  /** Whether a journaled update has had its verdict since the last save. */
-  private boolean dequeued;
-
   Bookkeeper(
       Shard shard,
       ActorId id,
@@ -167,7 +164,7 @@ final class Bookkeeper {
   void decide(VerdictRun run) {
     Account account = accounts.touch(run.first().client(), shard.clockS());
     recent.add(id, account.client);
-    dequeued = dequeued || queued.contains(run.first());
+    pinIfBequeathing(account);
     queued.remove(run.first(), run.count());
     account.add(run);
     deliveries.add(run, account);
@@ -232,15 +229,12 @@ final class Bookkeeper {
     // A sealed shard keeps everything, so that its heir can tell what it would have known.
     boolean forgets = !shard.sealed();
     accounts.all().removeIf(it -> forgets && tidy(it, nowS));
-    // Once its journal has drained it moves nothing either. The header and the pages are bequeathed
-    // one by one, by each owner in turn, and the heir may be left with any mixture of them.
-    boolean archives = forgets || dequeued;
-    dequeued = false;
     int share =
         Math.clamp(VERDICTS_IN_HEADER / (accounts.all().size() + 1), 2, Account.MOST_IN_HEADER);
     int mostInHeader = shard.site().queued().exceeded() ? 0 : share;
     for (Account account : accounts.all()) {
-      List<VerdictRun> overflow = archives ? account.takeOverflow(mostInHeader) : List.of();
+      pinIfBequeathing(account);
+      List<VerdictRun> overflow = account.takeOverflow(mostInHeader);
       if (!overflow.isEmpty()) {
         archive.add(overflow);
         sweep.notePages();
@@ -252,6 +246,16 @@ final class Bookkeeper {
     accounts.shedResults();
     hasArchive = accounts.anyArchived();
     return accounts;
+  }
+
+  /**
+   * The header and the pages are bequeathed one by one, by each owner in turn, and the heir may be
+   * left with any mixture of them. So a verdict that it may have in a header moves to no page.
+   */
+  private void pinIfBequeathing(Account account) {
+    if (shard.meta().bequeathing()) {
+      account.pin();
+    }
   }
 
   private boolean tidy(Account account, long nowS) {

@@ -6,7 +6,9 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
 import dev.tern.core.call.VerdictRun;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,13 +66,24 @@ final class ConfirmedRanges {
     bounds.removeElements(0, end);
   }
 
-  /** Moves the short ranges to a list, as runs. The last range stays, since it may yet grow. */
-  void moveShortTo(List<VerdictRun> runs, long client) {
+  void forEachStart(LongConsumer each) {
+    for (int at = 0; at < bounds.size(); at += 2) {
+      each.accept(bounds.getLong(at));
+    }
+  }
+
+  /**
+   * Moves the short ranges to a list, as runs, unless they hold a number that is {@code staying}.
+   * The last range stays too, since it may yet grow.
+   */
+  void moveShortTo(List<VerdictRun> runs, long client, LongSortedSet staying) {
     int kept = 0;
     for (int at = 0; at < bounds.size(); at += 2) {
       long start = bounds.getLong(at);
       long end = bounds.getLong(at + 1);
-      if (end - start >= LONG_RANGE || at + 2 == bounds.size()) {
+      if (end - start >= LONG_RANGE
+          || at + 2 == bounds.size()
+          || !staying.subSet(start, end).isEmpty()) {
         bounds.set(kept++, start);
         bounds.set(kept++, end);
         continue;

@@ -158,7 +158,12 @@ public final class ShardMeta {
 
   /** Whether the copies issue no receipt, because their region is about to have left. */
   public boolean copiesClosed() {
-    return heir() != 0 && (copiesHeld || !shard.flags().has(Flags.Flag.COPIES_STAY));
+    return heir() != 0 && (copiesHeld || bequeathing());
+  }
+
+  /** Whether they are closed for good, so that the heir may have some of their records. */
+  public boolean bequeathing() {
+    return heir() != 0 && !shard.flags().has(Flags.Flag.COPIES_STAY);
   }
 
   /** Closes a sealed shard's copies or opens them again, for this epoch only. */

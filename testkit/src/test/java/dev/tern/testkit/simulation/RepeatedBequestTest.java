@@ -19,6 +19,7 @@ import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Two owners of a leaving shard each bequeath its receipts, and the heir keeps some of each. */
@@ -66,6 +67,32 @@ final class RepeatedBequestTest {
     assertThat(scenario.inquire(scenario.inEast, lost)).isEqualTo(lost.getLast());
   }
 
+  /**
+   * A closed copy takes updates, which fill the same account. The second owner has not heard that
+   * its region has left, and is stopped before it has sent its pages.
+   */
+  @Test
+  void soItDoesIfTheAccountOverflowsWithUpdatesThatCameAfterTheFirst() {
+    scenario.settled(scenario.inEast, APPEND);
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.look("m"));
+    submit(70, APPEND.withIfVersion(0));
+    world.runForMs(3000);
+    List<Answer> declined = scenario.call(scenario.inWest, APPEND.withIfVersion(0));
+    world.runForMs(3000);
+
+    leaveUntilAPageIsSent();
+    assertThat(submit(70, APPEND)).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    assertThat(world.runUntil(() -> scenario.west.is(Standing.LEFT), 60_000)).isTrue();
+    leaver.crash();
+    leaver.start();
+    Envelope secondOwnersHeader = awaitBequestOf(RepeatedBequestTest::isHeader);
+    scenario.west.destroy();
+    deliverLate(secondOwnersHeader);
+    world.runForMs(3000);
+
+    assertThat(scenario.inquire(scenario.inEast, declined)).isEqualTo(declined.getLast());
+  }
+
   /** Returns the answers to the last update. */
   private List<Answer> submit(int count, Request update) {
     for (int i = 1; i < count; i++) {
@@ -75,7 +102,12 @@ final class RepeatedBequestTest {
   }
 
   private Envelope leaveUntilAPageIsSent() {
-    List<Envelope> pages = new ArrayList<>();
+    leaver.requestLeave("east");
+    return awaitBequestOf(RepeatedBequestTest::isPage);
+  }
+
+  private Envelope awaitBequestOf(Predicate<Store.Entry> wanted) {
+    List<Envelope> sent = new ArrayList<>();
     scenario
         .cluster
         .internet()
@@ -83,13 +115,16 @@ final class RepeatedBequestTest {
             (_, message) -> {
               if (message instanceof Envelope it
                   && it.body() instanceof Bequest bequest
-                  && bequest.memories().stream().anyMatch(RepeatedBequestTest::isPage)) {
-                pages.add(it);
+                  && bequest.memories().stream().anyMatch(wanted)) {
+                sent.add(it);
               }
             });
-    leaver.requestLeave("east");
-    assertThat(world.runUntil(() -> !pages.isEmpty(), 60_000)).isTrue();
-    return pages.getFirst();
+    assertThat(world.runUntil(() -> !sent.isEmpty(), 60_000)).isTrue();
+    return sent.getFirst();
+  }
+
+  private static boolean isHeader(Store.Entry memory) {
+    return !Keys.isMemoryOfRegion(memory.key()) && !isPage(memory);
   }
 
   private static boolean isPage(Store.Entry memory) {
