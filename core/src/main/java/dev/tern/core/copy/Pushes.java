@@ -97,11 +97,16 @@ final class Pushes {
     }
   }
 
-  /** Ends a cold copy's wait once its first push is shown, and shows it once the wait is over. */
+  /**
+   * Ends a copy's wait once the push that it awaits is shown, and shows it once the wait is over.
+   */
   void settle() {
     if (subscription.settling() && (pushed.allShown() || !subscription.worthWaiting())) {
       pushed.showUnsaved();
       subscription.settled();
+    }
+    if (subscription.mayHaveGoneBack() && !subscription.worthWaiting()) {
+      pushed.showUnsaved();
     }
     if (subscription.catchingUp() && pushed.shows(renewalSerial)) {
       subscription.caughtUp();

@@ -139,8 +139,11 @@ final class Subscription {
     ask(version);
   }
 
+  /** A call had better time out than be shown less than an earlier host showed. */
   void waitAtMostUntil(long untilMs) {
-    waitsUntilMs = Math.min(waitsUntilMs, untilMs);
+    if (!mayHaveGoneBack) {
+      waitsUntilMs = Math.min(waitsUntilMs, untilMs);
+    }
   }
 
   /** Stops asking. A subscription that stands is kept. */
@@ -185,6 +188,11 @@ final class Subscription {
   void caughtUp() {
     shownCurrentAtWallS = NOT_BEHIND;
     mayHaveGoneBack &= renewing;
+  }
+
+  /** Whether what has been pushed may have been shown already, by an earlier host. */
+  boolean mayHaveGoneBack() {
+    return mayHaveGoneBack;
   }
 
   boolean settling() {

@@ -1,0 +1,72 @@
+package dev.tern.testkit.copies;
+
+import static dev.tern.testkit.copies.TickerCluster.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A host dies while its store is away, and its successor finds the store slow. The sequencer is
+ * well.
+ */
+final class UnsavedViewTest {
+  private final TickerCluster ticker = new TickerCluster(1, 3);
+  private final World world = ticker.world;
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 800, 1000, 2000})
+  void aViewThatWasShownUnsavedDoesNotGoBack(int commitMs) {
+    assertThat(headlinesShownAfterAFailover(KEY, commitMs)).containsOnly(30L);
+  }
+
+  @Test
+  @ExpectedToFail("M83")
+  void norDoesOneThatAStandInShowed() {
+    ticker.call(ticker.farClient, TickerRef.Requests.publish("cold", 1));
+    world.runForMs(2000);
+
+    assertThat(headlinesShownAfterAFailover("cold", 1000)).containsOnly(30L);
+  }
+
+  private List<Long> headlinesShownAfterAFailover(String key, int commitMs) {
+    Links.Cut stall = ticker.cutOff(ticker.near.store().process());
+    world.runForMs(5000);
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(key, 30));
+    world.runForMs(8000);
+    assertThat(headlinesShownFor(key, 1000)).containsOnly(30L);
+    ownerOf(key).crash();
+    ticker.near.store().slowDown(commitMs);
+    ticker.cluster.links().remove(stall);
+    return headlinesShownFor(key, 25_000);
+  }
+
+  /** Each read is a call of its own, as over HTTP. */
+  private List<Long> headlinesShownFor(String key, long ms) {
+    List<Answer> views = new ArrayList<>();
+    for (long endMs = world.millis() + ms; world.millis() < endMs; world.runForMs(50)) {
+      ticker.client.caller().callOnce(TickerRef.Requests.headline(key), false, views::add);
+    }
+    return views.stream()
+        .filter(Answer.Confirmed.class::isInstance)
+        .map(TickerCluster::valueOf)
+        .toList();
+  }
+
+  private SimNode ownerOf(String key) {
+    String name = ticker.ownerOf(ActorId.of(TickerType.INSTANCE.id(), key));
+    return ticker.near.nodes().stream()
+        .filter(it -> it.name().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+}
