@@ -151,6 +151,36 @@ final class RepeatedKeyTest {
     assertThat(told).hasSize(2).noneMatch(Answer.Rejected.class::isInstance);
   }
 
+  /** A successor in a partition would lack the state that the verdict speaks of. */
+  @Test
+  void norOfAConfirmationThatItsRegionHasNotSaved() {
+    useInBothRegions();
+    SimClient another = newClientInEast();
+    scenario.call(scenario.inEast, KEYED);
+    scenario.world.runForMs(10);
+    cutEastFromItsStore();
+    scenario.world.runForMs(600);
+    assertThat(scenario.cluster.count(Stats.Event.UPDATE_SEQUENCED)).isEqualTo(2);
+
+    assertThat(scenario.call(another, KEYED)).noneMatch(Answer.Confirmed.class::isInstance);
+  }
+
+  /** A late attempt could still be accepted by a successor that has no record of the rejection. */
+  @Test
+  void aReceiptIsNotCalledLostBeforeThatIsSaved() {
+    useInBothRegions();
+    cutEastFromItsStore();
+    List<Answer> first = scenario.call(scenario.inEast, MultiProbeRef.Requests.append("m", 2, 0));
+    scenario.inEast.process().kill();
+    restartEast();
+    SimClient asker = newClientInEast();
+    scenario.settled(asker, MultiProbeRef.Requests.look("m"));
+    cutEastFromItsStore();
+
+    assertThat(scenario.inquire(asker, first)).isInstanceOf(Answer.Refused.class);
+    assertThat(scenario.cluster.count(Stats.Event.UPDATE_LOST)).isOne();
+  }
+
   /** The first host's clock had run on unsaved, so the next one's starts from an earlier time. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
