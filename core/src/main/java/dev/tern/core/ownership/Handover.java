@@ -113,7 +113,7 @@ final class Handover {
     List<Store.Entry> sent = new ArrayList<>(stored.size());
     for (Store.Entry entry : stored) {
       Memory memory = Memory.read(entry.value());
-      holds.meet(entry.key(), memory);
+      holds.meet(entry.key(), memory, nowS);
       if (!Keys.isOutcome(entry.key())) {
         sent.add(entry);
       } else if (!memory.expired(nowS) || holds.hold(entry.key()) || resident.sequencer() != null) {

@@ -29,9 +29,12 @@ public final class OutcomeHolds {
     return new Memory(nowS, 0, new Answer.Confirmed(0, id), 0, Memory.Term.LASTING);
   }
 
-  /** Takes note of a memory, if it is a hold. */
-  public void meet(byte[] key, Memory memory) {
-    if (memory.term() != Memory.Term.LASTING
+  /**
+   * Takes note of a memory, if it is a hold. One that was released counts for the usual term, in
+   * which an attempt that was held up may still arrive.
+   */
+  public void meet(byte[] key, Memory memory, long nowS) {
+    if (memory.expired(nowS)
         || memory.method() != 0
         || !(memory.answer() instanceof Answer.Confirmed it)
         || !(it.result() instanceof byte[] id && id.length == ID_BYTES)) {
