@@ -9,7 +9,6 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
-import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A western node stops in good order, and drops what is on its way to the shards that it had. */
 final class StoppingHostTest {
@@ -63,11 +63,7 @@ final class StoppingHostTest {
 
   @Test
   void aTaskWhoseUpdateIsOnItsWayToASequencerIsServed() {
-    assertServedAsANodeStops(
-        inEast,
-        i ->
-            TreasuryRef.Requests.payInTurn(
-                "eastern" + i, "western" + i, "register" + i, "western" + i));
+    assertServedAsANodeStops(inEast, StoppingHostTest::payWest);
   }
 
   @Test
@@ -83,13 +79,38 @@ final class StoppingHostTest {
                 .withMoveHere());
   }
 
+  @Test
+  void aTaskThatNeedsMostOfItsTimeIsServedWhileNoNodeStops() {
+    assertServed(hurriedClient(), StoppingHostTest::payWest, () -> {});
+  }
+
+  @Test
+  @ExpectedToFail("P-13")
+  void andAsOneDoes() {
+    assertServedAsANodeStops(hurriedClient(), StoppingHostTest::payWest);
+  }
+
+  private SimClient hurriedClient() {
+    SimClient client = east.connect(CallerSettings.withinHost().withDeadlineMs(650));
+    world.runForMs(1000);
+    return client;
+  }
+
+  private static Request payWest(int i) {
+    return TreasuryRef.Requests.payInTurn(
+        "eastern" + i, "western" + i, "register" + i, "western" + i);
+  }
+
   private void assertServedAsANodeStops(SimClient client, IntFunction<Request> task) {
+    assertServed(client, task, west.nodes().getLast()::stop);
+  }
+
+  private void assertServed(SimClient client, IntFunction<Request> task, Runnable halfway) {
     List<Answer> answers = new ArrayList<>();
-    SimNode stopping = west.nodes().getLast();
     for (int i = 0; i < CALLS; i++) {
       client.caller().call(task.apply(i).withIdempotencyKey("once"), answers::add);
       if (i == CALLS / 2) {
-        stopping.stop();
+        halfway.run();
       }
       world.runForMs(20);
     }
